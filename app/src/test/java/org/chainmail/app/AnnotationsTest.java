@@ -8,7 +8,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.Letter;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -82,8 +82,7 @@ class AnnotationsTest {
         AUTHORITY.certify(
             new Certificate.Claims(
                 Role.DEVICE, new UserId(author), author, new byte[32], new byte[32]));
-    Sealing.Letter letter =
-        new Sealing.Letter(SendId.random(), 1000, index - 1, content.toPayload());
+    Letter letter = new Letter(SendId.random(), 1000, index - 1, content.toPayload());
     return new Message(
         WARD,
         index,

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Hash;
@@ -94,7 +94,7 @@ final class AuditCommand extends Action {
           if (entry.header().kind() == Kind.MESSAGE) {
             Optional<String> text =
                 Optional.ofNullable(entry.isErased() ? null : keys.get(entry.header().epoch()))
-                    .flatMap(key -> Sealing.openMessage(key, entry))
+                    .flatMap(key -> MessageBody.open(key, entry))
                     .flatMap(letter -> Content.in(letter.payload()))
                     .map(Content::describe);
             UserId sender = entry.sender().subject();

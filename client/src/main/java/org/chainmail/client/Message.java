@@ -1,7 +1,7 @@
 package org.chainmail.client;
 
 import java.util.Optional;
-import org.chainmail.client.crypto.Sealing.Letter;
+import org.chainmail.client.crypto.Letter;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;

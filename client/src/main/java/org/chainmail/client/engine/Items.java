@@ -6,7 +6,8 @@ import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Control;
@@ -57,8 +58,7 @@ final class Items {
     View view = room.view();
     Entry entry = stored.entry();
     EpochKey key = view.keyring().keys().get(entry.header().epoch());
-    Optional<Sealing.Letter> letter =
-        key == null ? Optional.empty() : Sealing.openMessage(key, entry);
+    Optional<Letter> letter = key == null ? Optional.empty() : MessageBody.open(key, entry);
     Message.Legibility legibility;
     if (letter.isPresent()) {
       legibility = Message.Legibility.READABLE;
@@ -69,7 +69,7 @@ final class Items {
       legibility = key == null ? Message.Legibility.AWAITING_KEY : Message.Legibility.UNREADABLE;
     }
     long base = entry.header().base().index();
-    long seen = letter.map(Sealing.Letter::seen).orElse(base);
+    long seen = letter.map(Letter::seen).orElse(base);
     UserId author = entry.sender().subject();
     boolean crossed = isCrossed(author, Math.min(seen, base));
     note(author, stored.index());

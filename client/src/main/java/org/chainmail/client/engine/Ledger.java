@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
@@ -224,7 +224,7 @@ final class Ledger {
 
   private boolean isCarriedBy(Outgoing send, Entry entry) {
     return switch (send.intent()) {
-      case Outgoing.Post _ -> send.id().equals(Sealing.sendId(entry));
+      case Outgoing.Post _ -> send.id().equals(MessageBody.sendId(entry));
       case Outgoing.Change(Control control) ->
           (send.exposed() || isInherited(send))
               && control.kind() == entry.header().kind()

@@ -6,7 +6,8 @@ import java.util.Set;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
@@ -129,12 +130,11 @@ final class Sealer {
           || (post.strict() && !run.entries.isEmpty())) {
         return;
       }
-      Sealing.Letter letter =
-          new Sealing.Letter(send.id(), send.writtenAtMillis(), post.seen(), post.payload());
+      Letter letter = new Letter(send.id(), send.writtenAtMillis(), post.seen(), post.payload());
       run.add(
           Kind.MESSAGE,
           key.commitment(),
-          Sealing.sealMessage(key, room.id, room.engine.device(), letter, Entropy.SOURCE));
+          MessageBody.seal(key, room.id, room.engine.device(), letter, Entropy.SOURCE));
       run.sends.add(send);
       run.strict = post.strict();
       if (post.strict() || !post.chunks().isEmpty()) {

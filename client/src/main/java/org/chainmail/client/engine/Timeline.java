@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Kind;
@@ -104,7 +104,7 @@ final class Timeline {
       return List.of();
     }
     long base = own.getFirst().entry().header().base().index();
-    long seen = Math.min(base, message.letter().map(Sealing.Letter::seen).orElse(base));
+    long seen = Math.min(base, message.letter().map(Letter::seen).orElse(base));
     return room
         .engine
         .store

@@ -36,8 +36,7 @@ class SealingTest {
   private final WrappingKey wrapping = new WrappingKey(Entropy.bytes(32));
   private final Certificate ann = device("ann", wrapping.publicKey());
   private final ConversationId ward = ConversationId.foundedBy(7, new byte[1]);
-  private final Sealing.Letter letter =
-      new Sealing.Letter(SendId.random(), 0x0102, 3, Payload.ofText("hi"));
+  private final Letter letter = new Letter(SendId.random(), 0x0102, 3, Payload.ofText("hi"));
 
   private Certificate device(String user, byte[] encryptionKey) {
     byte[] signingKey = SigningKey.generate(Ed25519.portable()).publicKey();
@@ -65,7 +64,7 @@ class SealingTest {
 
   @Test
   void messageHasTheDocumentedLayout() throws Exception {
-    byte[] body = Sealing.sealMessage(key, ward, ann.id(), letter, Entropy.SOURCE);
+    byte[] body = MessageBody.seal(key, ward, ann.id(), letter, Entropy.SOURCE);
     byte[] context =
         Bytes.concat(
             ascii("chainmail/1/sealed-message\0"),
@@ -76,7 +75,7 @@ class SealingTest {
     assertThat(body).startsWith(letter.id().bytes());
     assertThat(HEX.formatHex(decrypt(body, 16, context)))
         .isEqualTo("01" + "0000000000000102" + "0000000000000003" + "0474657874" + "000000026869");
-    assertThat(Sealing.openMessage(key, entry(ward, ann, body))).contains(letter);
+    assertThat(MessageBody.open(key, entry(ward, ann, body))).contains(letter);
   }
 
   @Test
@@ -110,17 +109,17 @@ class SealingTest {
 
   @Test
   void messageOpensOnlyWholeAndFromItsSenderInItsConversation() {
-    byte[] body = Sealing.sealMessage(key, ward, ann.id(), letter, Entropy.SOURCE);
+    byte[] body = MessageBody.seal(key, ward, ann.id(), letter, Entropy.SOURCE);
 
-    assertThat(Sealing.openMessage(key, entry(ward, device("eve", wrapping.publicKey()), body)))
+    assertThat(MessageBody.open(key, entry(ward, device("eve", wrapping.publicKey()), body)))
         .isEmpty();
-    assertThat(Sealing.openMessage(key, entry(ConversationId.foundedBy(7, new byte[2]), ann, body)))
+    assertThat(MessageBody.open(key, entry(ConversationId.foundedBy(7, new byte[2]), ann, body)))
         .isEmpty();
     for (int i = 0; i < body.length; i++) {
       byte[] flipped = body.clone();
       flipped[i] ^= 1;
-      assertThat(Sealing.openMessage(key, entry(ward, ann, flipped))).isEmpty();
-      assertThat(Sealing.openMessage(key, entry(ward, ann, Arrays.copyOf(body, i)))).isEmpty();
+      assertThat(MessageBody.open(key, entry(ward, ann, flipped))).isEmpty();
+      assertThat(MessageBody.open(key, entry(ward, ann, Arrays.copyOf(body, i)))).isEmpty();
     }
   }
 

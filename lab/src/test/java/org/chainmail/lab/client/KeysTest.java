@@ -26,6 +26,7 @@ import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.client.store.StoredEntry;
@@ -75,7 +76,7 @@ class KeysTest {
             stored ->
                 assertThat(
                         keys.stream()
-                            .anyMatch(key -> Sealing.openMessage(key, stored.entry()).isPresent()))
+                            .anyMatch(key -> MessageBody.open(key, stored.entry()).isPresent()))
                     .isEqualTo(stored.index() < removedAt));
     assertThat(get(eve.conversation(ward.id()).send("still here").settled()))
         .isEqualTo(refused(Refusal.NOT_A_MEMBER));
@@ -219,7 +220,7 @@ class KeysTest {
         .containsExactly(Kind.FOUND, Kind.REVOKE, Kind.EPOCH, Kind.MESSAGE);
     assertThat(allKeysWithinReach(stolen, ward.id(), cable, chain))
         .hasSize(1)
-        .noneMatch(key -> Sealing.openMessage(key, chain.getLast().entry()).isPresent());
+        .noneMatch(key -> MessageBody.open(key, chain.getLast().entry()).isPresent());
     assertThat(texts(laptop, ward)).containsExactly("secret");
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Device;
 import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.heads.Exports;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
@@ -39,7 +39,7 @@ class ExportTest extends Story {
                 new ByteArrayInputStream(file.toByteArray()),
                 (export, _, entry) ->
                     Optional.ofNullable(export.keysByEpoch().get(entry.header().epoch()))
-                        .flatMap(key -> Sealing.openMessage(new EpochKey(key), entry))
+                        .flatMap(key -> MessageBody.open(new EpochKey(key), entry))
                         .flatMap(letter -> letter.payload().text())
                         .ifPresent(texts::add));
     assertThat(((Audit.SoundExport) finding).state().head().index()).isEqualTo(head);

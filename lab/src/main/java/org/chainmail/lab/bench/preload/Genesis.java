@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.lab.bench.control.Assignment;
@@ -160,11 +162,11 @@ public final class Genesis {
       long index = state.head().index() + 1;
       Stamp stamp =
           Stamp.inHistory(conversation, index, population.workload().messageBytes().draw(random));
-      Sealing.Letter letter =
-          new Sealing.Letter(stamp.id(), assignment.getCreatedMillis(), index - 1, stamp.payload());
+      Letter letter =
+          new Letter(stamp.id(), assignment.getCreatedMillis(), index - 1, stamp.payload());
       messages++;
       return append(
-          device, sender, Kind.MESSAGE, Sealing.sealMessage(key, id, sender.id(), letter, random));
+          device, sender, Kind.MESSAGE, MessageBody.seal(key, id, sender.id(), letter, random));
     }
 
     void swapMembers(Consumer<Step> sink) {

@@ -8,7 +8,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.View;
 import org.chainmail.lab.bench.control.Hostility;
 import org.chainmail.lab.bench.preload.RelayCaller;
@@ -125,10 +126,9 @@ final class HostileMember {
       return null;
     }
     Stamp stamp = new Stamp(Stamp.Source.HOSTILE_MEMBER, MESSAGE_BYTES, random.nextLong());
-    Sealing.Letter letter =
-        new Sealing.Letter(
-            stamp.id(), System.currentTimeMillis(), view.head().index(), stamp.payload());
-    byte[] body = Sealing.sealMessage(key, chain.id(), signer.certificate().id(), letter, random);
+    Letter letter =
+        new Letter(stamp.id(), System.currentTimeMillis(), view.head().index(), stamp.payload());
+    byte[] body = MessageBody.seal(key, chain.id(), signer.certificate().id(), letter, random);
     return Entry.unsigned(view.chain(), signer.certificate(), seq, Kind.MESSAGE, epoch, body);
   }
 

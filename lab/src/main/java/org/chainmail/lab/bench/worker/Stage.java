@@ -3,7 +3,7 @@ package org.chainmail.lab.bench.worker;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.chainmail.client.Message;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.Letter;
 import org.chainmail.lab.bench.control.Run;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.bench.preload.Cast;
@@ -56,7 +56,7 @@ final class Stage {
 
   /** Null unless the message holds exactly the bytes that its id says were sent. */
   @Nullable Stamp checkContent(Message message) {
-    Sealing.Letter letter = message.letter().orElse(null);
+    Letter letter = message.letter().orElse(null);
     Stamp stamp = letter == null ? null : Stamp.read(letter.id());
     if (letter == null || stamp == null || !stamp.matches(letter.payload())) {
       findings.add(

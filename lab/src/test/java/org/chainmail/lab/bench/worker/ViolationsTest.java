@@ -19,7 +19,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.store.View;
 import org.chainmail.lab.bench.control.Assignment;
 import org.chainmail.lab.bench.control.Replacement;
@@ -119,7 +119,7 @@ class ViolationsTest {
             Hash.ZERO,
             stage.cast.certificate(send.device()),
             Message.Legibility.READABLE,
-            Optional.of(new Sealing.Letter(id.id(), 0, 0, payload)),
+            Optional.of(new Letter(id.id(), 0, 0, payload)),
             false,
             false));
   }

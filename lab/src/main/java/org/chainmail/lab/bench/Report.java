@@ -11,6 +11,8 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.chainmail.lab.bench.control.Assignment;
 import org.chainmail.lab.bench.control.Figures;
@@ -59,6 +61,8 @@ final class Report {
     report.addChecks();
     report.addMethod();
     report.addTimeline();
+    report.addPhases();
+    GeneratorStrain.warnings(report.json).forEach(report.json.putArray("generator_warnings")::add);
     return report.json;
   }
 
@@ -107,7 +111,7 @@ final class Report {
     SendBook.Totals totals = results.totals();
     Latencies deliveries = figures.get(Figures.DELIVERY);
     double seconds = workload.measuredSeconds();
-    int[] saves = results.book().savesBySecond(wholeSeconds());
+    int[] saves = results.book().savesBySecond(workload.wholeSeconds());
     json.set("sends_per_s", number(figures.get(Figures.SAVED).count() / seconds));
     json.set(
         "saves_per_s",
@@ -132,9 +136,15 @@ final class Report {
   private void addCosts() {
     Results.Servers servers = results.servers();
     json.set("relay_cores", number(servers.relayUsage().cores()));
+    ObjectNode byNode = json.putObject("relay_cores_by_node");
+    servers.relayUsage().coresByServer().forEach((node, cores) -> byNode.set(node, number(cores)));
     json.set("witness_cores", number(servers.witnessUsage().cores()));
     json.set(
         "generator_cores", number(results.tallies().stream().mapToDouble(Tally::getCores).sum()));
+    json.set(
+        "generator_busiest_thread",
+        number(
+            results.tallies().stream().mapToDouble(Tally::getBusiestThread).max().orElseThrow()));
     json.set("largest_node_resident_mib", number(servers.largestResidentBytes() / (1 << 20)));
     json.set(
         "disk_bytes_per_message", ratio(servers.diskGrowthBytes(), results.book().savedCount()));
@@ -189,7 +199,7 @@ final class Report {
 
   private void addTimeline() {
     ArrayNode timeline = json.putArray("timeline");
-    int[] saves = results.book().savesBySecond(wholeSeconds());
+    int[] saves = results.book().savesBySecond(workload.wholeSeconds());
     for (int second = 0; second < saves.length; second++) {
       Latencies deliveries = figures.deliveryInSecond(second);
       ObjectNode row = timeline.addObject().put("second", second);
@@ -199,11 +209,43 @@ final class Report {
       row.set("delivery_p99_ms", millis(deliveries, 99));
       row.set("delivery_max_ms", millis(deliveries, 100));
       row.set("relay_cores", number(results.servers().relayUsage().coresInSecond(second)));
+      row.set("generator_busiest_thread", number(busiestThreadIn(second)));
     }
   }
 
-  private int wholeSeconds() {
-    return (int) Math.ceilDiv(workload.endMicros(), 1_000_000);
+  private double busiestThreadIn(int second) {
+    return results.tallies().stream()
+        .mapToDouble(tally -> tally.getBusiestThreadInSecond(second))
+        .max()
+        .orElseThrow();
+  }
+
+  private void addPhases() {
+    ArrayNode rows = json.putArray("phases");
+    int[] saves = results.book().savesBySecond(workload.wholeSeconds());
+    for (int i = 0; i < workload.phases().size(); i++) {
+      int phase = i;
+      Supplier<IntStream> seconds =
+          () ->
+              IntStream.range(0, saves.length)
+                  .filter(second -> workload.phaseAt(second * 1_000_000L + 500_000) == phase);
+      ObjectNode row = rows.addObject().put("name", workload.phases().get(phase).name());
+      row.set("saves_per_s", mean(seconds.get().mapToDouble(second -> saves[second])));
+      row.put("fewest_saves", seconds.get().map(second -> saves[second]).min().orElse(0));
+      row.set("saved_p99_ms", millis(figures.savedInPhase(phase), 99));
+      row.set("delivery_p99_ms", millis(figures.deliveryInPhase(phase), 99));
+      row.set(
+          "relay_cores",
+          mean(seconds.get().mapToDouble(results.servers().relayUsage()::coresInSecond)));
+      row.set("generator_lateness_p99_ms", millis(figures.latenessInPhase(phase), 99));
+      row.put(
+          "generator_saturated_s",
+          seconds.get().filter(s -> busiestThreadIn(s) >= GeneratorStrain.SATURATED).count());
+    }
+  }
+
+  private static JsonNode mean(DoubleStream values) {
+    return number(values.average().orElse(Double.NaN));
   }
 
   private static ObjectNode times(Latencies samples) {

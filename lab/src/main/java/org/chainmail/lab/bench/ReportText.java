@@ -12,6 +12,7 @@ import org.chainmail.lab.bench.control.Figures;
 /** Prints a {@link Report} for people. */
 final class ReportText {
   private static final String ROW = "%-26s %12s %9s %9s %9s %9s  %s";
+  private static final String PHASE_ROW = "%-26s %12s %9s %9s %9s %12s%n";
   private static final Pattern FIELD = Pattern.compile("\\{([a-z_/0-9]+)}");
   private static final int TIMELINE_COLUMNS = 15;
 
@@ -27,9 +28,11 @@ final class ReportText {
     ReportText text = new ReportText(report, out);
     text.printSettings();
     text.printTimes();
+    text.printPhases();
     text.printTimeline();
     text.printTotals();
     text.printChecks();
+    text.printWarnings();
     out.flush();
   }
 
@@ -81,6 +84,30 @@ final class ReportText {
     }
   }
 
+  private void printPhases() {
+    out.println();
+    out.printf(PHASE_ROW, "phase", "saves a s", "fewest", "saved p99", "cores", "late p99");
+    for (JsonNode phase : report.get("phases")) {
+      out.printf(
+          PHASE_ROW,
+          phase.get("name").asText(),
+          show(phase.get("saves_per_s")),
+          show(phase.get("fewest_saves")),
+          millis(phase.get("saved_p99_ms")),
+          show(phase.get("relay_cores")),
+          millis(phase.get("generator_lateness_p99_ms")));
+    }
+  }
+
+  private void printWarnings() {
+    JsonNode warnings = report.get("generator_warnings");
+    if (!warnings.isEmpty()) {
+      out.println("\nWARNING: THE GENERATOR WAS MEASURED, NOT ONLY THE RELAY");
+      warnings.forEach(warning -> out.println("  " + warning.asText()));
+      out.println("Give the workers more threads or machines, or lower --scale.");
+    }
+  }
+
   private void printTimeline() {
     if (report.at("/delivery/count").asLong() == 0) {
       return;
@@ -99,7 +126,9 @@ final class ReportText {
     out.println();
     line("each second: {sends_per_s} sends, {saves_per_s} saves, {deliveries_per_s} deliveries");
     line("signatures a message: {signatures_per_message} ({signatures_per_race_message} in races)");
-    line("cores: relay {relay_cores}, witness {witness_cores}, generator {generator_cores}");
+    line(
+        "cores: relay {relay_cores}, witness {witness_cores}, generator {generator_cores} (its"
+            + " busiest thread {generator_busiest_thread})");
     line(
         "largest node: {largest_node_resident_mib} MiB resident; disk: {disk_bytes_per_message}"
             + " bytes a message over all replicas");

@@ -19,7 +19,7 @@ import org.chainmail.lab.workload.Workload;
 
 /** Every send of the run: what its sender reported, and its slowest delivery on any worker. */
 final class SendBook {
-  /** Counts of the sends in the measured phases. */
+  /** Counts of the sends in the measured phases, and of refusals in any. */
   static final class Totals {
     long saved;
     long signatures;
@@ -107,6 +107,10 @@ final class SendBook {
         race.add(at, saved, slowestMicros[number]);
       } else if (workload.phaseAt(at) >= 0) {
         figures.savedInSecond((int) (at / 1_000_000)).record(saved);
+        figures.savedInPhase(workload.phaseAt(at)).record(saved);
+      }
+      if (own.getFates().getStanding(i) == Standing.REFUSED) {
+        totals.refused++;
       }
       if (workload.isMeasured(at)) {
         count(own, i, totals);
@@ -139,8 +143,7 @@ final class SendBook {
     switch (own.getFates().getStanding(i)) {
       case SENDER_DROPPED -> totals.senderDropped++;
       case NOT_A_MEMBER -> totals.notAMember++;
-      case REFUSED -> totals.refused++;
-      case TIMED, UNRECOGNIZED -> {}
+      case TIMED, REFUSED, UNRECOGNIZED -> {}
     }
     if (own.getFates().getPlace(i) != 0) {
       totals.saved++;

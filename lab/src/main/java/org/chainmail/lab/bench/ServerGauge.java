@@ -31,6 +31,10 @@ final class ServerGauge {
     this.cpu = new CpuMeter(workload);
   }
 
+  String name() {
+    return server.name();
+  }
+
   CpuMeter cpu() {
     return cpu;
   }

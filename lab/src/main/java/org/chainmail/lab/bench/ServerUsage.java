@@ -1,7 +1,9 @@
 package org.chainmail.lab.bench;
 
 import java.net.http.HttpClient;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +42,12 @@ final class ServerUsage implements AutoCloseable {
 
   double cores() {
     return sum(gauge -> gauge.cpu().cores());
+  }
+
+  Map<String, Double> coresByServer() {
+    Map<String, Double> cores = new LinkedHashMap<>();
+    gauges.forEach(gauge -> cores.put(gauge.name(), gauge.cpu().cores()));
+    return cores;
   }
 
   double coresInSecond(int second) {

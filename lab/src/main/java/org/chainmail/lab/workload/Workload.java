@@ -102,6 +102,11 @@ public record Workload(
     return phaseStartMicros(phases.size());
   }
 
+  /** How many seconds the phases touch. */
+  public int wholeSeconds() {
+    return (int) Math.ceilDiv(endMicros(), 1_000_000);
+  }
+
   public long phaseStartMicros(int phase) {
     long start = 0;
     for (int i = 0; i < phase; i++) {

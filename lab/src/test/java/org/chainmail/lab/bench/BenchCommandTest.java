@@ -53,6 +53,7 @@ class BenchCommandTest {
     assertThat(report.at("/delivery/p50_ms").asDouble()).isGreaterThan(4); // The fastest link.
     assertThat(report.at("/checked/audited")).isEqualTo(report.at("/checked/saved"));
     assertThat(report.get("relay_cores").asDouble()).isPositive();
+    assertThat(report.get("generator_busiest_thread").asDouble()).isPositive();
     assertThat(out.toString()).contains("violations: lost 0, duplicates 0", "An untimed rehearsal");
   }
 

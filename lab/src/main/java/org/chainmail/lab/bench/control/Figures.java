@@ -28,6 +28,14 @@ public final class Figures {
     return get("delivery in phase " + phase);
   }
 
+  public Latencies savedInPhase(int phase) {
+    return get("saved in phase " + phase);
+  }
+
+  public Latencies latenessInPhase(int phase) {
+    return get("lateness in phase " + phase);
+  }
+
   public Latencies deliveryOfKind(int kind) {
     return get("delivery of kind " + kind);
   }

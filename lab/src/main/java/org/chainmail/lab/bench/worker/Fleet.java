@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,7 @@ final class Fleet {
   private final List<Lane> lanes;
   private final List<Lane> lonerLanes;
   private final Map<Integer, Actor> actors = new LinkedHashMap<>();
+  private final Map<Integer, Lane> laneOfUser = new HashMap<>();
   private final List<Actor> online = new ArrayList<>();
   private final AtomicInteger connected = new AtomicInteger();
   private int loners;
@@ -111,15 +113,22 @@ final class Fleet {
   }
 
   private Actor add(int device, DeviceStore store) {
-    // On one thread, a user's devices never check the same bytes at the same time.
-    int user = stage.script.attendance().owner(device);
     Lane lane =
         isLoner(device)
             ? lonerLanes.get(loners++ % lonerLanes.size())
-            : lanes.get(user % lanes.size());
+            : laneOf(stage.script.attendance().owner(device));
     Actor actor = new Actor(device, stage, lane, store);
     actors.put(device, actor);
     return actor;
+  }
+
+  /**
+   * On one thread, a user's devices never check the same bytes at the same time. Users take lanes
+   * in turn, because the numbers of those who are seated here follow a pattern of their own.
+   */
+  private Lane laneOf(int user) {
+    int next = laneOfUser.size() % lanes.size();
+    return laneOfUser.computeIfAbsent(user, _ -> lanes.get(next));
   }
 
   /** For a device that shares no check. */

@@ -112,7 +112,7 @@ final class Performance {
     judge.timeCatchUps(catchUps(), figures);
     judge.checkOrder(stage.findings);
     joins.writeTo(figures);
-    players.values().forEach(player -> figures.get(Figures.LATENESS).add(player.lateness()));
+    players.values().forEach(player -> player.addLatenessTo(figures));
     figures.writeTo(tally);
     return tally
         .setRemovalsChecked(replacements.checkRemoved(fates.getReplacementsList()))

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Latencies;
-import org.chainmail.lab.bench.control.Samples;
+import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.workload.Event;
+import org.chainmail.lab.workload.Workload;
 
 /** Fires one event loop's events at their scheduled moments, whatever became of earlier ones. */
 final class Player implements Runnable {
@@ -16,7 +18,7 @@ final class Player implements Runnable {
   private final Stage stage;
   private final Consumer<Event> action;
   private final List<Event> events = new ArrayList<>();
-  private final Latencies lateness = new Latencies();
+  private final Figures lateness = new Figures();
   private int next;
 
   Player(EventLoop loop, Stage stage, Consumer<Event> action) {
@@ -45,16 +47,28 @@ final class Player implements Runnable {
         var _ = loop.schedule(this, event.atMicros() - now, TimeUnit.MICROSECONDS);
         return;
       }
-      if (stage.run.workload().isMeasured(event.atMicros())) {
-        lateness.record(Latencies.between(event.atMicros(), now));
-      }
+      noteLateness(event.atMicros(), now);
       // As a task of its own, so that the library's work on one event comes before the next.
       var _ =
           CompletableFuture.runAsync(() -> action.accept(event), loop).exceptionally(stage::crash);
     }
   }
 
-  Samples lateness() {
-    return loop.submit(lateness::encode).syncUninterruptibly().getNow();
+  private void noteLateness(long atMicros, long nowMicros) {
+    Workload workload = stage.run.workload();
+    int phase = workload.phaseAt(atMicros);
+    int late = Latencies.between(atMicros, nowMicros);
+    if (phase >= 0) {
+      lateness.latenessInPhase(phase).record(late);
+    }
+    if (workload.isMeasured(atMicros)) {
+      lateness.get(Figures.LATENESS).record(late);
+    }
+  }
+
+  void addLatenessTo(Figures figures) {
+    Tally.Builder own = Tally.newBuilder();
+    loop.submit(() -> lateness.writeTo(own)).syncUninterruptibly();
+    figures.addAll(own.build());
   }
 }

@@ -1,6 +1,7 @@
 package org.chainmail.lab.bench.worker;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.chainmail.lab.bench.control.BenchException;
 import org.chainmail.lab.bench.control.ControlLink;
-import org.chainmail.lab.bench.control.CpuMeter;
 import org.chainmail.lab.bench.control.Hello;
 import org.chainmail.lab.bench.control.Notice;
 import org.chainmail.lab.bench.control.Order;
@@ -117,17 +117,15 @@ public final class Worker {
     System.gc(); // So that the garbage of setting up is not collected in timed seconds.
     List<HostileMember> hostile =
         HostileMember.enlist(stage, cluster, relays, new Ticker(group.next()));
+    WorkerUsage usage = new WorkerUsage(run.workload(), Iterables.concat(group, forLoners));
     control.send(Notice.newBuilder().setReady(true));
 
     clock.start(expect(Order.KindCase.START_NANOS).getStartNanos());
     performance.start();
     hostile.forEach(HostileMember::start);
-    CpuMeter cpu = new CpuMeter(run.workload());
     reporter =
         progress -> {
-          cpu.read(
-              clock.nowMicros(),
-              ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+          usage.read(clock.nowMicros());
           performance.writeTo(progress);
         };
 
@@ -138,9 +136,8 @@ public final class Worker {
     Tally.Builder tally = performance.judge(expect(Order.KindCase.FATES).getFates());
     tally.setAudited(new RelayAudit(stage, relays, nodes).run());
     stage.findings.writeTo(tally);
-    control.send(
-        Notice.newBuilder()
-            .setTally(tally.setCores(cpu.cores()).setClockUncertaintyMicros(uncertainty)));
+    usage.writeTo(tally);
+    control.send(Notice.newBuilder().setTally(tally.setClockUncertaintyMicros(uncertainty)));
   }
 
   private Stage load(Run run, WebSocketClient relays, List<HostAndPort> nodes) throws IOException {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
@@ -21,16 +20,11 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.store.View;
-import org.chainmail.lab.bench.control.Assignment;
 import org.chainmail.lab.bench.control.Replacement;
 import org.chainmail.lab.bench.control.Run;
 import org.chainmail.lab.bench.control.Tally;
-import org.chainmail.lab.bench.preload.Cast;
-import org.chainmail.lab.bench.preload.Genesis;
-import org.chainmail.lab.bench.preload.Library;
 import org.chainmail.lab.bench.preload.Stamp;
 import org.chainmail.lab.workload.Event;
-import org.chainmail.lab.workload.Workloads;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
@@ -48,7 +42,6 @@ import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.Disconnect;
 import org.chainmail.wire.transport.FrameHandler;
-import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.transport.WebSocketServer;
 import org.junit.jupiter.api.AfterEach;
@@ -58,29 +51,12 @@ import org.junit.jupiter.api.Test;
  * Each counter that must be zero is tripped here or in {@link JudgeTest}, and stays 0 otherwise.
  */
 class ViolationsTest {
-  private final Issuer issuer = Issuer.generate();
-  private final EventLoopGroup group = Transport.newGroup("violations", 1);
-  private final Run run =
-      Run.of(
-          Assignment.newBuilder()
-              .setWorkload(Protos.bytes(Workloads.edited("smoke", "")))
-              .setScale(1)
-              .setRateFactor(1)
-              .setHistoryCap(10)
-              .setSlots(1)
-              .setWorkers(1)
-              .build());
-  private final Stage stage = newStage();
-
-  /** Its devices are never told to connect. */
-  private final Fleet fleet =
-      new Fleet(
-          stage,
-          group,
-          group,
-          new Fleet.Servers(
-              issuer.anchor(), List.of(HostAndPort.fromParts("127.0.0.1", 1)), List.of()));
-
+  private final OfflineWorker worker = new OfflineWorker(OfflineWorker.assignment("smoke"), 1);
+  private final Issuer issuer = worker.issuer;
+  private final EventLoopGroup group = worker.group;
+  private final Stage stage = worker.stage;
+  private final Run run = stage.run;
+  private final Fleet fleet = worker.fleet;
   private final Event.Send send =
       stage.script.own(Event.Send.class).stream()
           .filter(s -> !s.creates())
@@ -96,19 +72,9 @@ class ViolationsTest {
               .findFirst()
               .orElseThrow());
 
-  private Stage newStage() {
-    Cast cast = new Cast(run, issuer.newIdentity(Role.OPERATOR, "op").signer());
-    cast.certify(
-        IntStream.range(0, run.population().devices())
-            .mapToObj(device -> Protos.bytes(issuer.certify(cast.claims(device)).encode()))
-            .toList());
-    Library library = new Library(run, new Genesis(run, cast));
-    return new Stage(run, Script.of(run), cast, library, new RunClock(() -> 5_000_000_000L));
-  }
-
   @AfterEach
   void shutDown() {
-    Transport.shutDown(group);
+    worker.close();
   }
 
   private void show(Stamp id, Payload payload) {

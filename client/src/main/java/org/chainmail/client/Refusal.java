@@ -11,6 +11,7 @@ public enum Refusal {
   SUPERSEDED("it was queued in another copy of this device, which may have cancelled it"),
   NOT_A_MEMBER("you are not a member of this conversation"),
   NOT_AN_ADMIN("only an admin may do that"),
+  LAST_ADMIN("you are the only admin: make another member an admin first"),
   DEVICE_REVOKED("this device is revoked"),
   UNKNOWN_USER("it names a user who has no enrolled device"),
   TOO_MANY_MEMBERS("a conversation has " + Limits.MEMBERS + " members at most"),

@@ -64,16 +64,13 @@ final class Sealer {
       reject(send, refusalFor(fault));
       return;
     }
-    Set<UserId> strangers = Seats.usersAddedBy(control);
-    strangers.removeIf(before::isMember);
+    SeatCheck check = new SeatCheck(room.engine.user(), before, control, run.access());
     boolean closes =
         run.access().closings() > before.closings() && run.access().isMember(room.engine.user());
-    List<Certificate> devices =
-        closes || !strangers.isEmpty()
-            ? rekeyer.devicesOf(
-                closes || before.members().isEmpty() ? run.access().members().keySet() : strangers)
-            : List.of();
-    if (devices == null || !knowsAll(strangers, devices, send, control)) {
+    Set<UserId> wanted =
+        closes || before.members().isEmpty() ? run.access().members().keySet() : check.concerned();
+    List<Certificate> devices = wanted.isEmpty() ? List.of() : rekeyer.devicesOf(wanted);
+    if (devices == null || !passes(send, check.objection(devices))) {
       run.entries.clear();
       return;
     }
@@ -90,17 +87,13 @@ final class Sealer {
     }
   }
 
-  private boolean knowsAll(
-      Set<UserId> strangers, List<Certificate> devices, Outgoing send, Control control) {
-    devices.forEach(device -> strangers.remove(device.subject()));
-    boolean mustLand =
-        control instanceof Control.Found found
-            && (found.predecessor().isPresent() || ledger.isInherited(send));
-    if (strangers.isEmpty() || send.exposed() || mustLand) {
+  /** A send that has left passed this check then, and may land whatever is decided now. */
+  private boolean passes(Outgoing send, @Nullable Refusal objection) {
+    if (objection == null || send.exposed()) {
       return true;
     }
     if (rekeyer.lookUpAgain() > LOOKUPS_FOR_A_STRANGER) {
-      reject(send, Refusal.UNKNOWN_USER);
+      reject(send, objection);
     }
     return false;
   }

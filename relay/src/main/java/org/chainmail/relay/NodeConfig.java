@@ -1,15 +1,14 @@
 package org.chainmail.relay;
 
 import com.google.common.net.HostAndPort;
-import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.wire.Settings;
+import org.chainmail.wire.transport.Lobby;
 
 /**
  * A node's settings file. deploy/node.toml describes each setting.
@@ -80,10 +79,7 @@ public record NodeConfig(
   }
 
   private static int connectionsThatFit() {
-    long descriptors =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : Integer.MAX_VALUE;
+    long descriptors = Lobby.descriptorLimit();
     return Math.clamp(Math.max(descriptors / 2, descriptors - RESERVED_DESCRIPTORS), 1, 200_000);
   }
 }

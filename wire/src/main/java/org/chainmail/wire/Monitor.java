@@ -1,7 +1,5 @@
 package org.chainmail.wire;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -9,32 +7,73 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import org.chainmail.wire.transport.Transport;
 
 /**
  * A server's plain HTTP endpoint: {@code /metrics} for Prometheus, {@code /health} (200 while the
  * process answers) and {@code /ready} (200, or 503 and the reason). It shares no thread with the
  * message path, so it answers when that is stuck, and a scrape delays no message.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // The deadline covers a failed write or close.
 public final class Monitor implements AutoCloseable {
-  private static final String ONE_METRIC = "name=";
   private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
 
-  private final HttpServer server;
-  private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
+  static final int MOST_CONNECTIONS = 64;
 
-  private Monitor(HttpServer server) {
-    this.server = server;
+  /** From the connection's start to the end of its one answer. */
+  private static final Duration STAY = Duration.ofSeconds(10);
+
+  private final PrometheusMeterRegistry registry;
+  private final Supplier<Optional<String>> whyNotReady;
+  private final EventLoopGroup loop = Transport.newGroup("monitor", 1);
+
+  /** One at a time, and apart from the loop, so that a slow scrape delays no health check. */
+  private final ExecutorService scrapes =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(MOST_CONNECTIONS),
+          Thread.ofPlatform().daemon().name("scrape").factory(),
+          new ThreadPoolExecutor.DiscardOldestPolicy());
+
+  private int port;
+
+  private Monitor(PrometheusMeterRegistry registry, Supplier<Optional<String>> whyNotReady) {
+    this.registry = registry;
+    this.whyNotReady = whyNotReady;
   }
 
   /** A registry that already reports the process's CPU time, memory and descriptors. */
@@ -60,63 +99,102 @@ public final class Monitor implements AutoCloseable {
       PrometheusMeterRegistry registry,
       Supplier<Optional<String>> whyNotReady)
       throws IOException {
-    Monitor monitor;
+    return start(address, registry, whyNotReady, STAY);
+  }
+
+  static Monitor start(
+      InetSocketAddress address,
+      PrometheusMeterRegistry registry,
+      Supplier<Optional<String>> whyNotReady,
+      Duration stay)
+      throws IOException {
+    Monitor monitor = new Monitor(registry, whyNotReady);
     try {
-      monitor = new Monitor(HttpServer.create(address, 0));
+      monitor.listen(address, stay);
     } catch (IOException e) {
-      throw new IOException("cannot listen for metrics on " + address + ": " + e.getMessage(), e);
+      monitor.close();
+      throw new IOException("for metrics, " + e.getMessage(), e);
     }
-    monitor.server.createContext("/", exchange -> answer(exchange, registry, whyNotReady));
-    monitor.server.setExecutor(monitor.requests);
-    monitor.server.start();
     return monitor;
   }
 
+  private void listen(InetSocketAddress address, Duration stay) throws IOException {
+    ChannelInitializer<Channel> visit =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel socket) {
+            socket.pipeline().addLast(new HttpServerCodec(), new Visit());
+            Future<?> deadline =
+                loop.schedule(() -> socket.close(), stay.toMillis(), TimeUnit.MILLISECONDS);
+            socket.closeFuture().addListener(_ -> deadline.cancel(false));
+          }
+        };
+    Channel listener =
+        Transport.bind(Transport.server(loop, MOST_CONNECTIONS).childHandler(visit), address);
+    port = ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
   public int port() {
-    return server.getAddress().getPort();
+    return port;
   }
 
   @Override
   public void close() {
-    server.stop(0);
-    requests.shutdownNow();
+    scrapes.shutdownNow();
+    Transport.shutDown(loop);
   }
 
-  private static void answer(
-      HttpExchange exchange,
-      PrometheusMeterRegistry registry,
-      Supplier<Optional<String>> whyNotReady)
-      throws IOException {
-    try (exchange) {
-      switch (exchange.getRequestURI().getPath()) {
-        case "/metrics" ->
-            reply(exchange, 200, scrape(registry, exchange.getRequestURI().getQuery()));
-        case "/health" -> reply(exchange, 200, "ok\n");
-        case "/ready" -> {
-          Optional<String> problem = whyNotReady.get();
-          reply(exchange, problem.isEmpty() ? 200 : 503, problem.orElse("ready") + "\n");
-        }
-        default -> reply(exchange, 404, "try /metrics, /health or /ready\n");
+  /** Answers a connection's first request, and reads no more. */
+  private final class Visit extends SimpleChannelInboundHandler<HttpRequest> {
+    private boolean asked;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+      if (!asked) {
+        asked = true;
+        context.channel().config().setAutoRead(false);
+        answer(context.channel(), new QueryStringDecoder(request.uri()));
       }
     }
-  }
 
-  /** {@code ?name=...} reads one metric only, since some gauges walk a folder. */
-  private static String scrape(PrometheusMeterRegistry registry, @Nullable String query) {
-    return query != null && query.startsWith(ONE_METRIC)
-        ? registry.scrape("text/plain", Set.of(query.substring(ONE_METRIC.length())))
-        : registry.scrape();
-  }
-
-  private static void reply(HttpExchange exchange, int status, String text) throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(status, -1);
-      return;
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
     }
-    byte[] body = text.getBytes(StandardCharsets.UTF_8);
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
+  }
+
+  private void answer(Channel socket, QueryStringDecoder target) {
+    switch (target.path()) {
+      case "/metrics" -> {
+        List<String> names = target.parameters().getOrDefault("name", List.of());
+        scrapes.execute(() -> reply(socket, 200, socket.isOpen() ? scrape(names) : ""));
+      }
+      case "/health" -> reply(socket, 200, "ok\n");
+      case "/ready" -> {
+        Optional<String> problem = whyNotReady.get();
+        reply(socket, problem.isEmpty() ? 200 : 503, problem.orElse("ready") + "\n");
+      }
+      default -> reply(socket, 404, "try /metrics, /health or /ready\n");
+    }
+  }
+
+  /** {@code ?name=...} reads those metrics only, since some gauges walk a folder. */
+  private String scrape(List<String> names) {
+    return names.isEmpty() ? registry.scrape() : registry.scrape("text/plain", Set.copyOf(names));
+  }
+
+  private static void reply(Channel socket, int status, String text) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            Unpooled.copiedBuffer(text, StandardCharsets.UTF_8));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8");
+    HttpUtil.setContentLength(response, response.content().readableBytes());
+    HttpUtil.setKeepAlive(response, false);
+    socket.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
   }
 
   /** Not a number where the system does not say. */

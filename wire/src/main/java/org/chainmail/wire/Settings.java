@@ -32,6 +32,9 @@ public final class Settings {
     }
   }
 
+  /** Several times what a list of 1,000 peers takes. */
+  private static final int MOST_BYTES = 256 << 10;
+
   private final Path file;
   private final TomlTable table;
 
@@ -42,12 +45,20 @@ public final class Settings {
 
   /** Refuses any top-level setting or table that is not among {@code known}. */
   public static Settings load(Path file, String... known) throws IOException {
-    TomlParseResult parsed = Toml.parse(TextFiles.read(file));
+    TomlParseResult parsed = parse(file);
     if (parsed.hasErrors()) {
       TomlParseError error = parsed.errors().getFirst();
       throw new Mistake(file + ", line " + error.position().line() + ": " + error.getMessage());
     }
     return new Settings(file, parsed).allowOnly(known);
+  }
+
+  private static TomlParseResult parse(Path file) throws IOException {
+    try {
+      return Toml.parse(TextFiles.read(file, MOST_BYTES));
+    } catch (StackOverflowError e) { // The parser recurses, and has no limit of its own.
+      throw new Mistake(file + ": its arrays or tables are nested too deeply");
+    }
   }
 
   public Settings allowOnly(String... known) throws Mistake {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,29 @@ class SettingsTest {
     assertThatThrownBy(() -> load("port = 1\nport = 2")).hasMessageContaining("line 2");
     assertThatThrownBy(() -> load("[peers]\nn1 = 'host'").addressTable("peers"))
         .hasMessageContaining("line 2: 'n1' is wrong: \"host\" is not of the form host:port");
+  }
+
+  @Test
+  void aHugeFileIsRefusedByName() throws IOException {
+    Path file = folder.resolve("huge.toml");
+    try (RandomAccessFile sparse = new RandomAccessFile(file.toFile(), "rw")) {
+      sparse.setLength(3L << 30);
+    }
+    assertThatThrownBy(() -> Settings.load(file)).hasMessageContaining("huge.toml is too large");
+  }
+
+  @Test
+  void deepNestingOfAnyKindIsAMistake() {
+    int depth = 50_000;
+    for (String text :
+        List.of(
+            "port = " + "[".repeat(depth) + "]".repeat(depth),
+            "port = " + "[".repeat(depth),
+            "port = " + "{a=".repeat(depth) + "1" + "}".repeat(depth),
+            "port." + "a.".repeat(depth) + "a = 1",
+            "[port." + "a.".repeat(depth) + "a]")) {
+      assertThatThrownBy(() -> load(text).port("port")).isInstanceOf(Settings.Mistake.class);
+    }
   }
 
   private Settings load(String text) throws IOException {

@@ -24,6 +24,7 @@ import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.ServerName;
+import org.chainmail.wire.transport.Lobby;
 import org.chainmail.wire.transport.Tls;
 import org.chainmail.wire.transport.Transport;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,10 @@ public final class Links implements AutoCloseable {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 5;
+
+  /** Fewer than the descriptors that a node keeps free. A node that is dropped dials again. */
+  private static final int MOST_HANDSHAKES = 256;
+
   private static final Logger log = LoggerFactory.getLogger(Links.class);
 
   /** Called on the network thread, and must not block. */
@@ -80,7 +85,8 @@ public final class Links implements AutoCloseable {
   }
 
   public void listen(InetSocketAddress address) throws IOException {
-    Transport.bind(Transport.server(loop).childHandler(pipeline(serverTls, null)), address);
+    Transport.bind(
+        Transport.server(loop, MOST_HANDSHAKES).childHandler(pipeline(serverTls, null)), address);
     execute(this::tick);
   }
 
@@ -177,6 +183,7 @@ public final class Links implements AutoCloseable {
   }
 
   Link newLink(Channel channel, ServerName peer, boolean dialled) {
+    Lobby.admit(channel);
     return new Link(loop, channel, peer, dialled);
   }
 

@@ -8,7 +8,6 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The signature covers the server's name, so a server cannot pass a proof on to another.
  */
 final class Admission {
+  /** Of the connection and its frames. What is signed or stored has a version of its own. */
+  static final int VERSION = 2;
+
   static final String PATH = "/chainmail";
 
   /** The largest frame from a peer that has proved nothing. */
@@ -41,13 +43,13 @@ final class Admission {
   static byte[] newChallenge() {
     byte[] nonce = new byte[Hash.BYTES];
     RANDOM.nextBytes(nonce);
-    return new Encoder(1 + nonce.length).version().raw(nonce).toBytes();
+    return new Encoder(1 + nonce.length).u8(VERSION).raw(nonce).toBytes();
   }
 
   static byte[] prove(byte[] challenge, ServerName server, @Nullable Signer signer)
       throws Disconnect {
     requireVersion(challenge, "server");
-    Encoder out = new Encoder().version().bool(signer != null);
+    Encoder out = new Encoder().u8(VERSION).bool(signer != null);
     if (signer != null) {
       Hash digest = digest(challenge, server, signer.certificate());
       signer.certificate().write(out).raw(signer.sign(Purpose.ADMISSION, digest));
@@ -77,7 +79,7 @@ final class Admission {
 
   private record Proof(Certificate certificate, byte[] signature) {
     static Optional<Proof> read(Decoder in) {
-      in.version();
+      in.u8(); // The version, which has been checked.
       return in.bool()
           ? Optional.of(new Proof(Certificate.read(in), in.raw(Ed25519.SIGNATURE_BYTES)))
           : Optional.empty();
@@ -90,11 +92,11 @@ final class Admission {
   }
 
   private static void requireVersion(byte[] frame, String sender) throws Disconnect {
-    if (frame.length > 0 && frame[0] != Limits.FORMAT_VERSION) {
+    if (frame.length > 0 && frame[0] != VERSION) {
       throw new Disconnect(
           Disconnect.Reason.UNKNOWN_VERSION,
-          "the %s speaks protocol version %d, and its peer speaks %d"
-              .formatted(sender, Byte.toUnsignedInt(frame[0]), Limits.FORMAT_VERSION));
+          "the %s speaks protocol version %d, and its peer speaks %d: upgrade the older one"
+              .formatted(sender, Byte.toUnsignedInt(frame[0]), VERSION));
     }
   }
 }

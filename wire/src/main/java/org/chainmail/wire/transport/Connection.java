@@ -177,7 +177,8 @@ public final class Connection {
     deadline = channel.eventLoop().schedule(expire, limit.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  private void closeNow(Disconnect why) {
+  /** On the event loop, and outside any call to the handler. */
+  void closeNow(Disconnect why) {
     if (closed) {
       return;
     }

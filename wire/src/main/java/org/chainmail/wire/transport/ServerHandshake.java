@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.nio.charset.StandardCharsets;
@@ -40,13 +39,20 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
   private final ServerName name;
   private final Trust trust;
   private final Gate gate;
+  private final UnfinishedMessages unfinished;
   private final byte[] challenge = Admission.newChallenge();
 
-  ServerHandshake(Connection connection, ServerName name, Trust trust, Gate gate) {
+  ServerHandshake(
+      Connection connection,
+      ServerName name,
+      Trust trust,
+      Gate gate,
+      UnfinishedMessages unfinished) {
     this.connection = connection;
     this.name = name;
     this.trust = trust;
     this.gate = gate;
+    this.unfinished = unfinished;
   }
 
   void install() {
@@ -74,6 +80,7 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
     context
         .pipeline()
         .replace(this, null, new WebSocketFrameAggregator(Admission.UNADMITTED_FRAME_BYTES));
+    MeteredDecoder.install(connection, Admission.UNADMITTED_FRAME_BYTES, unfinished);
   }
 
   @Override
@@ -85,6 +92,7 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
         peer.isPresent() ? gate.admit(connection, peer.get()) : gate.admitGuest(connection);
     connection.handOver(handler);
     if (peer.isPresent()) {
+      Lobby.admit(connection.channel());
       allowLargeFrames(connection.channel().pipeline());
     } else {
       connection.closeAfter(GUEST_STAY, "the guest stayed");
@@ -98,13 +106,10 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
     LOG.debug("Did not admit {}: {}", connection.channel().remoteAddress(), why.detail());
   }
 
-  private static void allowLargeFrames(ChannelPipeline pipeline) {
+  private void allowLargeFrames(ChannelPipeline pipeline) {
     pipeline.replace(
         WebSocketFrameAggregator.class, null, new WebSocketFrameAggregator(Limits.FRAME_BYTES));
-    pipeline.replace(
-        WebSocket13FrameDecoder.class,
-        null,
-        new WebSocket13FrameDecoder(Connection.decoderConfig(true, Limits.FRAME_BYTES)));
+    MeteredDecoder.install(connection, Limits.FRAME_BYTES, unfinished);
   }
 
   private FullHttpResponse notFound() {

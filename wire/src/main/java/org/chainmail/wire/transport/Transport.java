@@ -68,11 +68,13 @@ public final class Transport {
         .option(ChannelOption.TCP_NODELAY, true);
   }
 
-  public static ServerBootstrap server(EventLoopGroup group) {
+  /** Keeps at most so many sockets that have not been {@linkplain Lobby#admit admitted}. */
+  public static ServerBootstrap server(EventLoopGroup group, int mostStrangers) {
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(group)
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .handler(new Lobby(mostStrangers))
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)

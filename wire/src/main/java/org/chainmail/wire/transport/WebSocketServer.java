@@ -15,6 +15,9 @@ import org.chainmail.wire.identity.TlsCredentials;
 
 /** Accepts TLS WebSockets from peers that prove a certified key, and hands them to a gate. */
 public final class WebSocketServer implements AutoCloseable {
+  /** Room for a whole node's devices to return at once. */
+  private static final int MOST_HANDSHAKES = 16_384;
+
   private final ChannelGroup connections;
   private final Channel listener;
 
@@ -28,6 +31,7 @@ public final class WebSocketServer implements AutoCloseable {
       throws IOException {
     Tls tls = Tls.server(credentials);
     ServerName name = credentials.get().name();
+    UnfinishedMessages unfinished = new UnfinishedMessages();
     ChannelGroup accepted = new DefaultChannelGroup(group.next(), true);
     ChannelInitializer<Channel> initializer =
         new ChannelInitializer<>() {
@@ -35,11 +39,12 @@ public final class WebSocketServer implements AutoCloseable {
           protected void initChannel(Channel channel) {
             accepted.add(channel);
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-            new ServerHandshake(new Connection(channel), name, trust, gate).install();
+            new ServerHandshake(new Connection(channel), name, trust, gate, unfinished).install();
           }
         };
     connections = accepted;
-    listener = Transport.bind(Transport.server(group).childHandler(initializer), address);
+    listener =
+        Transport.bind(Transport.server(group, MOST_HANDSHAKES).childHandler(initializer), address);
   }
 
   /** Port 0 picks a free one. The caller keeps the group, and shuts it down after this. */

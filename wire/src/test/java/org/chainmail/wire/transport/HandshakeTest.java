@@ -90,7 +90,12 @@ class HandshakeTest {
         (_, _) -> {
           throw new AssertionError("nobody has proved a key");
         };
-    new ServerHandshake(new Connection(channel), relay.tls().name(), relay.trust(), nobody)
+    new ServerHandshake(
+            new Connection(channel),
+            relay.tls().name(),
+            relay.trust(),
+            nobody,
+            new UnfinishedMessages())
         .install();
     return channel;
   }

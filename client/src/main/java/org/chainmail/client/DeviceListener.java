@@ -8,10 +8,20 @@ import org.chainmail.protocol.Receipt;
  * what they report is on disk. They may call the library, but must not block or wait for it.
  */
 public interface DeviceListener {
+  /** How many entries a device goes back for those that it missed before it met a conversation. */
+  int LOOK_BACK = 10_000;
+
   /** Each new message once, in chain order, this device's own included. */
   default void onMessage(Message message) {}
 
   default void onMembershipChange(MembershipChange change) {}
+
+  /**
+   * These entries came after the user's admission and will not be announced. The device met the
+   * conversation more than {@link #LOOK_BACK} entries after them, or the relay did not supply them.
+   * {@link Conversation#from} can still read them.
+   */
+  default void onGap(ConversationId conversation, long from, long through) {}
 
   /** A send was saved or refused, even one from before a restart. */
   default void onSettled(ConversationId conversation, SendId send, Outcome outcome) {}

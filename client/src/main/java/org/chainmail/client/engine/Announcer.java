@@ -5,17 +5,22 @@ import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.StoredEntry;
-import org.chainmail.client.store.View;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
+import org.jspecify.annotations.Nullable;
 
-/** Shows verified entries to listeners, in order, holding back those whose key is on its way. */
+/**
+ * Shows verified entries to readers and tells listeners of them, in order, holding back those whose
+ * key is on its way. After a join, readers get the newest entries at once, while listeners wait for
+ * the {@link Arrears} that come before them.
+ */
 final class Announcer {
   private static final int ENTRIES_PER_STEP = 4096;
 
   private final Room room;
   private List<StoredEntry> justVerified = List.of();
+  private @Nullable Arrears arrears;
   private boolean backlog;
 
   Announcer(Room room) {
@@ -32,21 +37,47 @@ final class Announcer {
   }
 
   boolean advance() {
-    View view = room.view();
-    Listeners listeners = room.engine.listeners;
-    long told =
-        Math.max(listeners.toldThrough(room.id, view.shown()), view.origin().joined().size() - 1);
-    long through = Math.min(view.head().index(), told + ENTRIES_PER_STEP);
     backlog = false;
-    if (told >= through) {
-      justVerified = List.of();
-      return false;
+    long told = room.engine.listeners.toldThrough(room.id, room.view().shown());
+    long checkpoint = room.view().origin().joined().size() - 1;
+    if (told < checkpoint) {
+      arrears = new Arrears(room, checkpoint);
+      told = checkpoint;
     }
-    Items items = listeners.isEmpty() ? null : new Items(room);
-    for (StoredEntry stored : entries(told + 1, through)) {
-      if (stored.index() > view.shown() && awaitsKey(stored.entry(), view.keyring())) {
-        through = stored.index() - 1;
-        break;
+    long shown = room.view().shown();
+    long through = pass(told + 1, room.view().head().index(), shown, arrears == null);
+    justVerified = List.of();
+    room.engine.listeners.setToldThrough(room.id, through);
+    if (through > shown) {
+      room.put(room.view().withShown(through));
+    } else if (through > told) {
+      room.markChanged();
+    }
+    if (arrears != null && arrears.areAtHand()) {
+      arrears.onToldThrough(pass(arrears.next(), through, -1, true));
+      arrears = arrears.next() > through ? null : arrears;
+    }
+    if (backlog) {
+      room.wakeup().in(0);
+    }
+    return backlog || arrears != null;
+  }
+
+  /**
+   * Goes through a step's worth of entries, and gives the last that it got past.
+   *
+   * @param released the last index that has already been let through without its key
+   */
+  private long pass(long from, long last, long released, boolean telling) {
+    long through = Math.min(last, from + ENTRIES_PER_STEP - 1);
+    if (through < from) {
+      return from - 1;
+    }
+    Listeners listeners = room.engine.listeners;
+    Items items = telling && !listeners.isEmpty() ? new Items(room) : null;
+    for (StoredEntry stored : entries(from, through)) {
+      if (stored.index() > released && awaitsKey(stored.entry(), room.view().keyring())) {
+        return stored.index() - 1;
       }
       switch (items == null ? null : items.of(stored)) {
         case Message message -> listeners.tell(listener -> listener.onMessage(message));
@@ -55,18 +86,8 @@ final class Announcer {
         case null -> {}
       }
     }
-    justVerified = List.of();
-    listeners.setToldThrough(room.id, through);
-    if (through > view.shown()) {
-      room.put(view.withShown(through));
-    } else if (through > told) {
-      room.markChanged();
-    }
-    backlog = through == told + ENTRIES_PER_STEP;
-    if (backlog) {
-      room.wakeup().in(0);
-    }
-    return backlog;
+    backlog |= through < last;
+    return through;
   }
 
   /** A device with no key at all has nothing to show, so it waits for as long as that takes. */

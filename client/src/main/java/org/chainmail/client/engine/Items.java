@@ -99,7 +99,7 @@ final class Items {
         return another > seen;
       }
       if (!lookFurtherBack(seen + 1)) {
-        return true; // The device lacks what its author missed, and to warn is the safe side.
+        return false; // The device lacks the rest, and a guess would mark a whole feed.
       }
     }
   }

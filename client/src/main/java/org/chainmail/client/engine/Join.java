@@ -243,8 +243,7 @@ final class Join {
     room.engine.store.put(room.id, result.older());
     Keyring keyring = Epochs.afterJoining(view.keyring(), start.access(), room.engine.wallMillis());
     room.put(
-        view.withShown(checkpoint)
-            .with(origin)
+        view.with(origin)
             .with(view.standing().withProvisional(true))
             .with(Epochs.afterOlder(keyring, result.older())));
     room.intake.accept(result.newer(), receipt);

@@ -51,9 +51,9 @@ class JoinTest {
     hospital.enrol("ben");
     Conversation ward = found(founder);
     saved(ward.changeMembers(List.of(), List.of(new Control.Seat(writer.user(), true))));
-    saved(ward.add(hospital.user("ben")));
     saved(ward.leave());
     List<String> history = fill(writer.conversation(ward.id()), 3130);
+    saved(writer.conversation(ward.id()).add(hospital.user("ben")));
 
     DeviceFolder.create(home, hospital.enrol("ben"));
     Device tablet = hospital.open(Device.at(home));
@@ -92,7 +92,8 @@ class JoinTest {
     bens.close();
     Device anns = hospital.open(withoutWitness(hospital.enrol("ann")), new MemoryStore());
     saved(anns.conversation(chat.id()).send("from my other device"));
-    assertThat(get(anns.conversation(chat.id()).summary()).oldest()).isPositive();
+    assertThat(get(anns.conversation(chat.id()).summary()).status().checkpointSigners())
+        .isNotEmpty();
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeSpec;
+import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.lab.cluster.ClusterAdmin;
 import org.chainmail.lab.cluster.ClusterException;
 import org.chainmail.lab.cluster.LocalCluster;
@@ -110,7 +111,20 @@ final class ClusterCommands {
             }
           };
       session.send(ClusterCommand.newBuilder().setAddNode(node));
-      return showWhen(session, limit, status -> status.getSettled() && has(status, node.getName()));
+      int exit = showWhen(session, limit, status -> status.getPlaced() && isUp(status, node));
+      for (NodeStatus other : session.status().getNodesList()) {
+        if (!other.getUp() && !other.getSpec().equals(node)) {
+          tell(
+              "%1$s is down. If it is gone for good, 'chainmail cluster drain %1$s' replaces it now."
+                  .formatted(other.getSpec().getName()));
+        }
+      }
+      return exit;
+    }
+
+    private static boolean isUp(ClusterStatus status, NodeSpec node) {
+      return status.getNodesList().stream()
+          .anyMatch(member -> member.getUp() && member.getSpec().equals(node));
     }
 
     private NodeSpec startLocal(LocalCluster cluster) throws IOException {

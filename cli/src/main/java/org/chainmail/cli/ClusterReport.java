@@ -25,13 +25,28 @@ import org.chainmail.lab.cluster.Server;
  * A cluster's status, for people and for scripts.
  *
  * @param servers those in the cluster's folder, if the command was given one
+ * @param problems why each of those that runs and serves nobody does not, by name
  */
-record ClusterReport(ClusterStatus status, List<Server> servers) {
+record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, String> problems) {
+  ClusterReport(ClusterStatus status, List<Server> servers) {
+    this(status, servers, problemsOf(servers));
+  }
+
+  private static Map<String, String> problemsOf(List<Server> servers) {
+    Map<String, String> problems = new LinkedHashMap<>();
+    for (Server server : servers) {
+      if (server.isUp()) {
+        server.whyNotReady().ifPresent(reason -> problems.put(server.name(), reason));
+      }
+    }
+    return problems;
+  }
+
   private record Node(NodeSpec spec, boolean up, String state, Optional<Server> local) {}
 
   JsonObject json() {
     return new JsonObject()
-        .put("nodes", nodes().stream().map(ClusterReport::json).toList())
+        .put("nodes", nodes().stream().map(this::json).toList())
         .put("shards", status.getShardsList().stream().map(ClusterReport::json).toList())
         .put(
             "services",
@@ -39,7 +54,8 @@ record ClusterReport(ClusterStatus status, List<Server> servers) {
                 .map(
                     server ->
                         process(new JsonObject().put("id", server.name()), Optional.of(server))
-                            .put("up", server.isUp()))
+                            .put("up", server.isUp())
+                            .put("problem", problems.get(server.name())))
                 .toList())
         .put("ready", status.getReady())
         .put("settled", status.getSettled());
@@ -64,7 +80,15 @@ record ClusterReport(ClusterStatus status, List<Server> servers) {
     services()
         .forEach(
             s ->
-                nodes.add(s.name(), s.isUp() ? "up" : "DOWN", "", "", s.address(), "", "", pid(s)));
+                nodes.add(
+                    s.name(),
+                    s.isUp() ? running(s.name()) : "DOWN",
+                    "",
+                    "",
+                    s.address(),
+                    "",
+                    "",
+                    pid(s)));
     Table shards = new Table("SHARD", "LEADER", "REPLICAS", "NOTE");
     for (ShardStatus shard : status.getShardsList()) {
       shards.add(
@@ -74,6 +98,10 @@ record ClusterReport(ClusterStatus status, List<Server> servers) {
           note(shard));
     }
     return verdict() + "\n\n" + nodes + (status.getShardsCount() == 0 ? "" : "\n\n" + shards);
+  }
+
+  private String running(String server) {
+    return problems.containsKey(server) ? "NOT READY" : "up";
   }
 
   private String note(ShardStatus shard) {
@@ -129,6 +157,11 @@ record ClusterReport(ClusterStatus status, List<Server> servers) {
             .filter(server -> !server.isUp())
             .map(server -> " " + server + " is DOWN.")
             .collect(joining());
+    String idle =
+        problems.entrySet().stream()
+            .map(
+                problem -> " %s serves nobody: %s.".formatted(problem.getKey(), problem.getValue()))
+            .collect(joining());
     long exposed = count(shard -> zoneWithMajority(shard).isPresent());
     String zones =
         exposed == 0
@@ -136,7 +169,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers) {
             : " %d of %d shards would not survive the loss of a zone."
                 .formatted(exposed, status.getShardsCount());
     return "%s (as %s sees it).%s%s%s"
-        .formatted(health, status.getReportedBy(), zones, placement, stopped);
+        .formatted(health, status.getReportedBy(), zones, placement, stopped + idle);
   }
 
   /** Why a cluster that serves has not settled. */
@@ -177,7 +210,8 @@ record ClusterReport(ClusterStatus status, List<Server> servers) {
       Optional<Server> local =
           Optional.ofNullable(folder.remove(member.getSpec().getName())).filter(Server::isLocal);
       boolean up = local.map(Server::isUp).orElse(member.getUp());
-      String state = !up ? "DOWN" : member.getUp() ? "up" : "UNREACHABLE";
+      String state =
+          !up ? "DOWN" : member.getUp() ? running(member.getSpec().getName()) : "UNREACHABLE";
       nodes.add(
           new Node(
               member.getSpec(), up, state + (member.getDraining() ? ", draining" : ""), local));
@@ -229,9 +263,10 @@ record ClusterReport(ClusterStatus status, List<Server> servers) {
     return server.pid().stream().mapToObj(Long::toString).findAny().orElse("");
   }
 
-  private static JsonObject json(Node node) {
+  private JsonObject json(Node node) {
     return process(new JsonObject().put("id", node.spec.getName()), node.local)
         .put("up", node.up)
+        .put("problem", problems.get(node.spec.getName()))
         .put("zone", node.spec.getZone())
         .put("job", job(node))
         .put("host", node.spec.getHost())

@@ -2,6 +2,8 @@ package org.chainmail.cli;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.lab.cluster.ClusterPlan;
 import org.chainmail.lab.cluster.LocalCluster;
 import org.chainmail.lab.cluster.Server;
@@ -19,14 +21,18 @@ final class ProcessCommands {
   abstract static class OnServer extends Action {
     @Mixin DirOption dir;
 
-    final int show(Server server) {
+    final void show(Server server, Optional<String> problem) {
+      String state =
+          problem
+              .map(reason -> " runs, but serves nobody yet: " + reason + ".")
+              .orElse(server.isUp() ? " is up." : " is down.");
       print(
-          server + (server.isUp() ? " is up." : " is down."),
+          server + state,
           new JsonObject()
               .put("id", server.name())
               .put("pid", server.pid().stream().boxed().findAny().orElse(null))
-              .put("up", server.isUp()));
-      return Exit.DONE;
+              .put("up", server.isUp())
+              .put("problem", problem.orElse(null)));
     }
   }
 
@@ -38,8 +44,14 @@ final class ProcessCommands {
     @Override
     public Integer call() throws IOException {
       LocalCluster cluster = dir.open();
-      cluster.start(List.of(cluster.server(name)));
-      return show(cluster.server(name));
+      Server server = cluster.server(name);
+      cluster.start(List.of(server));
+      Optional<String> problem = cluster.awaitServing(server);
+      show(server, problem);
+      // Nodes that are started one by one cannot serve until a majority have been.
+      boolean awaitsOtherNodes =
+          server.kind() == Server.Kind.NODE && !cluster.nodes().stream().allMatch(Server::isUp);
+      return problem.isEmpty() || awaitsOtherNodes ? Exit.DONE : Exit.PENDING;
     }
   }
 
@@ -52,7 +64,8 @@ final class ProcessCommands {
     public Integer call() throws IOException {
       Server server = dir.open().server(name);
       server.stop();
-      return show(server);
+      show(server, Optional.empty());
+      return Exit.DONE;
     }
   }
 
@@ -61,12 +74,19 @@ final class ProcessCommands {
     @Override
     public Integer call() throws IOException {
       LocalCluster cluster = dir.open();
+      for (NodeStatus member : cluster.status().getNodesList()) {
+        if (!cluster.server(member.getSpec().getName()).isUp()) {
+          throw new CommandFailure(
+              "%s is down, so restarting another node would stop their shards. Start or drain it first."
+                  .formatted(member.getSpec().getName()));
+        }
+      }
       cluster.awaitSettled();
       for (Server node : cluster.nodes().stream().filter(Server::isUp).toList()) {
         node.stop();
         cluster.start(List.of(node));
         cluster.awaitSettled();
-        show(node);
+        show(node, cluster.awaitServing(node));
       }
       return Exit.DONE;
     }

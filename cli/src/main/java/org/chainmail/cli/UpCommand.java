@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.chainmail.lab.cluster.ClusterException;
 import org.chainmail.lab.cluster.ClusterPlan;
 import org.chainmail.lab.cluster.LocalCluster;
@@ -83,6 +84,7 @@ final class UpCommand extends Action {
       if (host == null) {
         cluster.init();
         cluster.awaitReady();
+        own.forEach(server -> requireServing(cluster, server));
       }
     } catch (ClusterException e) {
       down.forEach(Server::kill);
@@ -94,6 +96,14 @@ final class UpCommand extends Action {
           "Started. Once every host has, run 'chainmail cluster init' on any one of them.", ready);
     } else {
       welcome(cluster, ready);
+    }
+  }
+
+  private static void requireServing(LocalCluster cluster, Server server) {
+    Optional<String> problem = cluster.awaitServing(server);
+    if (problem.isPresent()) {
+      throw new ClusterException(
+          "%s serves nobody: %s. See %s.".formatted(server, problem.get(), server.log()));
     }
   }
 

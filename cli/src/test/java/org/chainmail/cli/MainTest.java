@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mistakes that need no cluster. Each gets its exit status, its cause, and no stack trace. */
 class MainTest {
@@ -40,6 +41,8 @@ class MainTest {
           up --dir HERE --nodes 0                | 1 | 1 to 1000 nodes, not 0
           up --dir HERE --nodes 3 --replicas 5   | 1 | no more replicas than its 3 nodes
           up --dir HERE --nodes 4 --stores 2 --replicas 3 | 1 | than its 2 nodes that store
+          up --dir HERE --shards 65              | 1 | can carry at most 64 shards
+          cluster create --dir HERE --shards 65  | 1 | can carry at most 64 shards
           up --dir HERE --port 65530             | 1 | would pass 65535
           node HERE/none.toml                    | 1 | there is no file at
           """)
@@ -47,6 +50,14 @@ class MainTest {
     assertThat(run(words)).isEqualTo(status);
     assertThat(err.toString()).contains(message).doesNotContain("Exception");
     assertThat(out.toString()).isEmpty();
+    assertThat(folder.resolve("cluster.json")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"authority", "node", "witness"})
+  void aUnitKeepsItsDataFromOtherUsers(String server) throws IOException {
+    assertThat(Files.readAllLines(Path.of("../deploy/chainmail-" + server + ".service")))
+        .contains("StateDirectoryMode=0700", "UMask=0077");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.chainmail.consensus;
 
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.consensus.admin.ShardStatus;
@@ -37,7 +38,12 @@ final class StatusView {
             && status.getShardsList().stream().noneMatch(shard -> shard.getLeader().isEmpty())
             && status.getNodesList().stream()
                 .anyMatch(node -> node.getUp() && Groups.takesDevices(node.getSpec()));
-    return status.setReady(ready).setSettled(ready && isSettled(map, reports)).build();
+    boolean placed = ready && isPlaced(map, reports);
+    return status
+        .setReady(ready)
+        .setPlaced(placed)
+        .setSettled(placed && isWell(map, reports, _ -> true))
+        .build();
   }
 
   private static ShardStatus shard(int shard, Placement placement, Reports reports) {
@@ -53,16 +59,23 @@ final class StatusView {
     return status.build();
   }
 
-  private static boolean isSettled(ClusterMap map, Reports reports) {
+  private static boolean isPlaced(ClusterMap map, Reports reports) {
     return reports.leader(Groups.META).isPresent()
-        && Groups.nodeNames(map).stream()
+        && isWell(map, reports, reports::isUp)
+        && map.getGroupsMap().values().stream().noneMatch(Groups::isMoving)
+        && Planner.next(map, reports, _ -> Duration.ZERO).equals(map);
+  }
+
+  /** Whether each of the chosen nodes has this map, and all its replicas serve. */
+  private static boolean isWell(ClusterMap map, Reports reports, Predicate<String> chosen) {
+    return Groups.nodeNames(map).stream()
+            .filter(chosen)
             .allMatch(node -> reports.of(node).getMapVersion() == map.getVersion())
         && map.getGroupsMap().entrySet().stream()
             .allMatch(
                 group ->
-                    !Groups.isMoving(group.getValue())
-                        && group.getValue().getVotersList().stream()
-                            .allMatch(node -> reports.serves(node, group.getKey())))
-        && Planner.next(map, reports, _ -> Duration.ZERO).equals(map);
+                    group.getValue().getVotersList().stream()
+                        .filter(chosen)
+                        .allMatch(node -> reports.serves(node, group.getKey())));
   }
 }

@@ -61,10 +61,11 @@ public final class Disk {
     return (int) crc.getValue();
   }
 
+  /** A new folder is its owner's alone, since it will show who talks to whom. */
   public static void createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createFolder(parent(folder));
-      Files.createDirectories(folder);
+      PrivateFiles.createFolder(folder);
       PrivateFiles.syncFolder(parent(folder));
     }
   }

@@ -12,7 +12,10 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.admin.NodeSpec;
+import org.chainmail.consensus.link.RefusedException;
+import org.chainmail.consensus.placement.MapEdits;
 import org.chainmail.wire.Ports;
 
 /** Which servers a cluster's folder holds, and where they listen. Kept in {@value #FILE}. */
@@ -49,6 +52,17 @@ record Layout(int version, int shards, int replicas, String nodeSettings, List<P
     String address() {
       return host + ":" + port;
     }
+
+    NodeSpec spec() {
+      return NodeSpec.newBuilder()
+          .setName(name)
+          .setHost(host)
+          .setDevicePort(port)
+          .setPeerPort(peerPort())
+          .setZone(zone)
+          .setJob(job)
+          .build();
+    }
   }
 
   static Layout of(ClusterPlan plan) {
@@ -79,6 +93,18 @@ record Layout(int version, int shards, int replicas, String nodeSettings, List<P
 
   List<Place> all(Server.Kind kind) {
     return places.stream().filter(place -> place.kind == kind).toList();
+  }
+
+  /** The command that creates the shards, checked by the rule that the nodes will apply to it. */
+  Init init() {
+    Init.Builder init = Init.newBuilder().setShards(shards).setReplicas(replicas);
+    all(Server.Kind.NODE).forEach(node -> init.addNodes(node.spec()));
+    try {
+      var _ = MapEdits.found(init.build());
+    } catch (RefusedException e) {
+      throw new ClusterException("That cluster cannot be created: " + e.getMessage() + ".", e);
+    }
+    return init.build();
   }
 
   Place authority() {

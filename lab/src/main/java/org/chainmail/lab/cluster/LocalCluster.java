@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -17,17 +18,18 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.chainmail.authority.Authority;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
-import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.identity.PrivateFiles;
 import org.chainmail.wire.identity.TrustAnchor;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Generous, because many JVMs may be starting on few cores. */
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
 
+  private static final Duration SERVE_LIMIT = Duration.ofMinutes(1);
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(3);
   private static final Duration COMMAND_LIMIT = Duration.ofSeconds(30);
   private static final Duration INVITATION_LIFETIME = Duration.ofHours(1);
@@ -71,6 +74,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new ClusterException(dir + " already holds a cluster.");
     }
     Layout layout = Layout.of(plan);
+    var _ = layout.init();
     LocalCluster cluster = new LocalCluster(Files.createDirectories(dir), layout);
     cluster.servers.stream().filter(Server::isLocal).forEach(Server::requireFreePorts);
     try (Authority authority = Authority.create(cluster.authorityFolder())) {
@@ -165,10 +169,22 @@ public final class LocalCluster implements AutoCloseable {
     if (Files.exists(marker)) {
       return;
     }
-    Init.Builder init = Init.newBuilder().setShards(layout.shards()).setReplicas(layout.replicas());
-    nodes().forEach(node -> init.addNodes(specOf(node)));
-    await(ClusterCommand.newBuilder().setInit(init).build(), "be created", _ -> true);
+    await(ClusterCommand.newBuilder().setInit(layout.init()).build(), "be created", _ -> true);
     Files.writeString(marker, "");
+  }
+
+  /**
+   * Waits until a running server can do its job, and otherwise gives its reason. Waiting is short
+   * while a server that it may need is down.
+   */
+  public Optional<String> awaitServing(Server server) {
+    boolean othersAreUp =
+        Stream.concat(Stream.of(authorityServer()), all(server.kind()).stream())
+            .allMatch(Server::isUp);
+    Duration limit = othersAreUp ? SERVE_LIMIT : STATUS_LIMIT;
+    return Waiting.until(limit, () -> server.requireUp() && server.whyNotReady().isEmpty())
+        ? Optional.empty()
+        : server.whyNotReady();
   }
 
   /** Waits until every shard has a leader. */
@@ -228,14 +244,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** What {@code add_node} needs to know about a node. */
   public static NodeSpec specOf(Server node) {
-    return NodeSpec.newBuilder()
-        .setName(node.name())
-        .setHost(node.host())
-        .setDevicePort(node.port())
-        .setPeerPort(node.peerPort())
-        .setZone(node.zone())
-        .setJob(node.job())
-        .build();
+    return node.place().spec();
   }
 
   /** Nodes on this machine that are running, and all nodes elsewhere. */
@@ -301,7 +310,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void layOut(Server server, Certifier issuer) throws IOException {
-    Files.createDirectories(server.dataDir());
+    PrivateFiles.createFolder(server.dataDir());
     Files.writeString(server.config(), Configs.of(server.place(), layout));
     switch (server.kind()) {
       case AUTHORITY -> {}

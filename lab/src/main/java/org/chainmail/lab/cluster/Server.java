@@ -1,15 +1,21 @@
 package org.chainmail.lab.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.wire.Ports;
@@ -18,6 +24,7 @@ import org.chainmail.wire.Ports;
 public final class Server {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int ANSWER_TIMEOUT_MILLIS = 3000;
 
   /** What a server runs. */
   public enum Kind {
@@ -107,6 +114,21 @@ public final class Server {
 
   public boolean isUp() {
     return process.handle().isPresent();
+  }
+
+  /** The server's own word on why it cannot do its job. A process may run and serve nobody. */
+  public Optional<String> whyNotReady() {
+    try {
+      URI ready = URI.create("http://" + HostAndPort.fromParts(host(), metricsPort()) + "/ready");
+      HttpURLConnection http = (HttpURLConnection) ready.toURL().openConnection(Proxy.NO_PROXY);
+      http.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+      http.setReadTimeout(ANSWER_TIMEOUT_MILLIS);
+      return http.getResponseCode() == HttpURLConnection.HTTP_OK
+          ? Optional.empty()
+          : Optional.of(new String(http.getErrorStream().readAllBytes(), UTF_8).strip());
+    } catch (IOException e) {
+      return Optional.of("it does not answer on port " + metricsPort());
+    }
   }
 
   /** Since the process started. Zero while it is down. */

@@ -1,0 +1,44 @@
+package org.chainmail.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.chainmail.lab.cluster.LocalCluster;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's commands on a cluster that is not well end promptly, and say what is so. */
+@Tag("release")
+class RepairIT {
+  @Test
+  void commandsSayWhatServesAndDoNotWaitForTheDead(@TempDir Path folder) throws IOException {
+    try (Ward ward = new Ward(folder)) {
+      ward.up();
+      ward.onCluster("cluster", "stop", "authority").succeeds();
+      ward.onCluster("cluster", "stop", "w1").succeeds();
+      LocalCluster.open(ward.dir()).server("w1").wipe();
+      assertThat(ward.onCluster("cluster", "start", "w1").exitsWith(Exit.PENDING).out())
+          .contains("w1 runs, but serves nobody yet", "directory");
+      assertThat(ward.onCluster("cluster", "status").succeeds().out())
+          .contains("w1 serves nobody", "NOT READY");
+      ward.onCluster("cluster", "start", "authority").succeeds();
+      assertThat(ward.onCluster("cluster", "start", "w1").succeeds().out()).contains("w1 is up");
+
+      Path backup = folder.resolve("backup");
+      ward.onCluster("cluster", "backup", "n1", backup.toString()).succeeds();
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+          .isEqualTo("rwx------");
+
+      ward.kill("n3");
+      assertThat(ward.onCluster("cluster", "restart").exitsWith(Exit.ERROR).err())
+          .contains("n3 is down");
+      assertThat(ward.onCluster("cluster", "add").succeeds().err()).contains("cluster drain n3");
+      ward.onCluster("cluster", "drain", "n3").succeeds();
+      ward.onCluster("cluster", "status", "--settled=120").succeeds();
+    }
+  }
+}

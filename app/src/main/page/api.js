@@ -1,17 +1,9 @@
-// Every call to the device's process. The token comes in the link's fragment, which a browser
-// never sends, and goes out in a header, which no other origin can make it send.
+// Every call to the device's process.
 
-function takeToken() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (given) {
-    sessionStorage.setItem("token", given);
-    history.replaceState(null, "", "/");
-  }
-  return sessionStorage.getItem("token") ?? "";
-}
+import { keepRenewalKey, renewToken, token } from "./token.js";
 
-let token = takeToken();
-addEventListener("hashchange", () => (token = takeToken()));
+/** A request can outlive its page only if it is under 64 KiB. */
+const KEEPALIVE_CHARS = 20_000;
 
 export class ApiError extends Error {
   /** @param {number} status @param {string} message */
@@ -21,16 +13,31 @@ export class ApiError extends Error {
   }
 }
 
+/** Once the process has gone, anything may have taken its port, and must not be sent a message. */
+let connected = false;
+
+const notRunning = () => new ApiError(0, "Chainmail is not running on this device.");
+
 /** @param {string} path @param {RequestInit} [options] */
 async function call(path, options) {
+  if (!connected) throw notRunning();
   const headers = { Authorization: `Bearer ${token}` };
-  const response = await fetch(`/api/${path}`, { ...options, headers }).catch((error) => {
-    throw options?.signal?.aborted
-      ? error
-      : new ApiError(0, "Chainmail is not running on this device.");
+  const response = await fetch(`/api/${path}`, { ...options, headers }).catch(() => {
+    throw notRunning();
   });
   if (!response.ok) throw new ApiError(response.status, await response.text());
   return response;
+}
+
+/** Comes before any other call, and again whenever the updates have ended. */
+export async function connect() {
+  if (!(await renewToken())) throw new ApiError(401, "This link no longer works.");
+  connected = true;
+  await keepRenewalKey(await (await call("renewal-key")).arrayBuffer());
+}
+
+export function disconnect() {
+  connected = false;
 }
 
 /** @param {Record<string, string | number>} values */
@@ -56,7 +63,21 @@ export async function* updates() {
   }
 }
 
+/** @param {Response} response @param {(bytes: number) => void} onProgress */
+async function bytesOf({ body }, onProgress) {
+  const reader = body?.getReader();
+  const parts = [];
+  let bytes = 0;
+  for (let next = await reader?.read(); next?.value; next = await reader?.read()) {
+    parts.push(next.value);
+    onProgress((bytes += next.value.length));
+  }
+  return new Blob(parts);
+}
+
 export const device = {
+  /** @returns {Promise<Record<string, string>>} by conversation */
+  drafts: () => get("drafts"),
   /** @param {string} text @returns {Promise<Person[]>} */
   people: (text) => get("people", { text }),
   /** @param {string} text @param {number} seconds @returns {Promise<SearchResults>} */
@@ -83,6 +104,13 @@ export function conversation(id) {
     discard: (send) => post(`${at}/discard`, { send }),
     /** @param {string} send @param {number} seen */
     resend: (send, seen) => post(`${at}/resend`, { send, seen }),
+    /** @param {string} draft */
+    keepDraft: (draft) =>
+      call(`${at}/draft`, {
+        method: "POST",
+        body: draft,
+        keepalive: draft.length < KEEPALIVE_CHARS,
+      }),
     catchUp: () => post(`${at}/catch-up`),
     /** @param {number} index */
     markRead: (index) => post(`${at}/read`, { index }),
@@ -107,8 +135,11 @@ export function conversation(id) {
       const path = `${at}/upload?${query({ name: file.name, type: file.type })}`;
       return (await call(path, { method: "POST", body: file, signal })).json();
     },
-    /** @param {number} index */
-    file: async (index) => (await call(`${at}/file?${query({ index })}`)).blob(),
+    /** @param {number} index @param {(bytes: number) => void} onProgress */
+    file: async (index, onProgress) =>
+      bytesOf(await call(`${at}/file?${query({ index })}`), onProgress).catch(() => {
+        throw new Error("The download was cut short.");
+      }),
     /** @param {"record" | "transcript" | "evidence" | "report"} what */
     export: async (what, keys = false) =>
       (await call(`${at}/${what}?keys=${keys}`)).blob().catch(() => {

@@ -1,100 +1,155 @@
-/** @import { OpenConversation } from "./open-conversation.js" */
-import { attempt, explain, redraw, state } from "./state.js";
+// What the user is writing. The device's process keeps it, encrypted: whatever a browser stores
+// reaches the disk as plain text.
+
+import * as api from "./api.js";
+import { redraw, state } from "./state.js";
 
 const FILE_BYTES = 25 * 1024 * 1024;
+const TYPING_PAUSE_MS = 250;
 
-/** @typedef {{ file: File, message: NewMessage, abort: AbortController, problem: string }} Upload */
+/** @typedef {{ kind: CitationKind, index: number, sender: Person, text: string }} Cited */
+/** @typedef {{ text: string, urgent: boolean, strict: boolean, cites?: Cited, files: File[] }} Writing */
 
-/** What the user is writing in one conversation. It outlives a visit to another. */
+/** @returns {Writing} */
+const blank = () => ({ text: "", urgent: false, strict: false, files: [] });
+
+/** @param {Writing} writing */
+export const isBlank = ({ text, files }) => !text.trim() && files.length === 0;
+
+/** One conversation's composer. A correction is written apart, so neither text can stray into the other. */
 export class Draft {
-  text = "";
-  urgent = false;
-  strict = false;
-  /** @type {{ kind: CitationKind, row: Row } | undefined} */
-  cites;
-  /** @type {File | undefined} */
-  file;
-  /** Messages whose file is still on its way. Later messages do not wait for them. @type {Upload[]} */
-  uploads = [];
-  /** Keeps messages in the order in which they were typed. @type {Promise<unknown>} */
-  #sends = Promise.resolve();
+  #message;
+  /** @type {Writing | undefined} */
+  #correction;
+  #api;
+  #kept;
+  /** @type {number | undefined} */
+  #pause;
+  /** @type {Promise<unknown>} */
+  #saves = Promise.resolve();
 
-  get empty() {
-    return !this.text.trim() && !this.file;
+  /** @param {string} id @param {string} kept what was last saved */
+  constructor(id, kept) {
+    /** @type {{ message?: Writing, correction?: Writing }} */
+    const { message, correction } = kept ? JSON.parse(kept) : {};
+    this.#message = { ...blank(), ...message };
+    this.#correction = correction && { ...blank(), ...correction };
+    this.#api = api.conversation(id);
+    this.#kept = kept;
   }
 
-  /** @param {File | undefined} file */
-  attach(file) {
-    if (file && file.size > FILE_BYTES)
-      state.problem = "That file is larger than 25 MB, the most that can be sent.";
-    else this.file = file;
+  /** @returns {Readonly<Writing>} */
+  get writing() {
+    return this.#correction ?? this.#message;
+  }
+
+  /** Whether closing the page now would lose something. */
+  get atRisk() {
+    const files = this.#message.files.length + (this.#correction?.files.length ?? 0);
+    return files > 0 || (state.link !== "up" && this.#toKeep() !== this.#kept);
+  }
+
+  /** @param {Partial<Writing>} changes */
+  change(changes) {
+    Object.assign(this.writing, changes);
+    clearTimeout(this.#pause);
+    this.#pause = setTimeout(() => this.save(), TYPING_PAUSE_MS);
     redraw();
   }
 
-  /** @param {OpenConversation} conversation */
-  send(conversation) {
-    if (this.empty) return;
-    const { text, urgent, strict, cites, file } = this;
-    /** @type {NewMessage} */
-    const message = { text: text.trim(), urgent, strict, seen: conversation.seen };
-    if (cites) message.cites = { kind: cites.kind, index: cites.row.index };
-    Object.assign(this, {
-      text: "",
-      urgent: false,
-      strict: false,
-      cites: undefined,
-      file: undefined,
+  /** @param {Omit<Cited, "kind">} original */
+  replyTo(original) {
+    this.#correction = undefined;
+    this.change({ cites: { ...original, kind: "reply" } });
+  }
+
+  /** @param {Omit<Cited, "kind">} original @param {string} text @param {boolean} urgent */
+  correct(original, text, urgent) {
+    if (this.#correction?.cites?.index === original.index) return;
+    this.#correction = blank();
+    this.change({ text, urgent, cites: { ...original, kind: "correction" } });
+  }
+
+  stopCiting() {
+    if (this.#correction) this.#correction = undefined;
+    else this.#message.cites = undefined;
+    this.change({});
+  }
+
+  /** @param {Iterable<File>} picked */
+  attach(picked) {
+    const files = [...picked];
+    const tooLarge = files.filter((file) => file.size > FILE_BYTES);
+    if (tooLarge.length > 0)
+      state.problem = `Not attached, since a file cannot be larger than 25 MB: ${tooLarge.map((file) => file.name).join(", ")}`;
+    this.change({
+      files: [...this.writing.files, ...files.filter((file) => !tooLarge.includes(file))],
     });
-    conversation.newAfter = Infinity;
-    conversation.showNewest();
-    if (file) {
-      const upload = { file, message, abort: new AbortController(), problem: "" };
-      this.uploads.push(upload);
-      void this.upload(conversation, upload);
-      return;
-    }
-    const giveBack = (/** @type {unknown} */ error) => {
-      Object.assign(this, { text: [text, this.text].join("\n").trim(), urgent, strict, cites });
-      throw error;
-    };
-    this.#sends = this.#sends.then(() =>
-      attempt(() => conversation.api.send(message).catch(giveBack)),
+  }
+
+  /** @param {File} file */
+  detach(file) {
+    this.change({ files: this.writing.files.filter((each) => each !== file) });
+  }
+
+  /** Empties the composer, and gives what was in it. */
+  take() {
+    const { writing } = this;
+    if (this.#correction) this.#correction = undefined;
+    else this.#message = blank();
+    // At once, or a reload would offer an order that has already gone.
+    this.save();
+    redraw();
+    return writing;
+  }
+
+  /** In turn, so that an older text cannot overwrite a newer. A failed save is made again later. */
+  save() {
+    this.#saves = this.#saves.then(() => this.saveNow());
+  }
+
+  async saveNow() {
+    const text = this.#toKeep();
+    if (text === this.#kept) return;
+    await this.#api.keepDraft(text).then(
+      () => (this.#kept = text),
+      () => {},
     );
   }
 
-  /** @param {OpenConversation} conversation @param {Upload} upload */
-  async upload(conversation, upload) {
-    upload.problem = "";
-    redraw();
-    try {
-      const stored = await conversation.api.upload(upload.file, upload.abort.signal);
-      await conversation.api.send({ ...upload.message, upload: stored });
-      this.drop(upload);
-    } catch (error) {
-      upload.problem = explain(error);
-      redraw();
-    }
-  }
-
-  /** @param {Upload} upload */
-  drop(upload) {
-    upload.abort.abort();
-    this.uploads = this.uploads.filter((each) => each !== upload);
-    redraw();
+  #toKeep() {
+    if (!this.#correction && !this.#message.text) return "";
+    const both = { message: this.#message, correction: this.#correction };
+    return JSON.stringify(both, (key, value) => (key === "files" ? undefined : value));
   }
 }
 
 /** @type {Map<string, Draft>} */
 const drafts = new Map();
 
+export async function restoreDrafts() {
+  for (const [id, kept] of Object.entries(await api.device.drafts()))
+    drafts.set(id, new Draft(id, kept));
+}
+
+export const saveDrafts = () => drafts.forEach((draft) => draft.save());
+
 /** @param {string} id */
 export function draftFor(id) {
-  const draft = drafts.get(id) ?? new Draft();
+  const draft = drafts.get(id) ?? new Draft(id, "");
   drafts.set(id, draft);
   return draft;
 }
 
+/** What the list shows of a conversation's draft, if it has one. @param {string} id */
+export function draftPreview(id) {
+  const writing = drafts.get(id)?.writing;
+  return writing?.text.trim() || writing?.files[0]?.name;
+}
+
 addEventListener("beforeunload", (event) => {
-  if ([...drafts.values()].some((draft) => !draft.empty || draft.uploads.length > 0))
-    event.preventDefault();
+  if ([...drafts.values()].some((draft) => draft.atRisk)) event.preventDefault();
 });
+// A page that is going gets no later turn.
+for (const leaving of ["beforeunload", "pagehide"])
+  addEventListener(leaving, () => drafts.forEach((draft) => void draft.saveNow()));

@@ -11,6 +11,8 @@ export class Lookup {
   /** @type {T | undefined} */
   answer;
   problem = "";
+  /** Whether the answer is to the text as it now stands. */
+  current = false;
   #find;
 
   /** @param {(text: string) => Promise<T>} find */
@@ -21,6 +23,7 @@ export class Lookup {
   /** @param {string} text */
   async ask(text) {
     this.text = text;
+    this.current = false;
     redraw();
     await new Promise((resume) => setTimeout(resume, TYPING_PAUSE_MS));
     if (text !== this.text) return;
@@ -28,7 +31,7 @@ export class Lookup {
       (answer) => ({ answer, problem: "" }),
       (error) => ({ answer: undefined, problem: explain(error) }),
     );
-    if (text === this.text) Object.assign(this, outcome);
+    if (text === this.text) Object.assign(this, outcome, { current: true });
     redraw();
   }
 }

@@ -1,7 +1,10 @@
-import { ApiError, updates } from "./api.js";
+import { ApiError, connect, disconnect, updates } from "./api.js";
+import { restoreDrafts, saveDrafts } from "./draft.js";
+import { makeRoomForKeyboard } from "./keyboard.js";
 import { render } from "./lit.js";
 import { followHistory } from "./navigation.js";
 import { alertAbout, alertAboutSilence, pageTitle } from "./notifications.js";
+import { keepingAim } from "./pointer.js";
 import { drawWith, redraw, redrawWithin, state } from "./state.js";
 import { page } from "./views/page.js";
 
@@ -13,7 +16,10 @@ const LOAD_MS = 100;
 function apply(update) {
   const first = state.me.user === "";
   const { me, online, whyOffline = "" } = update;
-  if (online && !state.online) void state.open?.catchUp();
+  if (online && (!state.online || state.link !== "up")) {
+    void state.open?.catchUp();
+    state.open?.downloads.retryPhotos();
+  }
   Object.assign(state, { me, online, whyOffline, link: "up" });
   for (const summary of update.conversations) {
     const before = state.conversations.get(summary.id);
@@ -34,18 +40,22 @@ function apply(update) {
 async function followDevice() {
   for (;;) {
     try {
+      await connect();
+      if (state.me.user === "") await restoreDrafts();
+      else saveDrafts();
       for await (const update of updates()) apply(update);
       state.link = "down";
     } catch (error) {
       if (error instanceof ApiError && error.status === 401) state.link = "denied";
       else if (state.link !== "starting") state.link = "down";
     }
+    disconnect();
     redraw();
     await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
   }
 }
 
-drawWith(() => {
+function draw() {
   state.open?.viewport.beforeDraw();
   const focused = document.activeElement;
   render(page(), document.body);
@@ -59,15 +69,33 @@ drawWith(() => {
   state.open?.viewport.afterDraw();
   const title = pageTitle();
   if (document.title !== title) document.title = title;
-});
+}
+
+/** Anywhere in the page, since a browser would otherwise leave it to show the file. @param {DragEvent} event */
+function takeDroppedFiles(event) {
+  if (!event.dataTransfer?.types.includes("Files")) return;
+  event.preventDefault();
+  if (event.type !== "drop") return;
+  if (state.open?.canWrite && !state.dialog) state.open.draft.attach(event.dataTransfer.files);
+  else state.problem = "Nothing was attached. Open a conversation that you can write in first.";
+  redraw();
+}
+
+drawWith(() => keepingAim(draw));
+makeRoomForKeyboard();
+addEventListener("dragover", takeDroppedFiles);
+addEventListener("drop", takeDroppedFiles);
 document.addEventListener("visibilitychange", () => {
   if (document.hidden) state.open?.leave();
   else state.open?.resume();
+  saveDrafts();
   redraw();
 });
 setInterval(() => {
   alertAboutSilence();
+  saveDrafts();
   state.open?.refresh();
+  if (state.online) state.open?.downloads.retryPhotos();
   redraw();
 }, CLOCK_MS);
 void followDevice();

@@ -1,5 +1,7 @@
 // Which conversation is open. It is kept in the browser's history, so that Back and Reload work.
+// The history holds the list and at most one conversation, so Back always leads out.
 
+import { closeDialog } from "./dialogs/dialog.js";
 import { OpenConversation } from "./open-conversation.js";
 import { redraw, state } from "./state.js";
 
@@ -7,17 +9,21 @@ import { redraw, state } from "./state.js";
 function show(id, index) {
   if (state.open?.id !== id) {
     state.open?.close();
-    state.open = id && state.conversations.has(id) ? new OpenConversation(id) : undefined;
+    state.open = id && state.conversations.has(id) ? new OpenConversation(id, index) : undefined;
+  } else if (index !== undefined) {
+    state.open?.jumpTo(index);
   }
-  if (index !== undefined) state.open?.jumpTo(index);
   redraw();
 }
 
-/** @param {string | undefined} id @param {number} [index] the message to scroll to */
+/** @param {string} id @param {number} [index] the message to scroll to */
 export function go(id, index) {
-  if (state.open?.id !== id) history.pushState(id, "");
+  if (history.state) history.replaceState(id, "");
+  else history.pushState(id, "");
   show(id, index);
 }
+
+export const backToList = () => history.back();
 
 /** Opens a conversation that was just created, once the list has it. @param {string} id */
 export async function goWhenListed(id) {
@@ -26,6 +32,9 @@ export async function goWhenListed(id) {
 }
 
 export function followHistory() {
-  addEventListener("popstate", () => show(history.state ?? undefined));
+  addEventListener("popstate", () => {
+    closeDialog();
+    show(history.state ?? undefined);
+  });
   show(history.state ?? undefined);
 }

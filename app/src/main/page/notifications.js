@@ -63,12 +63,19 @@ export function alertAbout(now, before) {
   } else if (urgent) {
     notify(now, `Urgent message from ${urgent.sender.name}`, true);
   } else if (now.refused > (before?.refused ?? 0)) {
-    notify(now, "Your message was not sent", true);
-    state.announcement = `Your message in ${now.title} was not sent.`;
+    alertAboutUnsent(now.id);
   } else if (last && !isMe(last.sender) && last.index > (before?.last?.index ?? -1)) {
     notify(now, `Message from ${last.sender.name}`, false);
     if (state.open?.id === now.id) state.announcement = `${last.sender.name}: ${last.text}`;
   }
+}
+
+/** @param {string} id */
+export function alertAboutUnsent(id) {
+  const summary = state.conversations.get(id);
+  if (!summary) return;
+  notify(summary, "Your message was not sent", true);
+  state.announcement = `Your message in ${summary.title} was not sent.`;
 }
 
 const warned = new Set();

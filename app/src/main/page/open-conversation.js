@@ -1,5 +1,7 @@
 import * as api from "./api.js";
-import { draftFor } from "./draft.js";
+import { Downloads } from "./downloads.js";
+import { draftFor, isBlank } from "./draft.js";
+import { handOver } from "./handoff.js";
 import { Readers } from "./readers.js";
 import { attempt, explain, redraw, state } from "./state.js";
 import { Viewport } from "./viewport.js";
@@ -33,6 +35,7 @@ export class OpenConversation {
   following = true;
   /** From when the tab is hidden until it shows where the user left off. Nothing counts as seen. */
   away = document.hidden;
+  #openAt;
   #leftAtBottom = true;
   #catchUps = 0;
   /** @type {Promise<unknown>} */
@@ -41,17 +44,19 @@ export class OpenConversation {
   /** @type {number | undefined} */
   #marking;
 
-  /** @param {string} id */
-  constructor(id) {
+  /** @param {string} id @param {number} [index] the message to open at */
+  constructor(id, index) {
     this.id = id;
     this.api = api.conversation(id);
     this.draft = draftFor(id);
+    this.downloads = new Downloads(this);
     this.readers = new Readers(this);
     this.viewport = new Viewport(this);
     const { read } = this.summary;
     /** The newest entry that has been before the user's eyes. What they write says so. */
     this.seen = read;
     this.newAfter = Infinity;
+    this.#openAt = index;
     this.refresh();
   }
 
@@ -86,6 +91,7 @@ export class OpenConversation {
 
   close() {
     this.readers.stop();
+    this.downloads.close();
     if (this.#marking !== undefined) this.#markRead();
   }
 
@@ -169,6 +175,13 @@ export class OpenConversation {
     this.api.markRead(this.seen).catch(() => {});
   }
 
+  send() {
+    if (isBlank(this.draft.writing)) return;
+    handOver(this.id, this.draft.take(), this.seen);
+    this.newAfter = Infinity;
+    this.showNewest();
+  }
+
   /** @param {number} index */
   acknowledge(index) {
     return attempt(() =>
@@ -197,8 +210,9 @@ export class OpenConversation {
 
   async #start() {
     const { head, unread } = this.summary;
+    if (unread > 0) this.newAfter = this.seen;
+    if (this.#openAt !== undefined) return this.#show(this.#openAt, true);
     if (unread === 0) return this.#showNewest();
-    this.newAfter = this.seen;
     return this.#show(Math.max(this.seen + 1, head - CATCH_UP), false);
   }
 
@@ -251,6 +265,7 @@ export class OpenConversation {
   #hold(from, through, rows, detail) {
     Object.assign(this, { from, through, detail, trouble: "" });
     this.rows = rows.filter(({ index }) => index >= from && index <= through);
+    this.downloads.keepOnly(from, through);
   }
 
   /**

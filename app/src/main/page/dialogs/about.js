@@ -5,7 +5,7 @@ import { isMe, state } from "../state.js";
 import { icon, inputOf, personLine, submitting } from "../views/parts.js";
 import { counted, nameOf } from "../words.js";
 import { compare } from "./compare.js";
-import { closeDialog, finish, showDialog, work } from "./dialog.js";
+import { askToConfirm, finish, showDialog, work } from "./dialog.js";
 import { PeoplePicker } from "./people-picker.js";
 
 /** A conversation's members, and what can be done with it as a whole. @param {OpenConversation} open */
@@ -69,7 +69,7 @@ function memberTools(open, { person, admin }, manages) {
   const editable = manages && !isMe(person);
   return html`
     ${admin ? html`<span class="tag">Admin</span>` : nothing}
-    ${editable && !admin ? html`<button class="link" @click=${() => work(() => open.api.add([person.user], true))}>Make admin</button>` : nothing}
+    ${editable ? html`<button class="link" @click=${() => setAdmin(open, person, !admin)}>${admin ? "Dismiss as admin" : "Make admin"}</button>` : nothing}
     ${editable ? html`<button class="link" aria-label="Remove ${person.name}" @click=${() => remove(open, person)}>Remove</button>` : nothing}
   `;
 }
@@ -92,22 +92,42 @@ function addPeople(open, members) {
   });
 }
 
+/** @param {OpenConversation} open @param {Person} person @param {boolean} admin */
+function setAdmin(open, person, admin) {
+  askToConfirm({
+    title: admin ? `Make ${nameOf(person)} an admin?` : `Dismiss ${nameOf(person)} as admin?`,
+    view: () => html`
+      <ul class="people">
+        ${personLine(person)}
+      </ul>
+      <p>
+        ${admin ? "They will be able to add and remove anyone, you included. Any admin can undo this." : "They will stay a member, but will not be able to add or remove people."}
+      </p>
+    `,
+    verb: admin ? "Make admin" : "Dismiss as admin",
+    action: () => open.api.add([person.user], admin),
+  });
+}
+
 /** @param {OpenConversation} open @param {Person} person */
 function remove(open, person) {
   const leaving = isMe(person);
-  showDialog({
+  askToConfirm({
     title: leaving ? "Leave this conversation?" : `Remove ${nameOf(person)}?`,
     view: () => html`
+      ${
+        leaving
+          ? nothing
+          : html`<ul class="people">
+              ${personLine(person)}
+            </ul>`
+      }
       <p>
         ${leaving ? "You" : "They"} will keep the messages so far, and get no new ones. Only an
         admin can undo this.
       </p>
-      <div class="buttons end">
-        <button class="button" autofocus @click=${closeDialog}>Cancel</button>
-        <button class="button primary" @click=${() => finish(() => open.api.remove(person.user))}>
-          ${leaving ? "Leave" : "Remove"}
-        </button>
-      </div>
     `,
+    verb: leaving ? "Leave" : "Remove",
+    action: () => open.api.remove(person.user),
   });
 }

@@ -41,6 +41,20 @@ export function finish(action) {
   });
 }
 
+/** @param {{ title: string, view: () => unknown, verb: string, action: () => Promise<unknown> }} question */
+export function askToConfirm({ title, view, verb, action }) {
+  showDialog({
+    title,
+    view: () => html`
+      ${view()}
+      <div class="buttons end">
+        <button class="button" autofocus @click=${closeDialog}>Cancel</button>
+        <button class="button primary" @click=${() => finish(action)}>${verb}</button>
+      </div>
+    `,
+  });
+}
+
 /** @param {Element | undefined} element */
 function openOnArrival(element) {
   if (element instanceof HTMLDialogElement) queueMicrotask(() => element.showModal());

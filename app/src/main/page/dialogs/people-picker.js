@@ -1,4 +1,5 @@
 import { device } from "../api.js";
+import { isForInputMethod } from "../keyboard.js";
 import { html, live, nothing, repeat } from "../lit.js";
 import { Lookup } from "../lookup.js";
 import { redraw } from "../state.js";
@@ -22,8 +23,8 @@ export class PeoplePicker {
   }
 
   view() {
-    const { text, answer, problem } = this.#lookup;
-    const found = answer?.filter(({ user }) => !this.#excluded.includes(user));
+    const { text, problem } = this.#lookup;
+    const found = this.#found;
     return html`
       <label class="search">
         ${icon("search")}
@@ -34,6 +35,7 @@ export class PeoplePicker {
           aria-label="Find a colleague"
           .value=${live(text)}
           @input=${(/** @type {Event} */ event) => this.#lookup.ask(inputOf(event).value)}
+          @keydown=${this.#onKey}
         />
       </label>
       <div class="chips">${[...this.chosen.values()].map((person) => this.#chip(person))}</div>
@@ -47,6 +49,20 @@ export class PeoplePicker {
       </ul>
     `;
   }
+
+  get #found() {
+    return this.#lookup.answer?.filter(({ user }) => !this.#excluded.includes(user));
+  }
+
+  /** Enter ticks the only match, and never submits the form. @param {KeyboardEvent} event */
+  #onKey = (event) => {
+    if (event.key !== "Enter") return;
+    event.preventDefault();
+    const [only, another] = this.#found ?? [];
+    if (isForInputMethod(event) || !this.#lookup.current || !only || another) return;
+    this.chosen.set(only.user, only);
+    void this.#lookup.ask("");
+  };
 
   /** @param {Person} person */
   #flip(person) {
@@ -62,7 +78,7 @@ export class PeoplePicker {
       title="Take off the list"
       @click=${() => this.#flip(person)}
     >
-      <bdi>${person.name}</bdi>${icon("close")}
+      ${fullName(person)}${icon("close")}
     </button>`;
   }
 

@@ -1,38 +1,48 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { showDialog } from "../dialogs/dialog.js";
-import { download } from "../download.js";
 import { html, nothing, ref } from "../lit.js";
-import { attempt } from "../state.js";
 import { size } from "../words.js";
 import { icon } from "./parts.js";
+import { directed } from "./text.js";
 
 /** Formats that cannot carry a script, as SVG can. */
 const PHOTO_TYPES = ["image/jpeg", "image/png", "image/webp", "image/gif"];
 
 /** @param {FileLabel} file */
 export const fileLabel = (file) =>
-  html`<span class="file-name"><bdi>${file.name}</bdi><small>${size(file.size)}</small></span>`;
+  html`<span class="file-name"
+    ><bdi>${directed(file.name)}</bdi><small>${size(file.size)}</small></span
+  >`;
 
 /** @param {OpenConversation} open @param {number} index @param {FileLabel} file */
-export function attachment(open, index, file) {
-  const save = () => attempt(async () => download(await open.api.file(index), file.name));
+export function attachment({ downloads }, index, file) {
+  const percent = downloads.of(index)?.percent;
   return html`
-    ${PHOTO_TYPES.includes(file.type) ? photo(open, index, file) : nothing}
-    <button class="file" title="Save this file" @click=${save}>
+    ${PHOTO_TYPES.includes(file.type) ? photo(downloads, index, file) : nothing}
+    <button
+      class="file"
+      title="Save this file"
+      tabindex="-1"
+      @click=${() => downloads.save(index, file)}
+    >
       ${icon("file")}${fileLabel(file)}${icon("save")}
+      ${percent === undefined ? nothing : html`<progress aria-label="Downloading" max="100" value=${percent}></progress>`}
     </button>
   `;
 }
 
-/** @param {OpenConversation} open @param {number} index @param {FileLabel} file */
-function photo(open, index, file) {
-  const image = () =>
-    html`<img
-      alt=${file.name}
-      ${ref((element) => loadWhenVisible(element, () => open.api.file(index)))}
-    />`;
+/** @param {OpenConversation["downloads"]} downloads @param {number} index @param {FileLabel} file */
+function photo(downloads, index, file) {
+  const image = () => {
+    const { url, problem } = downloads.of(index) ?? {};
+    return url && !problem
+      ? html`<img alt=${file.name} src=${url} @error=${() => downloads.markDamaged(index)} />`
+      : html`<span class="hint">${problem || "Loading the photo…"}</span>`;
+  };
   return html`<button
     class="photo"
+    tabindex="-1"
+    ${ref((element) => onceInSight(element, () => downloads.showPhoto(index, file)))}
     @click=${() => showDialog({ title: file.name, wide: true, view: image })}
   >
     ${image()}
@@ -42,21 +52,14 @@ function photo(open, index, file) {
 /** @type {WeakSet<Element>} */
 const watched = new WeakSet();
 
-/** @param {Element | undefined} image @param {() => Promise<Blob>} fetchBytes */
-function loadWhenVisible(image, fetchBytes) {
-  if (!(image instanceof HTMLImageElement) || watched.has(image)) return;
-  watched.add(image);
-  const observer = new IntersectionObserver(async (entries) => {
+/** @param {Element | undefined} element @param {() => unknown} action */
+function onceInSight(element, action) {
+  if (!element || watched.has(element)) return;
+  watched.add(element);
+  const observer = new IntersectionObserver((entries) => {
     if (!entries.some((entry) => entry.isIntersecting)) return;
     observer.disconnect();
-    try {
-      image.src = URL.createObjectURL(await fetchBytes());
-      await image.decode();
-    } catch {
-      image.alt = "The photo could not be shown. Try saving it.";
-    } finally {
-      URL.revokeObjectURL(image.src);
-    }
+    action();
   });
-  observer.observe(image);
+  observer.observe(element);
 }

@@ -1,6 +1,7 @@
 // What must be seen whichever conversation is open. Red is kept for tampering alone: an outage is
 // grey and urgency is orange, so that neither can be taken for it.
 
+import { unsentIn } from "../handoff.js";
 import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
 import { overdue, settleByPhone } from "../notifications.js";
@@ -19,8 +20,9 @@ export function banners() {
   const writable = all.filter(({ hindrance }) => hindrance !== "frozen" && hindrance !== "closed");
   const asking = writable.filter((summary) => summary.toAcknowledge.length > 0);
   const ignored = writable.filter((summary) => overdue(summary).length > 0);
+  const stuck = all.filter((summary) => unsentIn(summary) > 0 && summary.id !== state.open?.id);
   return html`<div class="banners">
-    ${first(alarmed, alarm)}${first(asking, urgent)}${first(ignored, silence)}${first(lacking, withheld)}${outage()}
+    ${first(alarmed, alarm)}${first(asking, urgent)}${first(ignored, silence)}${first(stuck, unsent)}${first(lacking, withheld)}${outage()}
   </div>`;
 }
 
@@ -63,6 +65,15 @@ function silence(summary, more) {
     </button>`;
   return banner("urgent", "clock", words, () => go(id, message.index));
 }
+
+/** @param {Summary} summary @param {string} more */
+const unsent = ({ id, title }, more) =>
+  banner(
+    "caution",
+    "info",
+    html`<b>Your message was not sent</b> in <bdi>${title}</bdi>${more}`,
+    () => go(id),
+  );
 
 /** @param {Summary} summary @param {string} more */
 const withheld = ({ id, title }, more) =>

@@ -1,68 +1,71 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
-/** @import { Draft } from "../draft.js" */
+/** @import { Cited, Draft } from "../draft.js" */
 /** @import { IconName } from "./parts.js" */
-import { html, live, nothing, ref } from "../lit.js";
-import { redraw } from "../state.js";
+import { isBlank } from "../draft.js";
+import { focusComposer, isForInputMethod, onTouchScreen } from "../keyboard.js";
+import { html, live, nothing, ref, repeat } from "../lit.js";
 import { nameOf } from "../words.js";
 import { fileLabel } from "./attachment.js";
 import { icon, iconButton, inputOf, submitting } from "./parts.js";
+import { directed } from "./text.js";
 
 /** @param {OpenConversation} open */
 export function composer(open) {
   const { draft } = open;
+  const { writing } = draft;
   /** @param {KeyboardEvent} event */
   const onKey = (event) => {
-    if (event.key === "Escape") change(draft, { cites: undefined });
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing || onTouchScreen()) return;
+    if (isForInputMethod(event)) return;
+    if (event.key === "Escape") draft.stopCiting();
+    if (event.key !== "Enter" || event.shiftKey || onTouchScreen()) return;
     event.preventDefault();
-    send();
+    // Sending a correction uncovers the draft beneath it, which a key held down must not send too.
+    if (!event.repeat) open.send();
   };
-  const send = () => {
-    draft.send(open);
-    redraw();
-  };
-  /** @param {ClipboardEvent} event */
-  const onPaste = ({ clipboardData }) =>
-    clipboardData?.files[0] && draft.attach(clipboardData.files[0]);
   /** @param {Event} event */
-  const onFile = (event) => {
-    draft.attach(inputOf(event).files?.[0]);
+  const onFiles = (event) => {
+    draft.attach(inputOf(event).files ?? []);
     inputOf(event).value = "";
   };
   return html`
-    <form class="composer ${draft.urgent ? "urgent" : ""}" @submit=${submitting(send)}>
-      ${draft.cites ? citing(draft, draft.cites) : nothing}
-      ${
-        draft.file
-          ? html`<div class="extra">
-              ${icon("file")}${fileLabel(draft.file)}${iconButton("close", "Remove the file", () => draft.attach(undefined))}
-            </div>`
-          : nothing
-      }
+    <form
+      class="composer ${writing.urgent ? "urgent" : ""}"
+      @submit=${submitting(() => open.send())}
+    >
+      <div class="extras">
+        ${writing.cites ? citing(draft, writing.cites) : nothing}
+        ${repeat(
+          writing.files,
+          (file) => file,
+          (file) => attached(draft, file),
+        )}
+      </div>
       <textarea
         rows="1"
         dir="auto"
         aria-label="Message"
         placeholder="Write a message"
         spellcheck="false"
-        .value=${live(draft.text)}
+        autocomplete="off"
+        .value=${live(writing.text)}
         ${ref(focusOnArrival)}
-        @input=${(/** @type {Event} */ event) => change(draft, { text: inputOf(event).value })}
+        @input=${(/** @type {Event} */ event) => draft.change({ text: inputOf(event).value })}
         @keydown=${onKey}
-        @paste=${onPaste}
+        @paste=${(/** @type {ClipboardEvent} */ event) => draft.attach(event.clipboardData?.files ?? [])}
       ></textarea>
       <div class="tools">
-        <label class="icon-button" title="Attach a photo or file">
+        <label class="icon-button" title="Attach photos or files">
           ${icon("attach")}<input
             class="unseen"
             type="file"
-            aria-label="Attach a photo or file"
-            @change=${onFile}
+            multiple
+            aria-label="Attach photos or files"
+            @change=${onFiles}
           />
         </label>
         ${toggle(draft, "urgent", "urgent", "Urgent", "Ask everyone to acknowledge this message")}
         ${toggle(draft, "strict", "crossed", "Only if nothing new", "Send only if nothing new has arrived")}
-        <button class="send" aria-label="Send" title="Send" ?disabled=${draft.empty}>
+        <button class="send" aria-label="Send" title="Send" ?disabled=${isBlank(writing)}>
           ${icon("send")}
         </button>
       </div>
@@ -70,16 +73,7 @@ export function composer(open) {
   `;
 }
 
-/** @param {Draft} draft @param {Partial<Draft>} changes */
-function change(draft, changes) {
-  Object.assign(draft, changes);
-  redraw();
-}
-
-/** There Enter starts a new line, since Shift is not at hand. */
-const onTouchScreen = () => matchMedia("(hover: none) and (pointer: coarse)").matches;
-
-/** Not on a touch screen, where the keyboard would cover the messages. @param {Element | undefined} box */
+/** @param {Element | undefined} box */
 function focusOnArrival(box) {
   if (box instanceof HTMLElement && !onTouchScreen()) queueMicrotask(() => box.focus());
 }
@@ -87,29 +81,36 @@ function focusOnArrival(box) {
 /** @param {Draft} draft @param {"urgent" | "strict"} option @param {IconName} symbol @param {string} label @param {string} hint */
 function toggle(draft, option, symbol, label, hint) {
   const flip = () => {
-    change(draft, { [option]: !draft[option] });
-    document.querySelector("textarea")?.focus();
+    draft.change({ [option]: !draft.writing[option] });
+    focusComposer();
   };
   return html`<button
     type="button"
     class="toggle ${option}"
     title=${hint}
-    aria-pressed=${draft[option]}
+    aria-pressed=${draft.writing[option]}
     @click=${flip}
   >
     ${icon(symbol)}${label}
   </button>`;
 }
 
-/** @param {Draft} draft @param {NonNullable<Draft["cites"]>} cites */
-const citing = (draft, { kind, row }) => html`
+/** @param {Draft} draft @param {Cited} cites */
+const citing = (draft, { kind, index, sender, text }) => html`
   <div class="extra">
     <p class="quote">
       <b
-        >${kind === "correction" ? `Correcting #${row.index}. The original stays visible.` : `Replying to ${nameOf(row.sender)}`}</b
+        >${kind === "correction" ? `Correcting #${index}. The original stays visible.` : `Replying to ${nameOf(sender)}`}</b
       >
-      <span dir="auto">${row.text || row.file?.name}</span>
+      <span class="quoted">${directed(text)}</span>
     </p>
-    ${iconButton("close", `Cancel the ${kind}`, () => change(draft, { cites: undefined }))}
+    ${iconButton("close", `Cancel the ${kind}`, () => draft.stopCiting())}
+  </div>
+`;
+
+/** @param {Draft} draft @param {File} file */
+const attached = (draft, file) => html`
+  <div class="extra">
+    ${icon("file")}${fileLabel(file)}${iconButton("close", `Remove ${file.name}`, () => draft.detach(file))}
   </div>
 `;

@@ -1,27 +1,20 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { about } from "../dialogs/about.js";
 import { html, nothing } from "../lit.js";
-import { go } from "../navigation.js";
+import { backToList } from "../navigation.js";
 import { composer } from "./composer.js";
+import { outbox } from "./outbox.js";
 import { conversationAvatar, iconButton } from "./parts.js";
 import { standingLine, standingPanel } from "./standing.js";
 import { timeline } from "./timeline.js";
 
 /** @param {OpenConversation} open */
 export function conversation(open) {
-  const { summary, detail, draft } = open;
-  /** @param {DragEvent} event */
-  const drop = (event) => {
-    if (!event.dataTransfer?.types.includes("Files")) return;
-    event.preventDefault();
-    if (event.type === "drop") draft.attach(event.dataTransfer.files[0]);
-  };
+  const { summary, detail } = open;
   return html`
-    <section class="conversation" aria-labelledby="title" @dragover=${drop} @drop=${drop}>
+    <section class="conversation" aria-labelledby="title">
       <header>
-        <span class="narrow-only"
-          >${iconButton("back", "Back to conversations", () => go(undefined))}</span
-        >
+        <span class="narrow-only">${iconButton("back", "Back to conversations", backToList)}</span>
         ${conversationAvatar(summary)}
         <div class="heading">
           <h2 id="title"><bdi>${summary.title}</bdi></h2>
@@ -29,7 +22,7 @@ export function conversation(open) {
         </div>
         ${iconButton("people", "Members and export", () => about(open))}
       </header>
-      ${detail ? standingPanel(open, detail) : nothing} ${timeline(open)}
+      ${detail ? standingPanel(open, detail) : nothing} ${timeline(open)} ${outbox(open)}
       ${detail ? footer(open, detail) : nothing}
     </section>
   `;

@@ -1,10 +1,12 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { messageInfo } from "../dialogs/message-info.js";
+import { focusComposer } from "../keyboard.js";
 import { html, nothing } from "../lit.js";
-import { isMe, redraw } from "../state.js";
+import { isMe } from "../state.js";
 import { counted, nameOf, names, time } from "../words.js";
 import { attachment } from "./attachment.js";
 import { fullName, icon, iconButton, personAvatar } from "./parts.js";
+import { directed, linked } from "./text.js";
 
 /** @typedef {{ continues: boolean, crossedAlike: boolean, disputed: boolean, acknowledging: boolean }} Look */
 
@@ -45,7 +47,7 @@ export function message(open, row, look) {
 }
 
 /** @param {string} text */
-export const words = (text) => (text ? html`<p class="text" dir="auto">${text}</p>` : nothing);
+export const words = (text) => (text ? html`<p class="text">${linked(text)}</p>` : nothing);
 
 export const urgentLabel = () => html`<p class="label urgent">${icon("urgent")} Urgent</p>`;
 
@@ -75,8 +77,9 @@ function citation(open, { kind, index, original, corrected }) {
 
 /** @param {OpenConversation} open @param {{ index: number, text: string }} cited @param {string} heading */
 const quote = (open, { index, text }, heading, struck = false) =>
-  html`<button class="quote" @click=${() => open.jumpTo(index)}>
-    <b>${heading}</b><span dir="auto">${struck ? html`<s>${text}</s>` : text}</span>
+  html`<button class="quote" tabindex="-1" @click=${() => open.jumpTo(index)}>
+    <b>${heading}</b
+    ><span class="quoted">${struck ? html`<s>${directed(text)}</s>` : directed(text)}</span>
   </button>`;
 
 /** @param {OpenConversation} open @param {Person} sender @param {NonNullable<Row["crossed"]>} crossing @param {Look} look */
@@ -114,6 +117,7 @@ function acknowledgements(open, row, { acknowledging }) {
         canSign
           ? html`<button
               class="button small"
+              tabindex="-1"
               ?disabled=${acknowledging}
               @click=${() => open.acknowledge(row.index)}
             >
@@ -146,20 +150,27 @@ function footer(open, row, { disputed }) {
 
 /** @param {OpenConversation} open @param {Row} row */
 function actions(open, row) {
-  /** @param {CitationKind} kind */
-  const cite = (kind) => () => {
-    open.draft.cites = { kind, row };
-    if (kind === "correction") open.draft.text ||= row.text;
-    if (kind === "correction") open.draft.urgent ||= row.urgent;
-    redraw();
-    document.querySelector("textarea")?.focus();
+  const original = {
+    index: row.index,
+    sender: row.sender,
+    text: row.text || (row.file?.name ?? ""),
+  };
+  const reply = () => {
+    open.draft.replyTo(original);
+    focusComposer();
+  };
+  const correct = () => {
+    open.draft.correct(original, row.text, row.urgent);
+    focusComposer();
   };
   const citable = open.canWrite && row.kind === "message";
   return html`
     <div class="actions">
-      ${citable ? iconButton("reply", "Reply", cite("reply")) : nothing}
-      ${citable && isMe(row.sender) ? iconButton("correct", "Correct", cite("correction")) : nothing}
-      ${iconButton("info", "Details", () => messageInfo(open, row.index))}
+      <div>
+        ${citable ? iconButton("reply", "Reply", reply, -1) : nothing}
+        ${citable && isMe(row.sender) ? iconButton("correct", "Correct", correct, -1) : nothing}
+        ${iconButton("info", "Details", () => messageInfo(open, row.index), -1)}
+      </div>
     </div>
   `;
 }

@@ -1,18 +1,39 @@
-// My messages that are not on the chain. They stay below the timeline, since they have no place in it.
+// My messages that are not on the chain. They have no place in the timeline, and stay in sight
+// below it wherever it is scrolled to.
 
 /** @import { OpenConversation } from "../open-conversation.js" */
-/** @import { Upload } from "../draft.js" */
-import { html, nothing } from "../lit.js";
+/** @import { Handoff } from "../handoff.js" */
+import { isBlank } from "../draft.js";
+import { handoffsIn } from "../handoff.js";
+import { html, nothing, repeat } from "../lit.js";
 import { attempt, state } from "../state.js";
 import { fileLabel } from "./attachment.js";
 import { urgentLabel, words } from "./message.js";
 import { icon } from "./parts.js";
 
-/** @param {OpenConversation} open */
-export const outbox = (open) => html`
-  ${open.detail?.outgoing.map((send) => (send.state === "refused" ? refused(open, send) : pending(open, send)))}
-  ${open.draft.uploads.map((upload) => uploading(open, upload))}
-`;
+/** Keyed, so that a button never comes to stand for another message. @param {OpenConversation} open */
+export function outbox(open) {
+  const outgoing = open.detail?.outgoing ?? [];
+  const handoffs = handoffsIn(open.id).filter(
+    ({ id, stage, writing }) =>
+      (stage !== "handing" || writing.files.length > 0) && !outgoing.some((send) => send.id === id),
+  );
+  if (outgoing.length + handoffs.length === 0) return nothing;
+  return html`<section class="outbox" aria-label="Not saved yet">
+    <div>
+      ${repeat(
+        outgoing,
+        ({ id }) => id,
+        (send) => (send.state === "refused" ? refused(open, send) : pending(open, send)),
+      )}
+      ${repeat(
+        handoffs,
+        ({ id }) => id,
+        (handoff) => (handoff.problem ? failed(open, handoff) : uploading(handoff)),
+      )}
+    </div>
+  </section>`;
+}
 
 /** @param {string} label @param {() => Promise<unknown> | void} action */
 const choice = (label, action) =>
@@ -70,22 +91,31 @@ function refused(open, send) {
   );
 }
 
-/** @param {OpenConversation} open @param {Upload} upload */
-function uploading(open, upload) {
-  const { draft } = open;
-  const send = { ...upload.message, file: upload.file };
-  if (!upload.problem)
-    return unsaved(
-      "pending",
-      send,
-      html`${icon("clock")} Uploading. Keep this page open.
-      ${choice("Cancel", () => draft.drop(upload))}`,
-    );
+/** @param {Handoff} handoff */
+const contentsOf = ({ writing }) => ({ ...writing, file: writing.files[0] });
+
+/** @param {Handoff} handoff */
+const uploading = (handoff) =>
+  unsaved(
+    "pending",
+    contentsOf(handoff),
+    html`${icon("clock")} Uploading. Keep this page open.
+    ${handoff.stage === "uploading" ? choice("Cancel", () => handoff.drop()) : nothing}`,
+  );
+
+/** @param {OpenConversation} open @param {Handoff} handoff */
+function failed(open, handoff) {
+  const verdict =
+    handoff.stage === "doubtful"
+      ? html`<b>Not confirmed.</b> ${handoff.problem} Sending it again cannot post it twice.`
+      : html`<b>Not sent.</b> ${handoff.problem}`;
+  const editable = handoff.stage === "failed" && open.canWrite && isBlank(open.draft.writing);
   return unsaved(
     "refused",
-    send,
-    html`<span role="alert"><b>Not sent.</b> ${upload.problem}</span>
-      ${choice("Send again", () => draft.upload(open, upload))}
-      ${choice("Discard", () => draft.drop(upload))}`,
+    contentsOf(handoff),
+    html`<span role="alert">${verdict}</span>
+      ${open.canWrite ? choice("Send again", () => handoff.start(open.seen)) : nothing}
+      ${editable ? choice("Edit", () => handoff.edit()) : nothing}
+      ${choice("Discard", () => handoff.drop())}`,
   );
 }

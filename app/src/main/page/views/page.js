@@ -42,7 +42,7 @@ const denied = () => html`
     <h1>This link no longer works</h1>
     <p>
       Chainmail makes a new link each time it starts. Open the one that
-      <code>chainmail app</code> printed last. Your messages are safe.
+      <code>chainmail app</code> or <code>chainmail up</code> printed last. Your messages are safe.
     </p>
   </main>
 `;

@@ -42,12 +42,13 @@ export const icon = (name) =>
   </svg>`;
 
 /** @param {IconName} name @param {string} label @param {() => unknown} action */
-export const iconButton = (name, label, action) =>
+export const iconButton = (name, label, action, tabindex = 0) =>
   html`<button
     type="button"
     class="icon-button"
     aria-label=${label}
     title=${label}
+    tabindex=${tabindex}
     @click=${action}
   >
     ${icon(name)}

@@ -1,5 +1,7 @@
 import { newConversation } from "../dialogs/new-conversation.js";
 import { thisDevice } from "../dialogs/this-device.js";
+import { draftPreview } from "../draft.js";
+import { unsentIn } from "../handoff.js";
 import { guard, html, nothing, repeat } from "../lit.js";
 import { go } from "../navigation.js";
 import { askToNotify, canAskToNotify } from "../notifications.js";
@@ -7,6 +9,7 @@ import { attempt, isMe, redraw, state, unreadIn } from "../state.js";
 import { timeOrDate } from "../words.js";
 import { conversationAvatar, fullName, icon, iconButton, personAvatar } from "./parts.js";
 import { search, searchBox, searchResults } from "./search.js";
+import { directed } from "./text.js";
 
 /** A line's height, as in the style sheet. */
 const LINE_REM = 4.3;
@@ -41,11 +44,14 @@ export function sidebar() {
             ({ id }) => id,
             (summary, position) => {
               const open = state.open?.id === summary.id;
-              const tabStop = position === 0;
-              const unread = unreadIn(summary);
-              return guard([summary, unread, open, tabStop, today], () =>
-                line(summary, unread, open, tabStop),
-              );
+              const look = {
+                open,
+                tabStop: position === 0,
+                unread: unreadIn(summary),
+                unsent: unsentIn(summary),
+                draft: open ? undefined : draftPreview(summary.id),
+              };
+              return guard([summary, today, ...Object.values(look)], () => line(summary, look));
             },
           )}
         </ul>
@@ -79,8 +85,10 @@ function moveFocus(event) {
   lines[lines.findIndex((each) => each === event.target) + step]?.focus();
 }
 
-/** @param {Summary} summary @param {number} unread @param {boolean} open @param {boolean} tabStop */
-const line = (summary, unread, open, tabStop) => html`
+/** @typedef {{ open: boolean, tabStop: boolean, unread: number, unsent: number, draft?: string }} Look */
+
+/** @param {Summary} summary @param {Look} look */
+const line = (summary, { open, tabStop, unread, unsent, draft }) => html`
   <li>
     <button
       class="line ${unread > 0 ? "unread" : ""}"
@@ -91,7 +99,7 @@ const line = (summary, unread, open, tabStop) => html`
       ${conversationAvatar(summary)}
       <bdi class="title">${summary.title}</bdi>
       <time>${summary.last?.at ? timeOrDate(summary.last.at) : ""}</time>
-      ${preview(summary)}
+      ${preview(summary, unsent, draft)}
       ${
         unread > 0
           ? html`<span class="count"
@@ -103,8 +111,12 @@ const line = (summary, unread, open, tabStop) => html`
   </li>
 `;
 
-/** @param {Summary} summary */
-function preview({ alarm, hindrance, refused, pending, toAcknowledge: [urgent], last, direct }) {
+/** @param {Summary} summary @param {number} unsent @param {string | undefined} draft */
+function preview(
+  { alarm, hindrance, pending, toAcknowledge: [urgent], last, direct },
+  unsent,
+  draft,
+) {
   if (alarm) return html`<span class="preview alarm">${icon("alarm")} Tampering detected</span>`;
   if (hindrance === "frozen")
     return html`<span class="preview alarm">Frozen after tampering</span>`;
@@ -115,12 +127,18 @@ function preview({ alarm, hindrance, refused, pending, toAcknowledge: [urgent], 
   if (hindrance === "locked")
     return html`<span class="preview">${icon("key")} Waiting for the key</span>`;
   if (urgent)
-    return html`<span class="preview urgent">${icon("urgent")} <bdi>${urgent.text}</bdi></span>`;
-  if (refused > 0) return html`<span class="preview urgent">${icon("info")} Not sent</span>`;
+    return html`<span class="preview urgent"
+      >${icon("urgent")} <bdi>${directed(urgent.text)}</bdi></span
+    >`;
+  if (unsent > 0) return html`<span class="preview urgent">${icon("info")} Not sent</span>`;
   if (pending > 0) return html`<span class="preview">${icon("clock")} Sending…</span>`;
+  if (draft)
+    return html`<span class="preview"
+      ><b class="draft">Draft:</b> <bdi>${directed(draft)}</bdi></span
+    >`;
   if (!last) return html`<span class="preview">No messages yet</span>`;
   const author = isMe(last.sender) ? "You: " : direct ? "" : html`<bdi>${last.sender.name}</bdi>: `;
-  return html`<span class="preview">${author}<bdi>${last.text}</bdi></span>`;
+  return html`<span class="preview">${author}<bdi>${directed(last.text)}</bdi></span>`;
 }
 
 const offerToNotify = () => html`

@@ -1,9 +1,9 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
+import { offerTabStops } from "../keyboard.js";
 import { guard, html, nothing, ref, repeat } from "../lit.js";
 import { isMe } from "../state.js";
 import { day, sameDay } from "../words.js";
 import { message } from "./message.js";
-import { outbox } from "./outbox.js";
 import { icon } from "./parts.js";
 
 /** One person's messages this close together share a heading. */
@@ -34,6 +34,8 @@ export function timeline(open) {
         ${ref(viewport.attach)}
         @scroll=${viewport.onScroll}
         @keydown=${viewport.onKey}
+        @focusin=${offerTabStops}
+        @focusout=${offerTabStops}
       >
         ${repeat(
           rows,
@@ -52,13 +54,13 @@ export function timeline(open) {
               continues: !newDay && continuesRun(previous, row),
               crossedAlike: continuesRun(previous, row) && crossing(previous) === crossing(row),
               acknowledging: acknowledging.includes(row.index),
+              download: open.downloads.of(row.index),
             };
             const inputs = [row, open.readers.all, open.canWrite, ...Object.values(look)];
             return guard(inputs, () => html`${dividers(look)}${entry(open, row, look)}`);
           },
         )}
         ${open.following && agreedAtMost !== Infinity && (rows.at(-1)?.index ?? 0) <= agreedAtMost ? agreedMark() : nothing}
-        ${open.following ? outbox(open) : nothing}
       </div>
       ${open.slow ? html`<p class="trouble" role="status">Loading messages…</p>` : open.trouble ? trouble(open) : nothing}
       ${

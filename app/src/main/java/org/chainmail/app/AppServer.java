@@ -28,6 +28,7 @@ public final class AppServer implements AutoCloseable {
 
     server.route("GET updates", call -> updates.stream(call, presenter));
     new DeviceRoutes(device, home).addTo(server);
+    new Drafts(device).addTo(server);
     Routes routes = new Routes(server, device);
     new ConversationRoutes(device, presenter, people, marks, updates, onScreen).addTo(routes);
     new SendRoutes(device).addTo(routes);
@@ -39,11 +40,11 @@ public final class AppServer implements AutoCloseable {
    * Starts serving on the loopback address.
    *
    * @param home the device's folder, whose passphrase the page can set
-   * @param port zero for any free one
+   * @param port zero for the one that this device last used, or else any free one
    * @throws IOException if the port is taken
    */
   public static AppServer start(Device device, Path home, int port) throws IOException {
-    return new AppServer(device, home, new LoopbackServer(port));
+    return new AppServer(device, home, LastingAddress.bind(device, port));
   }
 
   /** Whoever has this link can act as the device's user, until the server is closed. */

@@ -18,7 +18,10 @@ final class AppCommand extends Action {
       description = "The device's folder. Repeat it to serve several, each on its own port.")
   List<Path> homes = List.of(Folders.defaultHome());
 
-  @Option(names = "--port", paramLabel = "P", description = "Default: any free one.")
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "Default: the last one used, if it is free.")
   int port;
 
   @Override

@@ -34,17 +34,27 @@ public final class LoopbackServer implements AutoCloseable {
   static {
     // Headers and body are written apart, so Nagle's algorithm would hold each answer for 40 ms.
     System.setProperty("sun.net.httpserver.nodelay", "true");
+    // Any user of the machine can connect, and must not be able to use up the process's files.
+    System.setProperty("jdk.httpserver.maxConnections", "1000");
+    System.setProperty("sun.net.httpserver.maxReqTime", "120");
   }
 
   private final HttpServer server;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Guard guard;
+  private final Renewal renewal;
   private final Map<String, Handler> routes = new ConcurrentHashMap<>();
 
-  /** Takes the port, but answers nothing until {@link #start}. */
-  public LoopbackServer(int port) throws IOException {
+  /**
+   * Takes the port, but answers nothing until {@link #start}.
+   *
+   * @param renewalKey pages of an earlier server with this port and key will carry on with this one
+   */
+  public LoopbackServer(int port, byte[] renewalKey) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), 0);
     guard = new Guard(server.getAddress().getPort());
+    renewal = new Renewal(renewalKey, guard.token());
+    route("GET renewal-key", renewal::giveKey);
   }
 
   /** Routes are like "GET people" or "POST conversations/{id}/send". */
@@ -90,6 +100,10 @@ public final class LoopbackServer implements AutoCloseable {
   private void dispatch(HttpExchange exchange) throws IOException, InterruptedException {
     guard.requireOwnOrigin(exchange.getRequestHeaders());
     String path = exchange.getRequestURI().getRawPath();
+    if (path.equals("/renewal")) {
+      renewal.giveSealedToken(new Call(exchange, ""));
+      return;
+    }
     if (!path.startsWith(API)) {
       PageFiles.serve(path, new Call(exchange, ""));
       return;

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import org.chainmail.client.crypto.Aead;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,13 +20,15 @@ import org.junit.jupiter.api.Test;
 class LoopbackServerTest {
   record Note(String text) {}
 
+  private static final byte[] RENEWAL_KEY = new byte[Aead.KEY_BYTES];
+
   private final HttpClient http = HttpClient.newHttpClient();
   private LoopbackServer server;
   private String bearer;
 
   @BeforeEach
   void start() throws IOException {
-    server = new LoopbackServer(0);
+    server = new LoopbackServer(0, RENEWAL_KEY);
     server.route("GET secret", call -> call.answer("stop dose"));
     server.route(
         "POST notes/{id}/echo", call -> call.answer(call.id() + call.json(Note.class).text));
@@ -54,6 +57,19 @@ class LoopbackServerTest {
     assertThat(send(to("/api/secret")).statusCode()).isEqualTo(401);
     assertThat(send(to("/api/secret").header("Authorization", bearer + "x")).statusCode())
         .isEqualTo(401);
+  }
+
+  @Test
+  void theTokenIsRenewedOnlyForAHolderOfTheKeyAndForItsOwnChallenge() throws Exception {
+    byte[] box =
+        http.send(to("/renewal?challenge=a").build(), HttpResponse.BodyHandlers.ofByteArray())
+            .body();
+
+    assertThat(Aead.open(RENEWAL_KEY, new byte[] {'a'}, box))
+        .map(token -> "Bearer " + new String(token, StandardCharsets.UTF_8))
+        .contains(bearer);
+    assertThat(Aead.open(RENEWAL_KEY, new byte[] {'b'}, box)).isEmpty();
+    assertThat(send(to("/api/renewal-key")).statusCode()).isEqualTo(401);
   }
 
   @Test

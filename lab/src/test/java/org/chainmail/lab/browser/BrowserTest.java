@@ -3,6 +3,7 @@ package org.chainmail.lab.browser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -19,10 +20,12 @@ abstract class BrowserTest extends HospitalTest {
   }
 
   Tab browse(Clinician clinician) {
+    return browse(clinician.link());
+  }
+
+  Tab browse(URI link) {
     Tab tab =
-        new Tab(
-            once(Chromium.class, () -> new Chromium(Chromium.find().orElseThrow())),
-            clinician.link());
+        new Tab(once(Chromium.class, () -> new Chromium(Chromium.find().orElseThrow())), link);
     tabs.add(tab);
     return tab;
   }

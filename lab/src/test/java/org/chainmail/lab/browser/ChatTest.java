@@ -8,8 +8,10 @@ import com.microsoft.playwright.options.AriaRole;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
@@ -224,15 +226,71 @@ class ChatTest extends BrowserTest {
     Tab lena = browse(user);
     assertThat(lena.line("Radiology")).containsText("CT is free");
 
-    keys(lena, "Tab", "Tab", "Tab", "Enter");
+    lena.keys("Tab", "Tab", "Tab", "Enter");
     assertThat(lena.find("textarea")).isFocused();
-    keys(lena, "Shift+Tab", "ArrowUp");
+    lena.keys("Shift+Tab", "ArrowUp");
     assertThat(lena.message("CT is free")).isFocused();
-    keys(lena, "Tab", "Enter", "O", "K", "Enter");
+    lena.keys("Tab", "Enter", "O", "K", "Enter");
 
     assertThat(lena.message("OK").locator(".quote")).containsText("CT is free now");
     other.say(other.device().conversations().join().getFirst().id(), "Porter booked");
     assertThat(lena.find("[aria-live=polite]")).hasText("Marco Rossi: Porter booked");
+  }
+
+  @Test
+  void theTimelineIsOneTabStopHoweverManyQuotationsItHolds() throws IOException {
+    Clinician user = enrol("Ines Duarte");
+    ConversationId ward = user.found("Recovery");
+    long first = user.say(ward, "See https://wiki.example/bed-4");
+    var original = user.device().conversation(ward).from(first, 1).join().getFirst();
+    for (int i = 0; i < 5; i++) {
+      user.say(ward, Content.of("Noted").citing(Citation.of(Citation.Kind.REPLY, original)));
+    }
+    Tab ines = browse(user).open("Recovery");
+    assertThat(ines.find(".quote")).hasCount(5);
+    assertThat(ines.composer()).isFocused();
+
+    ines.keys("Shift+Tab", "ArrowUp", "Tab");
+    assertThat(ines.find(".quote").last()).isFocused();
+    ines.keys("Shift+Tab", "Shift+Tab");
+    assertThat(ines.button("Members and export")).isFocused();
+  }
+
+  @Test
+  void enterInThePickerTicksTheOnlyMatchAndStartsNothing() throws IOException {
+    Tab tab = browse(enrol("Yusuf Kaya"));
+    enrol("Bruno Quaresma");
+    enrol("Dara Quilligan");
+    tab.press("New conversation");
+    tab.pickColleague("quaresma", "Bruno Quaresma");
+
+    tab.page().getByLabel("Find a colleague").fill("quilligan");
+    assertThat(tab.find(".choices bdi")).hasText("Dara Quilligan");
+    tab.page().getByLabel("Find a colleague").press("Enter");
+
+    assertThat(tab.find(".chip bdi")).hasText(new String[] {"Bruno Quaresma", "Dara Quilligan"});
+    assertThat(tab.find(".line")).hasCount(0);
+    tab.screenshot("picker");
+  }
+
+  @Test
+  void makingAnAdminIsConfirmedAndCanBeUndone() throws IOException {
+    Clinician admin = enrol("Edith Moreau");
+    admin.found("Day unit", enrol("Farid Rahimi"));
+    Tab edith = browse(admin).open("Day unit");
+
+    for (String change : List.of("Make admin", "Dismiss as admin")) {
+      edith.press("Members and export");
+      edith.screenshot("before-" + change);
+      edith.press(change);
+      assertThat(edith.find("dialog .login")).hasText("@farid");
+      edith.press(change);
+      assertThat(edith.find("dialog")).hasCount(0);
+    }
+
+    edith.press("Members and export");
+    assertThat(edith.find("dialog .tag")).hasCount(1);
+    assertThat(edith.find(".notice")).hasCount(3);
   }
 
   @Test
@@ -289,16 +347,10 @@ class ChatTest extends BrowserTest {
     wanda.useTouch();
 
     wanda.open("Handover notes").send("Bed 1");
-    keys(wanda, "2");
+    wanda.keys("2");
     assertThat(wanda.find("textarea")).hasValue("Bed 1\n2");
     wanda.press("Send");
 
     assertThat(wanda.message("Bed 1")).containsText("Saved as #1");
-  }
-
-  private static void keys(Tab tab, String... keys) {
-    for (String key : keys) {
-      tab.page().keyboard().press(key);
-    }
   }
 }

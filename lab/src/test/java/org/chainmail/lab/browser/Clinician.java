@@ -81,11 +81,14 @@ final class Clinician implements AutoCloseable {
     device.resume();
   }
 
-  /** On the same port, as a user who passes one would. */
   void restart(UnaryOperator<DeviceBuilder> options) throws IOException {
-    int port = link().getPort();
     close();
-    start(options, port);
+    start(options);
+  }
+
+  /** After {@link #close}, with no port given. */
+  void start(UnaryOperator<DeviceBuilder> options) throws IOException {
+    start(options, 0);
   }
 
   private void start(UnaryOperator<DeviceBuilder> options, int port) throws IOException {

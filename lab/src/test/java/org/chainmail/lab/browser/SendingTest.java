@@ -4,13 +4,11 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.options.FilePayload;
-import java.awt.image.BufferedImage;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.util.Random;
 import java.util.regex.Pattern;
-import javax.imageio.ImageIO;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.protocol.ConversationId;
@@ -85,9 +83,11 @@ class SendingTest extends BrowserTest {
     elif.press("Discard");
     assertThat(elif.message("Wrong ward")).hasCount(0);
 
+    URI oldLink = nurse.link();
     nurse.restart(DeviceBuilder::suspended);
-    assertThat(elif.find("h1")).hasText("This link no longer works");
-    elif.screenshot("old-link");
+    Tab stale = browse(oldLink);
+    assertThat(stale.find("h1")).hasText("This link no longer works");
+    stale.screenshot("old-link");
     elif = browse(nurse).open("Ward 9");
     assertThat(elif.message("Settled")).containsText("Waiting for a connection");
     nurse.comeBack();
@@ -109,7 +109,7 @@ class SendingTest extends BrowserTest {
     new Random(1).nextBytes(largest);
 
     gita.find("input[type=file]")
-        .setInputFiles(new FilePayload("bed-4-rhythm.png", "image/png", rhythmStrip()));
+        .setInputFiles(new FilePayload("bed-4-rhythm.png", "image/png", Photos.rhythmStrip()));
     gita.send("Rhythm strip from 07:40");
     hugo.page().waitForFunction("() => document.querySelector('.photo img')?.naturalWidth === 640");
 
@@ -123,19 +123,5 @@ class SendingTest extends BrowserTest {
         .setInputFiles(Files.write(dir.resolve("big"), new byte[Attachment.MAX_BYTES + 1]));
     assertThat(gita.find(".toast")).containsText("larger than 25 MB");
     gita.screenshot("too-large");
-  }
-
-  private static byte[] rhythmStrip() throws IOException {
-    BufferedImage image = new BufferedImage(640, 416, BufferedImage.TYPE_INT_RGB);
-    for (int x = 0; x < image.getWidth(); x++) {
-      int spike = Math.max(0, 160 - 32 * Math.abs(x % 128 - 64));
-      for (int y = 0; y < image.getHeight(); y++) {
-        boolean trace = Math.abs(y - (270 - spike)) < (spike > 0 ? 18 : 2);
-        image.setRGB(x, y, trace ? 0x202020 : x % 32 == 0 || y % 32 == 0 ? 0xf0b8b8 : 0xfff4f0);
-      }
-    }
-    ByteArrayOutputStream png = new ByteArrayOutputStream();
-    ImageIO.write(image, "png", png);
-    return png.toByteArray();
   }
 }

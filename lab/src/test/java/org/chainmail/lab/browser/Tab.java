@@ -7,8 +7,11 @@ import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.assertions.LocatorAssertions;
 import com.microsoft.playwright.options.AriaRole;
 import com.microsoft.playwright.options.ColorScheme;
+import com.microsoft.playwright.options.FilePayload;
+import com.microsoft.playwright.options.ViewportSize;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -25,6 +28,8 @@ final class Tab implements AutoCloseable {
 
   /** Set this property to hunt for races: all that the page sends or hears is up to so late. */
   private static final int JITTER_MILLIS = Integer.getInteger("chainmail.jitter", 0);
+
+  private static final int DESKTOP_WIDTH = 1200;
 
   private static final String JITTER =
       """
@@ -48,7 +53,7 @@ final class Tab implements AutoCloseable {
             .browser()
             .newContext(
                 new Browser.NewContextOptions()
-                    .setViewportSize(1200, 800)
+                    .setViewportSize(DESKTOP_WIDTH, 800)
                     .setTimezoneId(morningZone()));
     context.setDefaultTimeout((double) Chromium.PATIENCE.toMillis());
     if (JITTER_MILLIS > 0) {
@@ -83,13 +88,22 @@ final class Tab implements AutoCloseable {
   }
 
   void send(String text) {
-    Locator box = page.getByLabel("Message", new Page.GetByLabelOptions().setExact(true));
-    box.fill(text);
-    box.press("Enter");
+    composer().fill(text);
+    composer().press("Enter");
+  }
+
+  void keys(String... keys) {
+    for (String key : keys) {
+      page.keyboard().press(key);
+    }
+  }
+
+  void attach(String name, String type, byte[] bytes) {
+    find(".composer [type=file]").setInputFiles(new FilePayload(name, type, bytes));
   }
 
   void press(String button) {
-    button(page.locator("body"), button).click();
+    button(button).click();
   }
 
   void press(String button, Locator within) {
@@ -98,9 +112,8 @@ final class Tab implements AutoCloseable {
 
   /** The focus keeps a saved message's buttons showing, where a pointer may be left behind. */
   void actOn(String text, String button) {
-    Locator saved = message(text).and(find("[data-index]"));
-    saved.focus();
-    press(button, saved);
+    saved(text).focus();
+    press(button, saved(text));
   }
 
   /** Once the search has narrowed to them, since the list moves until then. */
@@ -129,6 +142,16 @@ final class Tab implements AutoCloseable {
     page.waitForFunction("() => matchMedia('(pointer: coarse)').matches");
   }
 
+  void usePhone(int width, int height) {
+    page.setViewportSize(width, height);
+    useTouch();
+  }
+
+  /** Neither off the screen nor clipped by what it scrolls in. Rounding may cost a sliver. */
+  void assertWhollyInSight(Locator element) {
+    assertThat(element).isInViewport(new LocatorAssertions.IsInViewportOptions().setRatio(0.98));
+  }
+
   byte[] download(String button) throws IOException {
     Locator target =
         page.getByRole(AriaRole.BUTTON, new Page.GetByRoleOptions().setName(button)).last();
@@ -150,6 +173,18 @@ final class Tab implements AutoCloseable {
         .filter(new Locator.FilterOptions().setHas(page.locator(".text").getByText(text)));
   }
 
+  Locator saved(String text) {
+    return message(text).and(find("[data-index]"));
+  }
+
+  Locator composer() {
+    return page.getByLabel("Message", new Page.GetByLabelOptions().setExact(true));
+  }
+
+  Locator button(String name) {
+    return button(find("body"), name);
+  }
+
   Locator texts() {
     return page.locator(".message .text");
   }
@@ -162,11 +197,14 @@ final class Tab implements AutoCloseable {
     if (SCREENSHOTS == null) {
       return;
     }
-    page.mouse().move(0, 0);
-    shoot(name + "-wide", 1200, 800, ColorScheme.LIGHT);
-    shoot(name + "-narrow", 375, 800, ColorScheme.LIGHT);
-    shoot(name + "-dark", 1200, 800, ColorScheme.DARK);
-    page.emulateMedia(new Page.EmulateMediaOptions().setColorScheme(ColorScheme.LIGHT));
+    ViewportSize size = page.viewportSize();
+    if (size.width < DESKTOP_WIDTH) {
+      shoot(name + "-narrow", size.width, size.height, ColorScheme.LIGHT);
+    } else {
+      shoot(name + "-narrow", 390, 720, ColorScheme.LIGHT);
+      shoot(name + "-dark", size.width, size.height, ColorScheme.DARK);
+      shoot(name + "-wide", size.width, size.height, ColorScheme.LIGHT);
+    }
   }
 
   /** Wherever it is now about eight in the morning, so that no test runs across midnight. */

@@ -2,33 +2,12 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 
-import java.io.IOException;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
-import org.chainmail.protocol.ConversationId;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The timeline when things happen while its rows are loading. Each test forces one ordering. */
-class TimelineTest extends BrowserTest {
-  private static final AtomicInteger PAIRS = new AtomicInteger();
-
-  private Clinician reader;
-  private Clinician writer;
-  private ConversationId ward;
-  private Tab tab;
-
-  @BeforeEach
-  void startWard() throws IOException {
-    int pair = PAIRS.incrementAndGet();
-    reader = enrol("reader-" + pair, "Nadia Karim");
-    writer = enrol("writer-" + pair, "Oscar Lund");
-    ward = writer.found("Triage", reader);
-    tab = browse(reader);
-    assertThat(tab.line("Triage")).isVisible();
-  }
-
+class TimelineTest extends WardTest {
   @Test
   void aLoadThatBringsMoreThanExpectedToAHiddenTabDropsNothingUnread() {
     tab.open("Triage").setHidden(true);
@@ -62,11 +41,11 @@ class TimelineTest extends BrowserTest {
   @Test
   void whatWasSentDuringAnOutageStaysUnreadUntilItIsScrolledTo() {
     tab.open("Triage");
-    reader.goOffline();
+    nadia.goOffline();
     assertThat(tab.find(".banner.outage")).isVisible();
-    writer.sayMany(ward, "Patient ", 50);
+    oscar.sayMany(ward, "Patient ", 50);
     HeldLoads loads = new HeldLoads(tab);
-    reader.comeBack();
+    nadia.comeBack();
     assertThat(tab.line("Triage")).containsText("Patient 50.");
     loads.release();
 
@@ -78,7 +57,7 @@ class TimelineTest extends BrowserTest {
     tab.screenshot("after-outage");
     tab.press("New messages");
     assertThat(tab.line("Triage")).not().containsText("unread");
-    writer.say(ward, "That is all");
+    oscar.say(ward, "That is all");
     assertThat(tab.message("That is all")).isInViewport();
   }
 
@@ -91,7 +70,7 @@ class TimelineTest extends BrowserTest {
     tab.screenshot("loading");
     loads.failOne();
     loads.release();
-    writer.say(ward, "That is all");
+    oscar.say(ward, "That is all");
 
     assertThat(tab.message("That is all")).isAttached();
     assertThat(tab.message("Patient 1.")).isInViewport();
@@ -102,7 +81,7 @@ class TimelineTest extends BrowserTest {
   void theTimelineKeepsFollowingWhenMoreArrivesDuringTheLoadOfACorrection() {
     tab.open("Triage");
     arrive("Patient ", 30);
-    long order = writer.say(ward, "Give 50 mg");
+    long order = oscar.say(ward, "Give 50 mg");
     assertThat(tab.message("Give 50 mg")).isInViewport();
     HeldLoads loads = new HeldLoads(tab);
     correct(order, "Give 25 mg");
@@ -116,7 +95,7 @@ class TimelineTest extends BrowserTest {
   @Test
   void aCorrectionThatArrivesWhileScrollingDownMarksItsOriginal() {
     arrive("Patient ", 59);
-    long order = writer.say(ward, "Give 50 mg");
+    long order = oscar.say(ward, "Give 50 mg");
     arrive("Visitor ", 10);
     tab.open("Triage");
     HeldLoads loads = new HeldLoads(tab);
@@ -146,15 +125,9 @@ class TimelineTest extends BrowserTest {
     assertThat(tab.message("Patient 1.")).isInViewport();
   }
 
-  /** Returns once the page's list has them all, whatever its timeline has. */
-  private void arrive(String prefix, int count) {
-    writer.sayMany(ward, prefix, count);
-    assertThat(tab.line("Triage")).containsText(prefix + count + ".");
-  }
-
   private void correct(long index, String text) {
-    var original = writer.device().conversation(ward).from(index, 1).join().getFirst();
-    writer.say(ward, Content.of(text).citing(Citation.of(Citation.Kind.CORRECTION, original)));
+    var original = oscar.device().conversation(ward).from(index, 1).join().getFirst();
+    oscar.say(ward, Content.of(text).citing(Citation.of(Citation.Kind.CORRECTION, original)));
     assertThat(tab.line("Triage")).containsText(text);
   }
 }

@@ -1,0 +1,110 @@
+package org.chainmail.lab.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Mouse;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Content;
+import org.junit.jupiter.api.Test;
+
+class OutboxTest extends WardTest {
+  @Test
+  void theSecondHalfOfADoubleClickDoesNotActOnTheMessageThatSlidesUnderIt() {
+    tab.open("Triage");
+    nadia.goOffline();
+    for (String order : List.of("give 50 mg", "give 5 mg")) {
+      tab.send(order);
+      tab.press("Cancel", tab.message(order));
+      assertThat(tab.message(order)).containsText("You cancelled it");
+    }
+    nadia.comeBack();
+    assertThat(tab.find(".banner")).hasCount(0);
+    tab.screenshot("two-cancelled");
+
+    tab.press("Send again", tab.message("give 5 mg"));
+    assertThat(tab.saved("give 5 mg")).isVisible();
+    assertThat(tab.find(".unsaved")).hasCount(1);
+    assertThat(tab.message("give 50 mg").locator("button:hover")).hasText("Send again");
+    tab.page().mouse().down(new Mouse.DownOptions().setClickCount(2));
+    tab.page().mouse().up(new Mouse.UpOptions().setClickCount(2));
+    tab.send("That is all");
+
+    assertThat(tab.find("[data-index] .text")).hasText(new String[] {"give 5 mg", "That is all"});
+    assertThat(tab.message("give 50 mg")).containsText("You cancelled it");
+  }
+
+  @Test
+  void aWaitingMessageIsInSightWhereverAFullTimelineIsScrolledTo() {
+    tab.usePhone(390, 720);
+    oscar.sayMany(ward, "Patient ", 40);
+    tab.open("Triage");
+    nadia.goOffline();
+
+    tab.composer().fill("Bed 3\nis\nsettled");
+    tab.press("Send");
+
+    tab.assertWhollyInSight(tab.message("settled"));
+    tab.assertWhollyInSight(tab.message("Patient 40.").locator(".text"));
+    tab.screenshot("waiting-in-full-ward");
+    tab.find(".timeline").evaluate("timeline => timeline.scrollTo(0, 0)");
+    tab.assertWhollyInSight(tab.message("settled"));
+  }
+
+  @Test
+  void aFileThatCannotBeUploadedIsReportedInWhicheverConversationIsOpen() {
+    nadia.found("Stores");
+    tab.open("Triage").attach("ecg.pdf", "", new byte[1]);
+    tab.press("Urgent");
+    nadia.goOffline();
+    tab.send("Bed 2: new ST elevation");
+    tab.open("Stores");
+
+    assertThat(tab.find(".banner.caution")).containsText("Your message was not sent in Triage");
+    assertThat(tab.line("Triage")).containsText("Not sent");
+    tab.screenshot("upload-failed-elsewhere");
+    nadia.comeBack();
+    assertThat(tab.find(".banner.outage")).hasCount(0);
+    tab.press("Show");
+    tab.press("Send again");
+    assertThat(tab.saved("ST elevation")).containsText("ecg.pdf");
+  }
+
+  @Test
+  void aPhotoThatWasOpenedDuringAnOutageAppearsAfterIt() throws IOException {
+    Conversation oscars = oscar.device().conversation(ward);
+    Attachment photo =
+        Attachment.upload(oscars, "ecg.png", "image/png", Photos.rhythmStrip()).join();
+    oscar.say(ward, Content.of("Rhythm strip").with(photo));
+    assertThat(tab.line("Triage")).containsText("Rhythm strip");
+    nadia.goOffline();
+    assertThat(tab.open("Triage").find(".photo")).containsText("will appear once it can");
+    tab.screenshot("photo-in-outage");
+
+    nadia.comeBack();
+
+    assertThat(tab.find(".photo img")).hasJSProperty("naturalWidth", 640);
+  }
+
+  @Test
+  void anOpenTabCarriesOnAfterARestartWithItsDraft() throws IOException {
+    tab.open("Triage");
+    nadia.close();
+    assertThat(tab.find(".banner.outage")).containsText("stopped on this device");
+    tab.composer().fill("Typed while it was down");
+    oscar.say(ward, "Sent while it was down");
+
+    nadia.start(UnaryOperator.identity());
+
+    assertThat(tab.message("Sent while")).isVisible();
+    assertThat(tab.find(".banner")).hasCount(0);
+    tab.press("Send");
+    assertThat(tab.saved("Typed while")).isVisible();
+    tab.page().reload();
+    assertThat(tab.saved("Typed while")).isVisible();
+  }
+}

@@ -1,0 +1,71 @@
+package org.chainmail.lab.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.options.BoundingBox;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SmallScreenTest extends WardTest {
+  @BeforeEach
+  void usePhone() {
+    tab.usePhone(390, 720);
+  }
+
+  @Test
+  void aLongNoteCanBeAnsweredAndCorrectedWithTheKeyboardUp() {
+    nadia.say(ward, longNote());
+    tab.open("Triage").saved("Handover").evaluate("row => row.focus({ preventScroll: true })");
+    tab.assertWhollyInSight(tab.button("Reply"));
+    tab.assertWhollyInSight(tab.button("Correct"));
+    tab.screenshot("long-note-actions");
+
+    for (String action : List.of("Reply", "Correct")) {
+      tab.page().setViewportSize(390, 720);
+      tab.actOn("Handover", action);
+      tab.assertWhollyInSight(tab.button("Send"));
+      // An on-screen keyboard takes half of the page, as index.html asks that it should.
+      tab.page().setViewportSize(390, 340);
+      tab.page().keyboard().insertText(longNote());
+      tab.assertWhollyInSight(tab.button("Send"));
+      tab.assertWhollyInSight(tab.composer());
+      tab.screenshot("keyboard-up-" + action);
+    }
+  }
+
+  @Test
+  void theNewestMessageAndSendStayAboveAKeyboardThatCoversThePage() {
+    tab.open("Triage");
+    oscar.sayMany(ward, "Patient ", 20);
+    assertThat(tab.message("Patient 20.")).isInViewport();
+
+    // Safari's way: only the visual viewport shrinks.
+    tab.page()
+        .evaluate(
+            """
+            () => {
+              Object.defineProperty(visualViewport, "height", { value: 380 });
+              visualViewport.dispatchEvent(new Event("resize"));
+            }\
+            """);
+
+    tab.assertWhollyInSight(tab.message("Patient 20.").locator(".text"));
+    BoundingBox send = tab.button("Send").boundingBox();
+    assertThat(send.y + send.height).isLessThanOrEqualTo(380);
+  }
+
+  @Test
+  void theBrowsersBackLeadsOutAndNeverIntoAConversationThatWasLeft() {
+    tab.open("Triage").press("Back to conversations");
+    tab.open("Triage").page().goBack();
+    assertThat(tab.line("Triage")).isVisible();
+
+    tab.open("Triage").press("Back to conversations");
+    assertThat(tab.line("Triage")).isVisible();
+    tab.page().goBack();
+
+    assertThat(tab.page()).hasURL("about:blank");
+  }
+}

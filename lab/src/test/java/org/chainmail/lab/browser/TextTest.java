@@ -1,0 +1,65 @@
+package org.chainmail.lab.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Locator;
+import org.junit.jupiter.api.Test;
+
+class TextTest extends WardTest {
+  /** Each line of an element's text, with its words as they stand on screen from left to right. */
+  private static final String AS_DRAWN =
+      """
+      (element) => {
+        const words = [];
+        const texts = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
+        for (let node; (node = texts.nextNode()); ) {
+          for (const word of node.data.matchAll(/[\\p{L}\\p{N}]+/gu)) {
+            const range = new Range();
+            range.setStart(node, word.index);
+            range.setEnd(node, word.index + word[0].length);
+            const { left, top } = range.getBoundingClientRect();
+            words.push({ text: word[0], left, top });
+          }
+        }
+        words.sort((a, b) => (Math.abs(a.top - b.top) > 10 ? a.top - b.top : a.left - b.left));
+        return words.map(({ text }) => text).join(" ");
+      }\
+      """;
+
+  @Test
+  void aDoseKeepsItsOrderBesideRightToLeftText() {
+    oscar.say(ward, "Bed 4 مريض 5 mg now");
+    oscar.say(ward, "أعط 7 mg morphine الآن");
+    oscar.say(ward, "مريض السرير ٤\n5 mg morphine now, max 20");
+    tab.open("Triage").actOn("max 20", "Reply");
+    assertThat(asDrawn(tab.find(".composer .quoted"))).endsWith("5 mg morphine now max 20");
+    assertThat(asDrawn(tab.line("Triage").locator(".preview")))
+        .contains("5 mg morphine now max 20");
+    tab.send("Given");
+
+    assertThat(asDrawn(tab.texts().nth(0))).isEqualTo("Bed 4 مريض 5 mg now");
+    assertThat(asDrawn(tab.texts().nth(1))).isEqualTo("الآن 7 mg morphine أعط");
+    assertThat(asDrawn(tab.texts().nth(2))).isEqualTo("٤ السرير مريض 5 mg morphine now max 20");
+    assertThat(asDrawn(tab.message("Given").locator(".quoted")))
+        .contains("5 mg morphine now max 20");
+    tab.screenshot("directions");
+  }
+
+  @Test
+  void webAddressesAreLinksAndIndentsAreKept() {
+    String text =
+        "  Na 131\n  K 5.9 (see https://wiki.example/K_(ion)?a=1&b=2), not javascript:alert(1).";
+    tab.open("Triage").send("\n" + text + "\n");
+
+    assertThat(tab.message("Na 131")).containsText("Saved as");
+    assertThat(tab.texts().textContent()).isEqualTo(text);
+    assertThat(tab.find(".text a")).hasAttribute("href", "https://wiki.example/K_(ion)?a=1&b=2");
+    assertThat(tab.find(".text a")).hasAttribute("rel", "noreferrer");
+    tab.screenshot("links");
+  }
+
+  private static String asDrawn(Locator element) {
+    return (String) element.evaluate(AS_DRAWN);
+  }
+}

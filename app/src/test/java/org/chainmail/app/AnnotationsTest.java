@@ -91,6 +91,8 @@ class AnnotationsTest {
         Message.Legibility.READABLE,
         Optional.of(letter),
         false,
-        false);
+        false,
+        false,
+        Optional.empty());
   }
 }

@@ -33,7 +33,13 @@ public interface Conversation {
   /** This device's pending and refused messages, oldest first. They survive a restart. */
   CompletableFuture<List<Unsent>> unsent();
 
-  /** Forgets a refused send. */
+  /**
+   * This device's messages that landed although they were cancelled or had expired, until they are
+   * dismissed. Tell their author, and their readers with {@code Remarks.explainOverruled}.
+   */
+  CompletableFuture<List<Overruled>> overruled();
+
+  /** Forgets a refused send, or that a send was overruled. */
   void dismiss(SendId send);
 
   default Send add(UserId user) {
@@ -87,7 +93,7 @@ public interface Conversation {
   /** Gives every message from an index on, stored ones first, as {@link DeviceListener} would. */
   Subscription follow(long index, Consumer<Message> reader);
 
-  /** The indexes of others' messages that landed between what the author had seen and this one. */
+  /** The indexes of others' messages before this one that its author had not seen. */
   CompletableFuture<List<Long>> crossedBy(Message message);
 
   /** Ends the broken-link state once the chain has been mended. The alarms stay on record. */

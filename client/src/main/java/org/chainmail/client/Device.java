@@ -1,6 +1,7 @@
 package org.chainmail.client;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,12 @@ public interface Device extends AutoCloseable {
 
   /** While the device is offline, why its last connection or attempt ended. */
   Optional<String> connectionProblem();
+
+  /**
+   * How far this device's clock is known to be ahead of the hospital's, or zero. Messages are dated
+   * rightly all the same, but the user should be told.
+   */
+  CompletableFuture<Duration> clockError();
 
   Conversation conversation(ConversationId id);
 

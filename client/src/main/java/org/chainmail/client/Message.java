@@ -1,6 +1,7 @@
 package org.chainmail.client;
 
 import java.util.Optional;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -11,8 +12,10 @@ import org.chainmail.protocol.UserId;
  * A message whose signature, link and rules have been verified.
  *
  * @param letter what it says, if it is {@link Legibility#READABLE}
- * @param crossed whether someone else's message landed between what its author had seen and it
+ * @param crossed whether someone else's message came before it that its author had not seen
  * @param overstated whether its author claimed to have seen more than their device had verified
+ * @param miscorrects whether it claims to correct what is not an earlier message of its author
+ * @param arrival when it reached this device, unless that bears out its time of writing
  */
 public record Message(
     ConversationId conversation,
@@ -22,7 +25,9 @@ public record Message(
     Legibility legibility,
     Optional<Letter> letter,
     boolean crossed,
-    boolean overstated)
+    boolean overstated,
+    boolean miscorrects,
+    Optional<Arrival> arrival)
     implements Item {
 
   public enum Legibility {
@@ -35,6 +40,15 @@ public record Message(
     ERASED
   }
 
+  public enum Timing {
+    /** As far as this device can tell. */
+    ON_TIME,
+    /** It was held up on its way, or its sender's clock is slow. */
+    LATE,
+    /** It arrived before its time of writing, so its sender's clock is fast. */
+    AHEAD
+  }
+
   public UserId author() {
     return sender.subject();
   }
@@ -43,8 +57,38 @@ public record Message(
     return letter.map(Letter::payload);
   }
 
-  /** Empty unless it is readable, plain text. */
+  /** Its text, urgency, citation and file. Empty if it is unreadable or of a program's own type. */
+  public Optional<Content> content() {
+    return payload().flatMap(Content::in).map(it -> miscorrects ? it.asReply() : it);
+  }
+
+  /** All of its {@link #content} as text, such as "[urgent] [corrects #12] 5 mg". */
   public Optional<String> text() {
-    return payload().flatMap(Payload::text);
+    return content().map(Content::describe);
+  }
+
+  /** As its sender's device claims, or zero if it is not readable. */
+  public long writtenAtMillis() {
+    return letter.map(Letter::writtenAtMillis).orElse(0L);
+  }
+
+  public Timing timing() {
+    if (arrival.isEmpty() || letter.isEmpty()) {
+      return Timing.ON_TIME;
+    }
+    if (writtenAtMillis() > arrival.get().atMillis()) {
+      return Timing.AHEAD;
+    }
+    return arrival.get().awaited() ? Timing.LATE : Timing.ON_TIME;
+  }
+
+  /** The time to show and to sort by: that of writing if it is on time, or else of arrival. */
+  public long atMillis() {
+    return timing() == Timing.ON_TIME ? writtenAtMillis() : arrivedAtMillis();
+  }
+
+  /** When it reached this device, to within two minutes, whatever its sender's clock says. */
+  public long arrivedAtMillis() {
+    return arrival.map(Arrival::atMillis).orElseGet(this::writtenAtMillis);
   }
 }

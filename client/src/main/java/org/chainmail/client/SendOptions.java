@@ -12,16 +12,27 @@ import org.chainmail.protocol.Hash;
  * @param strict whether it may land only directly after {@code seen}
  * @param expiry how long the device keeps trying
  * @param seen the last index that the author had read; by default, the last that the device showed
+ * @param skipped the messages before {@code seen} that the author had not read
  * @param id by default, a random one
  * @param chunks the attachment chunks that belong to it, which the relay erases with it
  */
 public record SendOptions(
-    boolean strict, Duration expiry, OptionalLong seen, Optional<SendId> id, List<Hash> chunks) {
+    boolean strict,
+    Duration expiry,
+    OptionalLong seen,
+    Spans skipped,
+    Optional<SendId> id,
+    List<Hash> chunks) {
   private static final Duration LONGEST_EXPIRY = Duration.ofDays(365);
 
   public static final SendOptions DEFAULT =
       new SendOptions(
-          false, Duration.ofMinutes(2), OptionalLong.empty(), Optional.empty(), List.of());
+          false,
+          Duration.ofMinutes(2),
+          OptionalLong.empty(),
+          Spans.NONE,
+          Optional.empty(),
+          List.of());
 
   /** Send only if nothing new has arrived. */
   public static final SendOptions STRICT = DEFAULT.withStrict(true);
@@ -42,22 +53,27 @@ public record SendOptions(
   }
 
   public SendOptions withStrict(boolean strict) {
-    return new SendOptions(strict, expiry, seen, id, chunks);
+    return new SendOptions(strict, expiry, seen, skipped, id, chunks);
   }
 
   public SendOptions withExpiry(Duration expiry) {
-    return new SendOptions(strict, expiry, seen, id, chunks);
+    return new SendOptions(strict, expiry, seen, skipped, id, chunks);
   }
 
   public SendOptions withSeen(long index) {
-    return new SendOptions(strict, expiry, OptionalLong.of(index), id, chunks);
+    return new SendOptions(strict, expiry, OptionalLong.of(index), skipped, id, chunks);
+  }
+
+  /** The message is then crossed, or refused if it is strict. */
+  public SendOptions withSkipped(Spans skipped) {
+    return new SendOptions(strict, expiry, seen, skipped, id, chunks);
   }
 
   public SendOptions withId(SendId id) {
-    return new SendOptions(strict, expiry, seen, Optional.of(id), chunks);
+    return new SendOptions(strict, expiry, seen, skipped, Optional.of(id), chunks);
   }
 
   public SendOptions withChunks(List<Hash> chunks) {
-    return new SendOptions(strict, expiry, seen, id, chunks);
+    return new SendOptions(strict, expiry, seen, skipped, id, chunks);
   }
 }

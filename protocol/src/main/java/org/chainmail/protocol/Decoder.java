@@ -116,6 +116,11 @@ public final class Decoder {
     return list(Decoder::hash);
   }
 
+  /** For a last field that is left out when it is empty. */
+  public boolean hasMore() {
+    return buffer.hasRemaining();
+  }
+
   public MalformedException malformed(String problem) {
     return new MalformedException("the " + what + " " + problem);
   }

@@ -13,7 +13,15 @@ public record Citation(Kind kind, long index, Hash hash) {
     REPLY,
     /** Counts only if it is by the original's author. Readers show anyone else's as a reply. */
     CORRECTION,
-    ACKNOWLEDGEMENT
+    ACKNOWLEDGEMENT,
+    /** Its author's word that the original landed although they had cancelled it. */
+    CANCELLED,
+    /** Its author's word that the original turned out to have landed only after it had expired. */
+    EXPIRED;
+
+    boolean isRemark() {
+      return this != REPLY && this != CORRECTION;
+    }
   }
 
   public static Citation of(Kind kind, Item original) {

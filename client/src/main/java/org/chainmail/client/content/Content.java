@@ -26,10 +26,11 @@ public record Content(
   private static final String TYPE = "post/1";
 
   public Content {
-    // Readers show an acknowledgement as a tick, where anything else in it would go unseen.
-    if (cites.filter(citation -> citation.kind() == Citation.Kind.ACKNOWLEDGEMENT).isPresent()
+    // Readers show a remark as a mark on its original, where anything else in it would go unseen.
+    if (cites.filter(citation -> citation.kind().isRemark()).isPresent()
         && (!text.isEmpty() || urgent || file.isPresent())) {
-      throw new MalformedException("an acknowledgement holds nothing but its citation");
+      throw new MalformedException(
+          "a remark, such as an acknowledgement, holds nothing but its citation");
     }
   }
 
@@ -43,7 +44,7 @@ public record Content(
 
   /** Empty if the message is not readable, is of another type, or does not parse. */
   public static Optional<Content> in(Message message) {
-    return message.payload().flatMap(Content::in);
+    return message.content();
   }
 
   public static Optional<Content> in(Payload payload) {
@@ -73,12 +74,33 @@ public record Content(
     return new Content(text, urgent, Optional.of(citation), file);
   }
 
+  /** With its citation, if it has one, as no more than a reply. */
+  public Content asReply() {
+    return cites
+        .map(cited -> citing(new Citation(Citation.Kind.REPLY, cited.index(), cited.hash())))
+        .orElse(this);
+  }
+
   public Content with(Attachment attachment) {
     return new Content(text, urgent, cites, Optional.of(attachment));
   }
 
   public boolean isAcknowledgement() {
     return cites.isPresent() && cites.get().kind() == Citation.Kind.ACKNOWLEDGEMENT;
+  }
+
+  /** Whether it only marks the message that it cites, as an acknowledgement does. */
+  public boolean isRemark() {
+    return cites.isPresent() && cites.get().kind().isRemark();
+  }
+
+  public static boolean isRemark(Payload payload) {
+    return citationIn(payload).filter(cited -> cited.kind().isRemark()).isPresent();
+  }
+
+  /** Costs nothing for plain text. */
+  public static Optional<Citation> citationIn(Payload payload) {
+    return payload.type().equals(TYPE) ? in(payload).flatMap(Content::cites) : Optional.empty();
   }
 
   public Send sendTo(Conversation conversation, SendOptions options) {
@@ -116,6 +138,8 @@ public record Content(
       case REPLY -> "replies to";
       case CORRECTION -> "corrects";
       case ACKNOWLEDGEMENT -> "acknowledges";
+      case CANCELLED -> "had tried to cancel";
+      case EXPIRED -> "had given up on";
     };
   }
 

@@ -2,10 +2,40 @@ package org.chainmail.client.crypto;
 
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Spans;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
 
 /**
- * What a message's body holds. A send keeps all of it however often it is sealed.
+ * What a message's body holds.
  *
- * @param seen the last index that the author could read
+ * @param seen the last index that the author had read
+ * @param skipped the messages before that one which the author had not read
  */
-public record Letter(SendId id, long writtenAtMillis, long seen, Payload payload) {}
+public record Letter(SendId id, long writtenAtMillis, long seen, Spans skipped, Payload payload) {
+  public static final int MOST_SKIPPED_SPANS = 16;
+
+  public Letter(SendId id, long writtenAtMillis, long seen, Payload payload) {
+    this(id, writtenAtMillis, seen, Spans.NONE, payload);
+  }
+
+  /** All but the id, which travels outside the encryption. */
+  Encoder write(Encoder out) {
+    payload.write(out.u64(writtenAtMillis).u64(seen));
+    return skipped.isEmpty() ? out : skipped.write(out);
+  }
+
+  static Letter read(SendId id, Decoder in) {
+    long writtenAtMillis = in.u64();
+    long seen = in.u64();
+    Payload payload = Payload.read(in);
+    if (!in.hasMore()) {
+      return new Letter(id, writtenAtMillis, seen, payload);
+    }
+    Spans skipped = Spans.read(in);
+    if (skipped.isEmpty() || skipped.list().size() > MOST_SKIPPED_SPANS || skipped.last() > seen) {
+      throw in.malformed("lists skipped messages wrongly");
+    }
+    return new Letter(id, writtenAtMillis, seen, skipped, payload);
+  }
+}

@@ -3,7 +3,6 @@ package org.chainmail.client.crypto;
 import com.google.common.primitives.Bytes;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
-import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
@@ -26,7 +25,7 @@ public final class MessageBody {
       Letter letter,
       RandomGenerator random) {
     Encoder plain = new Encoder(64 + letter.payload().bytes().length).version();
-    letter.payload().write(plain.u64(letter.writtenAtMillis()).u64(letter.seen()));
+    letter.write(plain);
     byte[] context = messageContext(conversation, device, letter.id());
     byte[] box = Aead.seal(key.secret(), context, plain.toBytes(), random);
     return Bytes.concat(letter.id().bytes(), box);
@@ -40,8 +39,7 @@ public final class MessageBody {
     }
     byte[] context = messageContext(entry.header().conversation(), entry.header().device(), id);
     return Sealing.parse(
-        Aead.open(key.secret(), context, entry.body(), SendId.BYTES),
-        in -> new Letter(id, in.u64(), in.u64(), Payload.read(in)));
+        Aead.open(key.secret(), context, entry.body(), SendId.BYTES), in -> Letter.read(id, in));
   }
 
   /** Readable without a key, so that a device always recognises its own sends on the chain. */

@@ -1,6 +1,8 @@
 package org.chainmail.client.engine;
 
 import java.util.List;
+import org.chainmail.client.Arrival;
+import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.store.Keyring;
@@ -43,6 +45,11 @@ final class Announcer {
     if (told < checkpoint) {
       arrears = new Arrears(room, checkpoint);
       told = checkpoint;
+      if (room.view().shown() < checkpoint) {
+        Arrivals arrivals = new Arrivals(room.engine.store, room.id);
+        arrivals.add(0, checkpoint, arrivalNow());
+        arrivals.save();
+      }
     }
     long shown = room.view().shown();
     long through = pass(told + 1, room.view().head().index(), shown, arrears == null);
@@ -73,21 +80,35 @@ final class Announcer {
     if (through < from) {
       return from - 1;
     }
-    Listeners listeners = room.engine.listeners;
-    Items items = telling && !listeners.isEmpty() ? new Items(room) : null;
+    Items items = new Items(room);
     for (StoredEntry stored : entries(from, through)) {
       if (stored.index() > released && awaitsKey(stored.entry(), room.view().keyring())) {
+        items.saveArrivals();
         return stored.index() - 1;
       }
-      switch (items == null ? null : items.of(stored)) {
-        case Message message -> listeners.tell(listener -> listener.onMessage(message));
-        case MembershipChange change ->
-            listeners.tell(listener -> listener.onMembershipChange(change));
-        case null -> {}
+      Item item = items.of(stored);
+      if (telling && item != null) {
+        tell(item);
       }
     }
+    items.saveArrivals();
     backlog |= through < last;
     return through;
+  }
+
+  private void tell(Item item) {
+    switch (item) {
+      case Message message -> room.engine.listeners.tell(listener -> listener.onMessage(message));
+      case MembershipChange change ->
+          room.engine.listeners.tell(listener -> listener.onMembershipChange(change));
+    }
+  }
+
+  Arrival arrivalNow() {
+    Engine engine = room.engine;
+    return new Arrival(
+        engine.wallMillis() - engine.time.errorMillis(),
+        engine.hasCaughtUp() && room.view().shown() >= 0);
   }
 
   /** A device with no key at all has nothing to show, so it waits for as long as that takes. */

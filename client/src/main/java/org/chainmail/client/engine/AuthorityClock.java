@@ -11,12 +11,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A signed head proves that it is at least that late, which corrects a slow clock. Nothing that
  * the relay passes on can prove that it is earlier, since it may be a replay. So a clock is set
- * back only on the authority's own word, which is asked for when every head seems expired.
+ * back only on the authority's own word, which is asked for when the newest head seems old.
  */
 final class AuthorityClock {
   private static final Logger LOG = LoggerFactory.getLogger(AuthorityClock.class);
   private static final String NOTE = "clock-lag";
   private static final long NEGLIGIBLE_MILLIS = 60_000;
+
+  /** A head is signed every minute, so an older one may mean that the device's clock is fast. */
+  private static final long SUSPICIOUS_AGE_MILLIS = 120_000;
+
   private static final long ASK_AGAIN_MILLIS = 5000;
 
   private final Setup setup;
@@ -52,6 +56,16 @@ final class AuthorityClock {
     return Math.max(setup.clock().millis() + lagMillis, Steps.nowMillis() + floorMillis);
   }
 
+  /**
+   * How far the device's clock is known to be ahead, or zero. A stored lag does not count, since
+   * the clock may have been set since.
+   */
+  long errorMillis() {
+    long wallMillis = setup.clock().millis();
+    long error = Math.min(Math.max(0, -lagMillis), wallMillis - (Steps.nowMillis() + floorMillis));
+    return Math.abs(error) > NEGLIGIBLE_MILLIS ? error : 0;
+  }
+
   /** Whether the authority is being asked, so that the time may be about to change. */
   boolean isAsking() {
     return asking;
@@ -61,6 +75,9 @@ final class AuthorityClock {
   void onSigned(long atMillis) {
     floorMillis = Math.max(floorMillis, atMillis - Steps.nowMillis());
     setLag(Math.max(lagMillis, atMillis - setup.clock().millis()));
+    if (nowMillis() - atMillis > SUSPICIOUS_AGE_MILLIS) {
+      doubt();
+    }
   }
 
   void doubt() {

@@ -54,6 +54,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
   private final Wakeup poll;
   private @Nullable CompletableFuture<Void> farewell;
   private boolean catchingUp;
+  private boolean hasCaughtUp;
   private int roomsAwaitingRelay;
 
   Engine(Setup setup) {
@@ -261,6 +262,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
         listeners.tell(DeviceListener::onCaughtUp);
       }
       catchingUp = false;
+      hasCaughtUp = true;
       awaitingCatchUp.forEach(promise -> steps.complete(promise, null));
       awaitingCatchUp.clear();
     }
@@ -269,6 +271,11 @@ final class Engine implements Steps.Hooks, Uplink.Events {
       steps.complete(farewell, null);
       farewell = null;
     }
+  }
+
+  /** Whether it has done so at any time since the device was opened. */
+  boolean hasCaughtUp() {
+    return hasCaughtUp;
   }
 
   private boolean isCaughtUp() {

@@ -13,14 +13,17 @@ import org.chainmail.client.Mark;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Overruled;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.Spans;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
@@ -63,7 +66,8 @@ final class Handle implements Conversation {
           View view = room().view();
           // What this step has verified so far has not been shown to anybody.
           long seen = Math.min(options.seen().orElse(view.shown()), view.shown());
-          return new Outgoing.Post(copy, Math.max(0, seen), options.strict(), chunks);
+          Spans skipped = options.skipped().through(seen).joinedTo(Letter.MOST_SKIPPED_SPANS);
+          return new Outgoing.Post(copy, Math.max(0, seen), skipped, options.strict(), chunks);
         });
   }
 
@@ -89,11 +93,11 @@ final class Handle implements Conversation {
   public CompletableFuture<List<Unsent>> unsent() {
     return steps.call(
         () -> {
-          List<Outgoing> sends = new ArrayList<>(engine.store.refused(id));
+          List<Outgoing> sends = new ArrayList<>(engine.store.setbacks(id));
           sends.addAll(engine.store.pending(id, Integer.MAX_VALUE));
           List<Unsent> unsent = new ArrayList<>();
           for (Outgoing send : sends) {
-            if (send.intent() instanceof Outgoing.Post post) {
+            if (send.intent() instanceof Outgoing.Post post && !send.isOverruled()) {
               boolean stopping = send.doom() != null && send.isPending();
               unsent.add(
                   new Unsent(
@@ -110,12 +114,29 @@ final class Handle implements Conversation {
   }
 
   @Override
+  public CompletableFuture<List<Overruled>> overruled() {
+    return steps.call(
+        () -> {
+          List<Overruled> overruled = new ArrayList<>();
+          for (Outgoing send : engine.store.setbacks(id)) {
+            if (send.doom() != null && send.outcome() instanceof Outcome.Saved saved) {
+              overruled.add(new Overruled(send.id(), send.doom(), saved.index(), saved.hash()));
+            }
+          }
+          return overruled;
+        });
+  }
+
+  @Override
   public void dismiss(SendId send) {
     steps.submit(
         () -> {
           Outgoing stored = engine.store.outgoing(send);
           if (stored != null && stored.outcome() instanceof Outcome.Refused) {
             engine.store.forget(send);
+            room().markChanged();
+          } else if (stored != null && stored.isOverruled()) {
+            engine.store.put(stored.doomed(null)); // Its id must still be known as used.
             room().markChanged();
           }
         });
@@ -207,7 +228,7 @@ final class Handle implements Conversation {
 
   @Override
   public CompletableFuture<List<Long>> crossedBy(Message message) {
-    return steps.call(() -> new Timeline(room()).crossedBy(message));
+    return steps.call(() -> new Crossings(room()).missedBy(message));
   }
 
   @Override

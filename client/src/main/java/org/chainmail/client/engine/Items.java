@@ -2,9 +2,12 @@ package org.chainmail.client.engine;
 
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.client.Arrival;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.crypto.MessageBody;
@@ -12,31 +15,30 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
-import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /** Turns consecutive stored entries, given in order, into what readers see. */
 final class Items {
-  private static final int SCAN_ENTRIES = 16;
-
   private final Room room;
-
-  /** Every entry from this index on has been looked at. */
-  private long knownFrom = Long.MAX_VALUE;
-
-  private long lastMessage = -1;
-  private @Nullable UserId lastAuthor;
-  private long lastMessageByAnother = -1;
+  private final Crossings crossings;
+  private final Arrivals arrivals;
 
   Items(Room room) {
     this.room = room;
+    this.crossings = new Crossings(room);
+    this.arrivals = new Arrivals(room.engine.store, room.id);
+  }
+
+  /** Keeps the times of arrival of the entries that were given here before they were shown. */
+  void saveArrivals() {
+    arrivals.save();
   }
 
   /** Null for an entry that only concerns devices. */
   @Nullable Item of(StoredEntry stored) {
-    knownFrom = Math.min(knownFrom, stored.index());
+    crossings.startAt(stored.index());
     Entry entry = stored.entry();
     if (entry.header().kind() == Kind.MESSAGE) {
       return message(stored);
@@ -57,8 +59,7 @@ final class Items {
   private Message message(StoredEntry stored) {
     View view = room.view();
     Entry entry = stored.entry();
-    EpochKey key = view.keyring().keys().get(entry.header().epoch());
-    Optional<Letter> letter = key == null ? Optional.empty() : MessageBody.open(key, entry);
+    Optional<Letter> letter = open(view, entry);
     Message.Legibility legibility;
     if (letter.isPresent()) {
       legibility = Message.Legibility.READABLE;
@@ -66,13 +67,11 @@ final class Items {
       boolean ordered = stored.index() < room.intake.orderedErasure();
       legibility = ordered ? Message.Legibility.ERASED : Message.Legibility.UNREADABLE;
     } else {
-      legibility = key == null ? Message.Legibility.AWAITING_KEY : Message.Legibility.UNREADABLE;
+      legibility =
+          view.keyring().has(entry.header().epoch())
+              ? Message.Legibility.UNREADABLE
+              : Message.Legibility.AWAITING_KEY;
     }
-    long base = entry.header().base().index();
-    long seen = letter.map(Letter::seen).orElse(base);
-    UserId author = entry.sender().subject();
-    boolean crossed = isCrossed(author, Math.min(seen, base));
-    note(author, stored.index());
     return new Message(
         room.id,
         stored.index(),
@@ -80,73 +79,43 @@ final class Items {
         entry.sender(),
         legibility,
         letter,
-        crossed,
-        seen > base);
+        crossings.isCrossed(stored, letter),
+        letter.isPresent() && letter.get().seen() > entry.header().base().index(),
+        letter.isPresent() && miscorrects(stored, letter.get()),
+        arrival(stored.index(), letter.map(Letter::writtenAtMillis).orElse(0L)));
   }
 
-  private void note(UserId author, long index) {
-    if (!author.equals(lastAuthor)) {
-      lastMessageByAnother = lastMessage;
-      lastAuthor = author;
+  /** An original that the device lacks gets the benefit of the doubt. */
+  private boolean miscorrects(StoredEntry stored, Letter letter) {
+    Citation cited = Content.citationIn(letter.payload()).orElse(null);
+    if (cited == null || cited.kind() != Citation.Kind.CORRECTION) {
+      return false;
     }
-    lastMessage = index;
+    UserId author = stored.entry().sender().subject();
+    return cited.index() >= stored.index()
+        || room.engine.store.entries(room.id, cited.index(), cited.index()).stream()
+            .anyMatch(
+                original ->
+                    !original.hash().equals(cited.hash())
+                        || original.entry().header().kind() != Kind.MESSAGE
+                        || !original.entry().sender().subject().equals(author));
   }
 
-  private boolean isCrossed(UserId author, long seen) {
-    while (true) {
-      long another = author.equals(lastAuthor) ? lastMessageByAnother : lastMessage;
-      if (another >= 0 || knownFrom <= seen + 1) {
-        return another > seen;
-      }
-      if (!lookFurtherBack(seen + 1)) {
-        return false; // The device lacks the rest, and a guess would mark a whole feed.
-      }
-    }
+  static Optional<Letter> open(View view, Entry entry) {
+    EpochKey key = view.keyring().keys().get(entry.header().epoch());
+    return key == null ? Optional.empty() : MessageBody.open(key, entry);
   }
 
-  private boolean lookFurtherBack(long bound) {
-    long from = Math.max(bound, knownFrom - SCAN_ENTRIES);
-    List<StoredEntry> earlier = room.engine.store.entries(room.id, from, knownFrom - 1);
-    for (StoredEntry stored : earlier.reversed()) {
-      knownFrom = stored.index();
-      UserId author = stored.entry().sender().subject();
-      if (stored.entry().header().kind() != Kind.MESSAGE) {
-        continue;
-      }
-      if (lastAuthor == null) {
-        note(author, stored.index());
-      } else if (lastMessageByAnother < 0 && !author.equals(lastAuthor)) {
-        lastMessageByAnother = stored.index();
-      }
+  private Optional<Arrival> arrival(long index, long writtenAtMillis) {
+    View view = room.view();
+    if (index <= view.shown()) {
+      return arrivals.of(index).filter(arrival -> !arrival.bearsOut(writtenAtMillis));
     }
-    if (!earlier.isEmpty()
-        && lastMessageByAnother < 0
-        && earlier.getFirst().entry().sender().subject().equals(lastAuthor)) {
-      knownFrom = startOfStreak(earlier.getFirst(), bound);
+    Arrival now = room.announcer.arrivalNow();
+    if (now.bearsOut(writtenAtMillis)) {
+      return Optional.empty();
     }
-    return !earlier.isEmpty();
-  }
-
-  /**
-   * Where a device's unbroken streak of entries begins, or the bound. A feed's streak may be
-   * millions long, but seq and index rise together exactly within it, so it can be bisected.
-   */
-  private long startOfStreak(StoredEntry last, long bound) {
-    Header header = last.entry().header();
-    long low = bound;
-    long high = last.index();
-    for (long probe = low; low < high; probe = low + (high - low) / 2) {
-      long seq = header.seq() - (last.index() - probe);
-      boolean within =
-          room.engine.store.entries(room.id, probe, probe).stream()
-              .map(stored -> stored.entry().header())
-              .anyMatch(found -> found.seq() == seq && found.device().equals(header.device()));
-      if (within) {
-        high = probe;
-      } else {
-        low = probe + 1;
-      }
-    }
-    return high;
+    arrivals.add(index, index, now);
+    return Optional.of(now);
   }
 }

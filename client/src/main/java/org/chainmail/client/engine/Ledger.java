@@ -126,6 +126,11 @@ final class Ledger {
    * follows as its trace: a copy that finds one on the chain sends nothing that it had queued.
    */
   void cancel(Outgoing send) {
+    if (send.outcome() instanceof Outcome.Saved) {
+      store.put(send.doomed(Refusal.CANCELLED)); // A moment too late, which its author must hear.
+      room.markChanged();
+      return;
+    }
     boolean unseen = !send.exposed() && !isInherited(send);
     if (stop(send, Refusal.CANCELLED) && unseen && !isFounding(send)) {
       dropTraces();

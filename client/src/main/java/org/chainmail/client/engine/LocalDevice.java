@@ -72,6 +72,11 @@ public final class LocalDevice implements Device {
   }
 
   @Override
+  public CompletableFuture<Duration> clockError() {
+    return steps.call(() -> Duration.ofMillis(engine.time.errorMillis()));
+  }
+
+  @Override
   public Conversation conversation(ConversationId id) {
     return new Handle(this, engine, id);
   }

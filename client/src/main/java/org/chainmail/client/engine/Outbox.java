@@ -244,7 +244,7 @@ final class Outbox {
     for (Outgoing send : sends) {
       if (send.intent() instanceof Outgoing.Post post
           && post.strict()
-          && room.view().head().index() > post.seen()) {
+          && (room.view().head().index() > post.seen() || !post.skipped().isEmpty())) {
         ledger().refuse(send, Objects.requireNonNullElse(send.doom(), Refusal.POSITION_TAKEN));
         changed = true;
       } else if (send.doom() == null && now < send.expiresAtMillis()) {

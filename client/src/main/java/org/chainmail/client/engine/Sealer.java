@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes the next run from the front of the outbox, on the verified head. */
 final class Sealer {
   /** More than a body adds to its payload. */
-  private static final int MESSAGE_OVERHEAD_BYTES = 512;
+  private static final int MESSAGE_OVERHEAD_BYTES = 768;
 
   /** A user who has only just enrolled may be missing from a node's directory for a moment. */
   private static final int LOOKUPS_FOR_A_STRANGER = 3;
@@ -123,7 +123,13 @@ final class Sealer {
           || (post.strict() && !run.entries.isEmpty())) {
         return;
       }
-      Letter letter = new Letter(send.id(), send.writtenAtMillis(), post.seen(), post.payload());
+      Letter letter =
+          new Letter(
+              send.id(),
+              send.writtenAtMillis() - room.engine.time.errorMillis(),
+              post.seen(),
+              post.skipped(),
+              post.payload());
       run.add(
           Kind.MESSAGE,
           key.commitment(),

@@ -9,11 +9,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
-import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Limits;
 
 /** Reads of a conversation's history, which fetch what the device lacks. */
 final class Timeline {
@@ -94,27 +92,6 @@ final class Timeline {
         reader.accept(message);
       }
     }
-  }
-
-  /** The nearest ones, if there are more than a base can reach. */
-  List<Long> crossedBy(Message message) {
-    long index = message.index();
-    List<StoredEntry> own = room.engine.store.entries(room.id, index, index);
-    if (!message.crossed() || own.isEmpty()) {
-      return List.of();
-    }
-    long base = own.getFirst().entry().header().base().index();
-    long seen = Math.min(base, message.letter().map(Letter::seen).orElse(base));
-    return room
-        .engine
-        .store
-        .entries(room.id, Math.max(seen + 1, index - Limits.BASE_REACH), index - 1)
-        .stream()
-        .filter(
-            stored ->
-                isMessage(stored) && !stored.entry().sender().subject().equals(message.author()))
-        .map(StoredEntry::index)
-        .toList();
   }
 
   private void whenStored(long index, CompletableFuture<?> result, BooleanSupplier answer) {

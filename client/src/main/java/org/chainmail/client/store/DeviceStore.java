@@ -74,7 +74,8 @@ public interface DeviceStore extends AutoCloseable {
   /** The first pending sends, in order. This is on the path of every delivery. */
   List<Outgoing> pending(ConversationId conversation, int limit);
 
-  List<Outgoing> refused(ConversationId conversation);
+  /** Those that {@linkplain Outgoing#isSetback ended otherwise than was meant}, in order. */
+  List<Outgoing> setbacks(ConversationId conversation);
 
   void forget(SendId send);
 

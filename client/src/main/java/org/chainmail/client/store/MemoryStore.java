@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Link;
@@ -116,10 +115,10 @@ public class MemoryStore implements DeviceStore {
   }
 
   @Override
-  public List<Outgoing> refused(ConversationId conversation) {
+  public List<Outgoing> setbacks(ConversationId conversation) {
     return sends.values().stream()
         .filter(send -> send.conversation().equals(conversation))
-        .filter(send -> send.outcome() instanceof Outcome.Refused)
+        .filter(Outgoing::isSetback)
         .toList();
   }
 

@@ -5,6 +5,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Spans;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -28,7 +29,7 @@ public record Outgoing(
 
   public sealed interface Intent {}
 
-  public record Post(Payload payload, long seen, boolean strict, List<Hash> chunks)
+  public record Post(Payload payload, long seen, Spans skipped, boolean strict, List<Hash> chunks)
       implements Intent {}
 
   public record Change(Control control) implements Intent {}
@@ -37,12 +38,24 @@ public record Outgoing(
     return outcome instanceof Outcome.Pending;
   }
 
+  /** Whether it landed although it had been cancelled or had expired. */
+  public boolean isOverruled() {
+    return outcome instanceof Outcome.Saved
+        && intent instanceof Post
+        && (doom == Refusal.CANCELLED || doom == Refusal.EXPIRED);
+  }
+
+  /** Whether it ended otherwise than its author meant, who must be told. */
+  public boolean isSetback() {
+    return outcome instanceof Outcome.Refused || isOverruled();
+  }
+
   public Outgoing asExposed() {
     return new Outgoing(
         id, conversation, intent, writtenAtMillis, expiresAtMillis, true, doom, outcome);
   }
 
-  public Outgoing doomed(Refusal doom) {
+  public Outgoing doomed(@Nullable Refusal doom) {
     return new Outgoing(
         id, conversation, intent, writtenAtMillis, expiresAtMillis, exposed, doom, outcome);
   }

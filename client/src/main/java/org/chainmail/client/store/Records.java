@@ -9,6 +9,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Spans;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The layouts of what a store keeps. Enums go by name, so that their order may change. */
 final class Records {
+  private static final int CHANGE = 0;
+  private static final int POST = 1;
+  private static final int POST_THAT_SKIPS = 2;
+
   private Records() {}
 
   /** The small parts of a view, which change with most deliveries. */
@@ -106,10 +111,15 @@ final class Records {
         // A saved message is on the chain, and needs no second copy.
         boolean saved = send.outcome() instanceof Outcome.Saved;
         Payload payload = saved ? new Payload(post.payload().type(), new byte[0]) : post.payload();
-        payload.write(out.bool(true)).u64(post.seen()).bool(post.strict()).hashes(post.chunks());
+        if (post.skipped().isEmpty()) {
+          out.u8(POST);
+        } else {
+          post.skipped().write(out.u8(POST_THAT_SKIPS));
+        }
+        payload.write(out).u64(post.seen()).bool(post.strict()).hashes(post.chunks());
       }
       case Outgoing.Change(Control control) ->
-          out.bool(false).name(control.kind().name()).blob(control.encode());
+          out.u8(CHANGE).name(control.kind().name()).blob(control.encode());
     }
     out.u64(send.writtenAtMillis()).u64(send.expiresAtMillis()).bool(send.exposed());
     optional(out, send.doom(), (doom, o) -> o.name(doom.name()));
@@ -130,14 +140,25 @@ final class Records {
             new Outgoing(
                 SendId.startOf(in.raw(SendId.BYTES)),
                 ConversationId.read(in),
-                in.bool()
-                    ? new Outgoing.Post(Payload.read(in), in.u64(), in.bool(), in.hashes())
-                    : new Outgoing.Change(Control.decode(Kind.valueOf(in.name()), in.blob())),
+                intent(in),
                 in.u64(),
                 in.u64(),
                 in.bool(),
                 in.bool() ? Refusal.valueOf(in.name()) : null,
                 outcome(in)));
+  }
+
+  private static Outgoing.Intent intent(Decoder in) {
+    return switch (in.u8()) {
+      case CHANGE -> new Outgoing.Change(Control.decode(Kind.valueOf(in.name()), in.blob()));
+      case POST -> post(Spans.NONE, in);
+      case POST_THAT_SKIPS -> post(Spans.read(in), in);
+      default -> throw in.malformed("has an unknown intent");
+    };
+  }
+
+  private static Outgoing.Post post(Spans skipped, Decoder in) {
+    return new Outgoing.Post(Payload.read(in), in.u64(), skipped, in.bool(), in.hashes());
   }
 
   private static Outcome outcome(Decoder in) {

@@ -29,7 +29,7 @@ public final class SqliteStore implements DeviceStore {
   private static final String BIRTHMARK = "birthmark";
   private static final int PENDING = 0;
   private static final int SAVED = 1;
-  private static final int REFUSED = 2;
+  private static final int SETBACK = 2;
 
   private final Database db;
   private final DataKey key;
@@ -131,8 +131,8 @@ public final class SqliteStore implements DeviceStore {
     int state =
         switch (send.outcome()) {
           case Outcome.Pending _ -> PENDING;
-          case Outcome.Saved _ -> SAVED;
-          case Outcome.Refused _ -> REFUSED;
+          case Outcome.Saved _ -> send.isSetback() ? SETBACK : SAVED;
+          case Outcome.Refused _ -> SETBACK;
         };
     byte[] id = send.id().bytes();
     db.run(
@@ -223,8 +223,8 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
-  public List<Outgoing> refused(ConversationId id) {
-    return sends(REFUSED, id, Integer.MAX_VALUE);
+  public List<Outgoing> setbacks(ConversationId id) {
+    return sends(SETBACK, id, Integer.MAX_VALUE);
   }
 
   private List<Outgoing> sends(int state, ConversationId id, int limit) {

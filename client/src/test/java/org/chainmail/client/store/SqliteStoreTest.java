@@ -16,6 +16,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Spans;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.protocol.ChainState;
@@ -51,7 +52,8 @@ class SqliteStoreTest {
   }
 
   private Outgoing send(String text, long writtenAtMillis) {
-    Outgoing.Post post = new Outgoing.Post(Payload.ofText(text), 3, true, List.of(Hash.ZERO));
+    Outgoing.Post post =
+        new Outgoing.Post(Payload.ofText(text), 3, Spans.of(1, 2), true, List.of(Hash.ZERO));
     return new Outgoing(
         SendId.random(),
         ward,
@@ -128,7 +130,7 @@ class SqliteStoreTest {
       store.commit();
       assertThat(store.outgoing(old.id())).isNull();
       assertThat(store.outgoing(recent.id()).outcome()).usingRecursiveComparison().isEqualTo(saved);
-      assertThat(store.refused(ward)).containsExactly(refused);
+      assertThat(store.setbacks(ward)).containsExactly(refused);
     }
   }
 

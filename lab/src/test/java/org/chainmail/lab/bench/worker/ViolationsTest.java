@@ -87,7 +87,9 @@ class ViolationsTest {
             Message.Legibility.READABLE,
             Optional.of(new Letter(id.id(), 0, 0, payload)),
             false,
-            false));
+            false,
+            false,
+            Optional.empty()));
   }
 
   private Map<String, Long> violations() {

@@ -1,0 +1,18 @@
+package org.chainmail.client;
+
+import java.time.Duration;
+
+/**
+ * When a message reached this device, by the hospital's time.
+ *
+ * @param awaited whether the device was running and had the conversation, so that a delay cannot be
+ *     put down to its having been switched off
+ */
+public record Arrival(long atMillis, boolean awaited) {
+  private static final long TOLERANCE_MILLIS = Duration.ofMinutes(2).toMillis();
+
+  /** Whether a time of writing is close enough to be believed. */
+  public boolean bearsOut(long writtenAtMillis) {
+    return Math.abs(atMillis - writtenAtMillis) <= TOLERANCE_MILLIS;
+  }
+}

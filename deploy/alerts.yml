@@ -66,7 +66,7 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has under 20% free. A node stops when its disk is full."
+          summary: "{{ $labels.instance }} has under 20% free. At its floor of free space it takes no messages."
       - alert: ChainmailDiskSlow
         expr: >-
           rate(chainmail_log_sync_seconds_sum[5m]) / rate(chainmail_log_sync_seconds_count[5m]) > 0.02

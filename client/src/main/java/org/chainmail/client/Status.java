@@ -46,6 +46,7 @@ public record Status(
     CONFIRMATION(
         "the witness, a colleague's code or another of your devices to confirm the checkpoint"),
     REVOCATION_LIST("a current list of revoked devices"),
+    DISK_SPACE("room on the relay's disks"),
     SUCCESSOR(
         "an admin to continue the conversation in a successor, because the relay says that it may"
             + " lack saved entries and takes no more");

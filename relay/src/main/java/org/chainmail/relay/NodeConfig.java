@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.transport.Lobby;
@@ -28,6 +29,8 @@ public record NodeConfig(
     int maxConnections,
     int socketMemoryMib,
     int storageMemoryMib,
+    OptionalLong minFreeBytes,
+    long maxUserBytes,
     int snapshotEveryBytes,
     Contention.Policy contention) {
   /** For databases, logs and links, which must never find the descriptors used up by devices. */
@@ -49,6 +52,8 @@ public record NodeConfig(
             "max_connections",
             "socket_memory_mib",
             "storage_memory_mib",
+            "min_free_mib",
+            "max_user_mib",
             "snapshot_every_bytes",
             "contention");
     if (settings.addresses("authority").isEmpty()) {
@@ -69,6 +74,10 @@ public record NodeConfig(
         maxConnections,
         settings.integer("socket_memory_mib", 16, 1 << 20, 512),
         settings.integer("storage_memory_mib", 16, 1 << 20, 1024),
+        settings.has("min_free_mib")
+            ? OptionalLong.of((long) settings.integer("min_free_mib", 0, Integer.MAX_VALUE) << 20)
+            : OptionalLong.empty(),
+        (long) settings.integer("max_user_mib", 1, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
         settings.integer("snapshot_every_bytes", 0, Integer.MAX_VALUE, 0),
         settings.choice("contention", List.of(Contention.Policy.values())));
   }

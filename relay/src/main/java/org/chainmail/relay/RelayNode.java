@@ -13,6 +13,8 @@ import org.chainmail.consensus.RaftCluster;
 import org.chainmail.protocol.Role;
 import org.chainmail.relay.gateway.Gateway;
 import org.chainmail.relay.shard.Shards;
+import org.chainmail.relay.space.Budgets;
+import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.Monitor;
 import org.chainmail.wire.directory.DirectoryMirror;
@@ -68,7 +70,15 @@ public final class RelayNode implements AutoCloseable {
     Tuning tuning = new Tuning((long) config.storageMemoryMib() << 20);
     Shards shards =
         new Shards(
-            cluster, identity.signer(), tuning, config.contention(), meters, failure::complete);
+            cluster,
+            identity.signer(),
+            mirror.directory(),
+            tuning,
+            DataDisk.of(config.data(), config.minFreeBytes()),
+            new Budgets(config.maxUserBytes()),
+            config.contention(),
+            meters,
+            failure::complete);
     Gateway gate =
         new Gateway(
             cluster,

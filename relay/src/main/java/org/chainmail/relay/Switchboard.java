@@ -24,6 +24,7 @@ record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> stopNode)
     switch (message.getKindCase()) {
       case FORWARDED -> shards.onForwarded(node, shard, message.getForwarded());
       case PRESENCE -> shards.onPresence(node, message.getPresence());
+      case DISK_SPACE -> shards.onDiskSpace(node, shard, message.getDiskSpace());
       case FOLLOW -> shards.onFollow(node, shard, message.getFollow());
       case REPLY -> gateway.onReply(message.getReply());
       case FOLLOWING -> gateway.onFollowing(node, shard, message.getFollowing());

@@ -16,12 +16,15 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Purpose;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.relay.Append;
 
 /** Certified devices, and the entries and runs that they would make. */
@@ -65,6 +68,13 @@ public final class Staff {
                   Arrays.copyOf(new byte[] {9}, encryptionKeyBytes));
           return new Signer(Certificate.issue(claims, authority), key);
         });
+  }
+
+  public void revoke(Certificate device, Roster directory) {
+    Revocation revocation = Revocation.issue(device.id(), device.subject(), authority);
+    directory.apply(
+        DirectoryChange.newBuilder().addRevocations(Protos.bytes(revocation.encode())).build());
+    directory.signHead(authority, 0);
   }
 
   /** Entry 0 of a conversation in slot 0, by the first of its members, who are all admins. */

@@ -36,6 +36,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
   final Nodes nodes;
   final Uplink uplink;
   final Requests requests;
+  private final LostErasures lostErasures;
   final SlotSync sync;
   final Pacer pacer;
   final Foreground foreground;
@@ -66,6 +67,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
     nodes = new Nodes(setup.credentials(), store);
     uplink = new Uplink(setup, steps, nodes, this);
     requests = new Requests(steps, uplink);
+    lostErasures = new LostErasures(store, requests);
     sync = new SlotSync(steps, uplink, requests, nodes);
     pacer = new Pacer(steps, this::room);
     foreground = new Foreground(steps, requests, () -> touchRooms(_ -> true));
@@ -228,6 +230,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
         room(id).fetcher.hint(listed);
       } else if (listed < stored) {
         room(id).showReceipt();
+        lostErasures.onRelayBehind(room(id).view(), listed);
       }
       if (head.getKeysWanted()) {
         room(id).keys.fetchAgain();

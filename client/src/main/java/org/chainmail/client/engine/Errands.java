@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.chainmail.client.Refusal;
 import org.chainmail.protocol.Limits;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
@@ -43,10 +44,16 @@ final class Errands {
 
   /** In the device's own words, so that a relay cannot put text before a user. */
   private static String refusal(DeviceFrame.Builder request, Failure.Reason reason) {
-    return request.hasPutChunk() && reason == Failure.Reason.FORBIDDEN
-        ? "the relay already holds %d chunks that you uploaded and no message cites"
-            .formatted(Limits.UNCITED_CHUNKS)
-        : "the relay refused: " + reason;
+    return switch (reason) {
+      case FORBIDDEN ->
+          request.hasPutChunk()
+              ? "the relay already holds %d chunks that you uploaded and no message cites"
+                  .formatted(Limits.UNCITED_CHUNKS)
+              : "the relay refused: " + reason;
+      case OVER_BUDGET -> Refusal.OVER_BUDGET.explanation();
+      case DISK_FULL -> "the relay's disks are nearly full";
+      default -> "the relay refused: " + reason;
+    };
   }
 
   static <T> void settle(Engine engine, CompletableFuture<T> result, Optional<T> checked) {

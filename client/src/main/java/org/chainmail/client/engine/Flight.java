@@ -26,7 +26,7 @@ final class Flight {
   private int transmissions;
   private int setbacks;
   private boolean unanswered;
-  private boolean frozen;
+  private Failure.Reason rejectedAs = Failure.Reason.UNSPECIFIED;
 
   Flight(Room room, Ledger ledger, Run run) {
     this.room = room;
@@ -69,7 +69,15 @@ final class Flight {
 
   /** By the relay's word, which refuses nothing. */
   boolean isFrozen() {
-    return frozen;
+    return rejectedAs == Failure.Reason.FROZEN;
+  }
+
+  boolean isOverBudget() {
+    return rejectedAs == Failure.Reason.OVER_BUDGET;
+  }
+
+  boolean lacksDiskSpace() {
+    return isOverBudget() || rejectedAs == Failure.Reason.DISK_FULL;
   }
 
   void repeat() {
@@ -106,12 +114,13 @@ final class Flight {
         Steps.nowMillis() + Backoff.jittered(Math.max(pause, Requests.retryAfterMillis(failure)));
     signedAfter = signedAfter.equals(room.view().head()) ? signedAfter : Head.NONE;
     unanswered = false;
-    frozen = failure.getReason() == Failure.Reason.FROZEN;
-    if (frozen) {
+    rejectedAs = failure.getReason();
+    if (isFrozen() || lacksDiskSpace()) {
       room.markChanged();
     }
     switch (failure.getReason()) {
       case BUSY, UNAVAILABLE -> room.engine.pacer.onTrouble(room.id.slot());
+      case OVER_BUDGET, DISK_FULL -> {}
       default -> room.fetcher.refresh();
     }
   }

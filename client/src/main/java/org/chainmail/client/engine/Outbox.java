@@ -54,6 +54,10 @@ final class Outbox {
     return flight != null && flight.isFrozen();
   }
 
+  boolean lacksDiskSpace() {
+    return flight != null && flight.lacksDiskSpace();
+  }
+
   boolean isEchoedBy(Delivery delivery, Head previous) {
     return flight != null && flight.isEchoedBy(delivery, previous);
   }
@@ -126,7 +130,26 @@ final class Outbox {
   void onRejected(Rejected rejected) {
     if (flight != null) {
       flight.onRejected(rejected);
+      if (flight.isOverBudget()
+          && !flight.run.sends.isEmpty()
+          && isPost(flight.run.sends.getFirst())) {
+        stopPosts();
+      }
     }
+  }
+
+  /** The relay's word refuses nothing that has left the device: a void on the chain does. */
+  private void stopPosts() {
+    for (Outgoing send : room.engine.store.pending(room.id, Integer.MAX_VALUE)) {
+      if (isPost(send)) {
+        ledger().stop(send, Refusal.OVER_BUDGET);
+      }
+    }
+    mustReview = true;
+  }
+
+  private static boolean isPost(Outgoing send) {
+    return send.intent() instanceof Outgoing.Post;
   }
 
   void onOwnEntry(StoredEntry stored, Receipt receipt) {

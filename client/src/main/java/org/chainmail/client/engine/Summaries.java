@@ -81,6 +81,9 @@ final class Summaries {
     if (room.outbox.lacksRevocations()) {
       waits.add(Status.Wait.REVOCATION_LIST);
     }
+    if (room.outbox.lacksDiskSpace()) {
+      waits.add(Status.Wait.DISK_SPACE);
+    }
     if (room.outbox.isFrozen() || room.engine.nodes.isClosed(room.id.slot())) {
       waits.add(Status.Wait.SUCCESSOR);
     }

@@ -30,6 +30,7 @@ final class Allowance {
             + request.getLookup().getUsersCount();
     return (request.hasSearch() || request.hasPutChunk() ? SCAN_TOKENS : 1L)
         + request.getAppend().getEntriesCount()
+        + request.getShowReceipt().getLost().getEntriesCount()
         + request.getProve().getIndexesCount()
         + records / RECORDS_PER_TOKEN;
   }

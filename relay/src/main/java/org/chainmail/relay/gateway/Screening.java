@@ -21,6 +21,7 @@ import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Import;
+import org.chainmail.wire.relay.ShowReceipt;
 import org.chainmail.wire.relay.Wrap;
 
 /**
@@ -68,7 +69,7 @@ final class Screening {
         yield slot(frame.getPutMark().getConversation());
       }
       case GET_MARKS -> slot(frame.getGetMarks().getConversation());
-      case SHOW_RECEIPT -> receipt(frame.getShowReceipt().getReceipt());
+      case SHOW_RECEIPT -> receipt(frame.getShowReceipt());
       case SYNC, LOOKUP, SEARCH, PING, IMPORT_RUNS, CLUSTER_COMMAND, KIND_NOT_SET ->
           throw new MalformedException("this release does not know the request");
     };
@@ -133,12 +134,30 @@ final class Screening {
     }
   }
 
-  private int receipt(ByteString encoded) {
-    Receipt receipt = Receipt.decode(encoded.toByteArray());
+  private int receipt(ShowReceipt shown) {
+    Receipt receipt = Receipt.decode(shown.getReceipt().toByteArray());
     if (isRevoked.test(receipt.node().id()) || !receipt.isAuthentic(trust)) {
       throw new MalformedException("the receipt is not signed by a relay node in good standing");
     }
+    if (shown.hasLost()) {
+      requireCovered(shown.getLost(), Protos.hashes(shown.getPathList()), receipt);
+    }
     return receipt.conversation().slot();
+  }
+
+  private void requireCovered(Append lost, List<Hash> path, Receipt receipt) {
+    requireAtMost(lost.getEntriesCount(), Limits.RUN_ENTRIES, "the number of entries in a run");
+    requireAtMost(lost.getWrapsCount() + lost.getChunksCount(), 0, "what lost entries carry");
+    List<Entry> entries = entries(lost);
+    Head head = Protos.headBefore(lost.getIndex(), lost.getPrevious());
+    for (Entry entry : entries) {
+      head = entry.headAfter(head);
+    }
+    if (!Protos.conversation(lost.getConversation()).equals(receipt.conversation())
+        || !receipt.statement().includes(head, path)) {
+      throw new MalformedException("the receipt does not cover the entries");
+    }
+    signatureChecks(lost, entries).forEach(check -> requireSigned(check.get()));
   }
 
   private static void wrap(Wrap wrap) {

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,8 @@ import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.space.Account;
+import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.StorageException;
 import org.chainmail.wire.Failures;
@@ -42,6 +45,7 @@ import org.chainmail.wire.relay.PutChunk;
 import org.chainmail.wire.relay.Read;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Retry;
+import org.chainmail.wire.relay.ShowReceipt;
 import org.chainmail.wire.relay.WantKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +63,7 @@ final class Leadership {
   private final Sequencer sequencer;
   private final Feed feed;
   private final Services services;
+  private final SpaceCheck space;
   private final Consumer<Throwable> onFailure;
   private final Reads reads;
   private final FairShare fairShare = new FairShare();
@@ -69,12 +74,14 @@ final class Leadership {
       Sequencer sequencer,
       Feed feed,
       Services services,
+      SpaceCheck space,
       Consumer<Throwable> onFailure) {
     this.shard = shard;
     this.store = store;
     this.sequencer = sequencer;
     this.feed = feed;
     this.services = services;
+    this.space = space;
     this.onFailure = onFailure;
     reads = new Reads(store, services.signer());
   }
@@ -122,8 +129,7 @@ final class Leadership {
               op().setUser(user.name()).setMark(frame.getPutMark()));
       case GRANT -> grant(caller, frame.getGrant());
       case WANT_KEYS -> wish(caller, frame.getWantKeys());
-      case SHOW_RECEIPT ->
-          examine(Receipt.decode(frame.getShowReceipt().getReceipt().toByteArray()));
+      case SHOW_RECEIPT -> examine(frame.getShowReceipt());
       case IMPORT_RUNS -> load(frame.getImportRuns().getRunsList());
       case APPEND, LOOKUP, SEARCH, PING, CLUSTER_COMMAND, KIND_NOT_SET ->
           throw new Refusal(Failure.Reason.MALFORMED, "a shard does not serve this request");
@@ -142,6 +148,7 @@ final class Leadership {
   }
 
   private CompletableFuture<RelayFrame> upload(Caller caller, PutChunk chunk) {
+    requireRoom(Account.ordinary(caller.user()));
     Operation.Builder put =
         op().setUser(caller.user().name()).setAtMillis(System.currentTimeMillis()).setChunk(chunk);
     return stored(() -> store.uploads().hasRoomFor(caller.user()))
@@ -157,7 +164,15 @@ final class Leadership {
             });
   }
 
+  private void requireRoom(Account account) {
+    Optional<Failure> noRoom = space.refusalOf(account);
+    if (noRoom.isPresent()) {
+      throw new Refusal(noRoom.get());
+    }
+  }
+
   private CompletableFuture<RelayFrame> grant(Caller caller, Grant grant) {
+    requireRoom(Account.ofGrant(caller.user()));
     ByteString conversation = grant.getConversation();
     RelayFrame granted =
         RelayFrame.newBuilder()
@@ -166,7 +181,10 @@ final class Leadership {
     return stored(() -> wishingUsers(grant))
         .thenCompose(
             users ->
-                save(caller, conversation, op().setDevice(id(caller)).setGrant(grant))
+                save(
+                        caller,
+                        conversation,
+                        op().setDevice(id(caller)).setUser(caller.user().name()).setGrant(grant))
                     .thenApply(done -> announce(granted, users, done)));
   }
 
@@ -210,8 +228,27 @@ final class Leadership {
     return answer;
   }
 
+  private CompletableFuture<RelayFrame> examine(ShowReceipt shown) {
+    CompletableFuture<RelayFrame> examined =
+        freezeIfLacking(Receipt.decode(shown.getReceipt().toByteArray()));
+    return shown.hasLost() ? examined.thenCompose(_ -> takeBack(shown.getLost())) : examined;
+  }
+
+  /** The gateway has checked that a receipt covers the entries, so they were saved once. */
+  private CompletableFuture<RelayFrame> takeBack(Append lost) {
+    ConversationId conversation = Protos.conversation(lost.getConversation());
+    long end = lost.getIndex() + lost.getEntriesCount();
+    return stored(() -> store.chain(conversation))
+        .thenCompose(
+            chain ->
+                chain.frozen() && chain.state().head().index() + 1 < end
+                    ? sequencer.commit(List.of(op().setReturned(lost).build()))
+                    : CompletableFuture.<Void>completedFuture(null))
+        .thenCompose(_ -> stored(() -> requireLanded(List.of(lost))));
+  }
+
   /** Going on without a receipted entry would reuse its index, so the conversation stops. */
-  private CompletableFuture<RelayFrame> examine(Receipt receipt) {
+  private CompletableFuture<RelayFrame> freezeIfLacking(Receipt receipt) {
     ConversationId conversation = receipt.conversation();
     return fresh(
             () -> reads.holds(conversation, receipt.head()) || store.chain(conversation).frozen())

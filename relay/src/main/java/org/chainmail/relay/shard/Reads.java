@@ -16,7 +16,6 @@ import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.store.ChainStore;
-import org.chainmail.relay.store.StoredEntry;
 import org.chainmail.relay.store.Summary;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Checkpoint;
@@ -80,10 +79,10 @@ final class Reads {
     ConversationId id = state.conversation();
     long from = Math.min(index, through + 1);
     long last = Math.min(through, from + Math.clamp(limit, 1, READ_ENTRIES) - 1);
-    List<StoredEntry> entries = store.entries(id, from, last, READ_BYTES);
+    List<ByteString> entries = store.served(state, from, last, READ_BYTES);
     Receipt receipt = Receipt.sign(store.statement(state, from + entries.size() - 1), signer);
     Head previous = new Head(from - 1, store.hashBefore(id, from));
-    return delivery(previous, Lists.transform(entries, StoredEntry::encoded), receipt, through);
+    return delivery(previous, entries, receipt, through);
   }
 
   RelayFrame read(UserId user, Read request) {
@@ -170,7 +169,7 @@ final class Reads {
           ProvenEntry.newBuilder()
               .setIndex(index)
               .setPrevious(Protos.bytes(store.hashBefore(view.id(), index)))
-              .setEntry(store.entry(view.id(), index).encoded())
+              .setEntry(store.served(view.state, index))
               .addAllPath(Lists.transform(path, Protos::bytes))
               .build();
       bytes += proven.getSerializedSize();

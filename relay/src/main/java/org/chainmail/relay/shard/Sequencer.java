@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -29,6 +30,8 @@ import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.space.Account;
+import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.StoredChain;
 import org.chainmail.wire.Failures;
@@ -57,6 +60,7 @@ final class Sequencer {
   private final ChainStore store;
   private final Replica replica;
   private final long term;
+  private final SpaceCheck space;
   private final Consumer<Throwable> onFailure;
   private final LoadingCache<ConversationId, Contention> contentions;
   private final Thread thread;
@@ -80,10 +84,12 @@ final class Sequencer {
       ChainStore store,
       Replica replica,
       Contention.Policy policy,
+      SpaceCheck space,
       Consumer<Throwable> onFailure) {
     this.store = store;
     this.replica = replica;
     this.term = term;
+    this.space = space;
     this.onFailure = onFailure;
     // Outlives a lane, because it knows how quickly each racer answers.
     contentions =
@@ -218,6 +224,11 @@ final class Sequencer {
     } else if (run.frame().getChunksCount() > 0 && store.uploads().citesDiscarded(run.frame())) {
       run.reject(Failures.of(Failure.Reason.NOT_FOUND, "its file was discarded; upload it again"));
     } else {
+      Optional<Failure> noRoom = space.refusalOf(Account.ofRun(run.entries()));
+      if (noRoom.isPresent()) {
+        run.reject(noRoom.get());
+        return;
+      }
       lane = lane == null ? openLane(state) : lane;
       lane.onRun(run, System.nanoTime());
       review(lane);

@@ -6,7 +6,10 @@ import java.util.function.Consumer;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.protocol.Signer;
 import org.chainmail.relay.contention.Contention;
+import org.chainmail.relay.space.Budgets;
+import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
+import org.chainmail.wire.directory.Roster;
 
 /**
  * What all the shards of a node share.
@@ -17,7 +20,10 @@ import org.chainmail.relay.store.Tuning;
 record Services(
     Cluster cluster,
     Signer signer,
+    Roster directory,
     Tuning tuning,
+    DataDisk disk,
+    Budgets budgets,
     Contention.Policy policy,
     Whereabouts whereabouts,
     Executor readers,

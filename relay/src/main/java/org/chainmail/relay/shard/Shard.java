@@ -6,17 +6,26 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.chainmail.consensus.Replica;
 import org.chainmail.consensus.ShardMachine;
 import org.chainmail.relay.command.Command;
+import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
+import org.chainmail.relay.peer.PeerMessage;
+import org.chainmail.relay.space.Account;
+import org.chainmail.relay.space.SpaceRefusals;
+import org.chainmail.relay.space.SpareSpace;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
+import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.StorageException;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Upkeep;
+import org.chainmail.relay.store.WrapPurge;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a shard: applies its log, and serves devices while it leads. */
@@ -30,8 +39,11 @@ final class Shard implements ShardMachine {
   private final Feed feed;
   private final Backlog backlog = new Backlog();
   private final Upkeep upkeep;
+  private final Rewriter rewriter;
+  private final SpareSpace spare = new SpareSpace();
   private final DraftSweep sweep = new DraftSweep();
   private final Counter entries;
+  private final SpaceRefusals refusals;
   private volatile ChainStore store;
   private volatile @Nullable Leadership leadership;
 
@@ -43,8 +55,11 @@ final class Shard implements ShardMachine {
     this.services = services;
     this.onClose = onClose;
     feed = new Feed(number, services);
-    upkeep = new Upkeep(number, folder.toFile()::getUsableSpace, System::nanoTime);
+    upkeep = new Upkeep(number, System::nanoTime);
+    rewriter = new Rewriter(number, services.disk()::spareBytes, System::nanoTime);
+    onDiskSpace(services.cluster().self(), services.disk().measure());
     entries = services.meters().counter("chainmail.entries.saved");
+    refusals = new SpaceRefusals(number, services.meters());
     store = new ChainStore(number, folder, services.tuning());
     feed.restartAt(store.appliedPosition());
     backlog.restartAt(store.appliedPosition());
@@ -78,10 +93,37 @@ final class Shard implements ShardMachine {
   void tidy() {
     withStore(
         current -> {
-          applyBacklog();
+          WrapPurge purge = WrapPurge.due(current, services.directory());
+          applyBacklog(); // Also waits for a write that began before those revocations were known.
+          purge.run();
           upkeep.step(current);
           discardOldDrafts(current);
         });
+  }
+
+  /** May take hours, and is called every few seconds. */
+  void rewriteFiles() {
+    withStore(rewriter::step);
+  }
+
+  void reportDiskSpace() {
+    String leader = services.cluster().leaderOf(number);
+    DiskSpace disk = services.disk().measure();
+    onDiskSpace(services.cluster().self(), disk);
+    if (leader != null && leadership == null) {
+      PeerMessage.Builder report = PeerMessage.newBuilder().setShard(number).setDiskSpace(disk);
+      services.cluster().send(leader, report.build().toByteArray());
+    }
+  }
+
+  void onDiskSpace(String node, DiskSpace disk) {
+    spare.onReport(node, disk, System.nanoTime());
+  }
+
+  private Optional<Failure> refusalOf(Account account) {
+    Optional<Failure> refusal = services.budgets().refusal(account, spare, System.nanoTime());
+    refusal.ifPresent(refusals::record);
+    return refusal;
   }
 
   private void discardOldDrafts(ChainStore current) {
@@ -122,7 +164,10 @@ final class Shard implements ShardMachine {
   }
 
   private void applyNow(long position, List<Command> commands) {
-    Transaction.Outcome outcome = Transaction.apply(store, position, commands);
+    Transaction.Outcome outcome =
+        Transaction.apply(store, position, commands, services.directory()::isRevoked);
+    long now = System.nanoTime();
+    outcome.written().forEach((account, bytes) -> services.budgets().charge(account, bytes, now));
     feed.publish(position, outcome.landed());
     Leadership current = leadership;
     if (current != null) {
@@ -167,9 +212,11 @@ final class Shard implements ShardMachine {
       throw new UncheckedIOException(e);
     }
     Sequencer sequencer =
-        new Sequencer(number, term, store, replica, services.policy(), this::onFailure);
+        new Sequencer(
+            number, term, store, replica, services.policy(), this::refusalOf, this::onFailure);
     sequencer.start();
-    leadership = new Leadership(number, store, sequencer, feed, services, this::onFailure);
+    leadership =
+        new Leadership(number, store, sequencer, feed, services, this::refusalOf, this::onFailure);
   }
 
   @Override

@@ -18,12 +18,16 @@ import org.chainmail.consensus.ShardMachine;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Signer;
 import org.chainmail.relay.contention.Contention;
+import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.Forwarded;
 import org.chainmail.relay.peer.NotLeading;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
+import org.chainmail.relay.space.Budgets;
+import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
+import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.relay.DeviceFrame;
 
 /** The replicas on this node, and what gateways ask of them. Thread-safe. */
@@ -42,25 +46,46 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(QUEUED_READS),
           Thread.ofPlatform().daemon().name("reader-", 0).factory());
+
+  /** A thread for each job, so that none waits for another: a rewrite can take hours. */
   private final ScheduledExecutorService upkeep =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("upkeep").factory());
+      Executors.newScheduledThreadPool(
+          3, Thread.ofPlatform().daemon().name("upkeep-", 0).factory());
+
   private final Services services;
 
   public Shards(
       Cluster cluster,
       Signer signer,
+      Roster directory,
       Tuning tuning,
+      DataDisk disk,
+      Budgets budgets,
       Contention.Policy policy,
       MeterRegistry meters,
       Consumer<Throwable> onFatal) {
-    services = new Services(cluster, signer, tuning, policy, whereabouts, readers, meters, onFatal);
+    services =
+        new Services(
+            cluster,
+            signer,
+            directory,
+            tuning,
+            disk,
+            budgets,
+            policy,
+            whereabouts,
+            readers,
+            meters,
+            onFatal);
+    repeat(Shard::tidy, TIDY_EVERY_SECONDS);
+    repeat(Shard::rewriteFiles, TIDY_EVERY_SECONDS);
+    repeat(Shard::reportDiskSpace, 1);
+  }
+
+  private void repeat(Consumer<Shard> job, long everySeconds) {
     var _ =
         upkeep.scheduleWithFixedDelay(
-            () -> shards.values().forEach(Shard::tidy),
-            TIDY_EVERY_SECONDS,
-            TIDY_EVERY_SECONDS,
-            TimeUnit.SECONDS);
+            () -> shards.values().forEach(job), everySeconds, everySeconds, TimeUnit.SECONDS);
   }
 
   @Override
@@ -85,6 +110,13 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     Shard shard = shards.get(number);
     if (shard == null || !shard.follow(gateway, request)) {
       disclaim(gateway, number);
+    }
+  }
+
+  public void onDiskSpace(String node, int number, DiskSpace disk) {
+    Shard shard = shards.get(number);
+    if (shard != null) {
+      shard.onDiskSpace(node, disk);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
@@ -36,13 +37,20 @@ final class ChainEdit {
   private final List<ByteString> unpushed = new ArrayList<>();
   private final Set<ByteString> newWraps = new HashSet<>();
   private final List<Landed> landed;
+  private final Predicate<Hash> isRevoked;
   private ChainState state;
   private Head pushedThrough;
   private long unpushedBytes;
   private boolean frozen;
   private @Nullable Set<Hash> wishers;
 
-  ChainEdit(ChainStore store, ConversationId conversation, Changes changes, List<Landed> landed) {
+  ChainEdit(
+      ChainStore store,
+      ConversationId conversation,
+      Changes changes,
+      List<Landed> landed,
+      Predicate<Hash> isRevoked) {
+    this.isRevoked = isRevoked;
     this.store = store;
     this.changes = changes;
     this.conversation = conversation;
@@ -53,14 +61,40 @@ final class ChainEdit {
     frozen = before.frozen();
   }
 
-  /** The compare-and-swap. Whatever a leader assumed, a run lands whole here or not at all. */
-  boolean append(Append run, boolean push) {
-    if (frozen || !Protos.headBefore(run.getIndex(), run.getPrevious()).equals(state.head())) {
-      return false;
+  /**
+   * The compare-and-swap. Whatever a leader assumed, a run lands whole here or not at all. Gives
+   * the entries that landed.
+   */
+  List<Entry> append(Append run, boolean push) {
+    return frozen ? List.of() : extend(run, push);
+  }
+
+  /** Lands those of some lost entries that are past the head, if they extend it. */
+  void takeBack(Append lost) {
+    long held = state.head().index() + 1 - lost.getIndex();
+    if (held < 0 || held >= lost.getEntriesCount()) {
+      return;
+    }
+    Head head = Protos.headBefore(lost.getIndex(), lost.getPrevious());
+    for (Entry entry : Protos.entries(conversation, lost.getEntriesList().subList(0, (int) held))) {
+      head = entry.headAfter(head);
+    }
+    extend(
+        Append.newBuilder()
+            .setIndex(head.index() + 1)
+            .setPrevious(Protos.bytes(head.hash()))
+            .addAllEntries(lost.getEntriesList().subList((int) held, lost.getEntriesCount()))
+            .build(),
+        false);
+  }
+
+  private List<Entry> extend(Append run, boolean push) {
+    if (!Protos.headBefore(run.getIndex(), run.getPrevious()).equals(state.head())) {
+      return List.of();
     }
     List<Entry> entries = Protos.entries(conversation, run.getEntriesList());
     if (!(Extension.of(state, entries, this::hashAt) instanceof Extension.Fits fits)) {
-      return false;
+      return List.of();
     }
     for (int i = 0; i < entries.size(); i++) {
       Verdict.Extends step = fits.steps().get(i);
@@ -77,7 +111,7 @@ final class ChainEdit {
     for (ByteString chunk : run.getChunksList()) {
       Uploads.cite(entries.getFirst().sender().subject(), state, Protos.hash(chunk), changes);
     }
-    return true;
+    return entries;
   }
 
   private Hash hashAt(long index) {
@@ -164,9 +198,11 @@ final class ChainEdit {
 
   private void storeWraps(Hash granter, List<Wrap> wraps) {
     for (Wrap wrap : wraps) {
-      Encoder key = Table.WRAP.key(conversation).hash(Protos.hash(wrap.getDevice()));
+      Hash device = Protos.hash(wrap.getDevice());
+      Encoder key = Table.WRAP.key(conversation).hash(device);
       byte[] keyBytes = key.hash(Protos.hash(wrap.getEpoch())).hash(granter).toBytes();
-      if (newWraps.add(Protos.bytes(keyBytes))
+      if (!isRevoked.test(device)
+          && newWraps.add(Protos.bytes(keyBytes))
           && (before.state().isEmpty() || store.database().get(Table.WRAP, keyBytes) == null)) {
         changes.put(Table.WRAP, keyBytes, wrap.toByteArray());
       }

@@ -2,6 +2,7 @@ package org.chainmail.relay.store;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -151,14 +152,21 @@ public final class ChainStore implements AutoCloseable {
     return StoredEntry.decode(require(Table.ENTRY, Table.ENTRY.key(conversation, index)));
   }
 
+  /** An entry as devices get it: an order to erase holds from the moment that it is committed. */
+  public ByteString served(ChainState state, long index) {
+    StoredEntry stored = entry(state.conversation(), index);
+    return index < state.access().erasedBefore()
+        ? stored.withBodyErased(state.conversation()).encoded()
+        : stored.encoded();
+  }
+
   /** Committed entries from one index through another: one at least, then until about maxBytes. */
-  public List<StoredEntry> entries(
-      ConversationId conversation, long from, long through, int maxBytes) {
-    List<StoredEntry> entries = new ArrayList<>();
+  public List<ByteString> served(ChainState state, long from, long through, int maxBytes) {
+    List<ByteString> entries = new ArrayList<>();
     long bytes = 0;
     for (long index = from; index <= through && bytes < maxBytes; index++) {
-      entries.add(entry(conversation, index));
-      bytes += entries.getLast().encoded().size();
+      entries.add(served(state, index));
+      bytes += entries.getLast().size();
     }
     return entries;
   }

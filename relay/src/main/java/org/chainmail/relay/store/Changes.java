@@ -17,9 +17,16 @@ final class Changes {
       Comparator.comparing(Change::key, Arrays::compareUnsigned);
 
   private final List<Change> changes = new ArrayList<>();
+  private long bytes;
 
   void put(Table table, byte[] key, byte[] value) {
     changes.add(new Change(table, key, value));
+    bytes += key.length + value.length;
+  }
+
+  /** Of all that has been put so far. */
+  long bytes() {
+    return bytes;
   }
 
   void delete(Table table, byte[] key) {

@@ -25,10 +25,12 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 
@@ -206,17 +208,46 @@ final class Database implements AutoCloseable {
     whileOpen(
         () -> {
           collectPayloadGarbage(true);
-          try {
-            rocks.compactRange(payloads, null, null, rewrite);
-          } catch (RocksDBException e) {
-            if (rewrite.canceled()) {
-              throw closed();
-            }
-            throw e;
-          }
+          compact(payloads, null, null);
           collectPayloadGarbage(false);
           return true;
         });
+  }
+
+  /** About the size of the files that {@link #rewrite} would copy. */
+  long bytesOf(Table table) {
+    byte[] prefix = table.key().toBytes();
+    return whileOpen(
+        () -> {
+          try (Slice start = new Slice(prefix);
+              Slice end = new Slice(successor(prefix))) {
+            List<Range> whole = List.of(new Range(start, end));
+            return rocks
+                .getApproximateSizes(family(table), whole, SizeApproximationFlag.INCLUDE_FILES)[0];
+          }
+        });
+  }
+
+  /** Rewrites the files of a table that holds no payloads, without what was deleted. Slow. */
+  void rewrite(Table table) {
+    byte[] prefix = table.key().toBytes();
+    whileOpen(
+        () -> {
+          compact(facts, prefix, successor(prefix));
+          return true;
+        });
+  }
+
+  private void compact(ColumnFamilyHandle family, byte @Nullable [] start, byte @Nullable [] end)
+      throws RocksDBException {
+    try {
+      rocks.compactRange(family, start, end, rewrite);
+    } catch (RocksDBException e) {
+      if (rewrite.canceled()) {
+        throw closed();
+      }
+      throw e;
+    }
   }
 
   private void collectPayloadGarbage(boolean on) throws RocksDBException {

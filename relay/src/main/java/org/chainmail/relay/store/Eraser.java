@@ -1,6 +1,5 @@
 package org.chainmail.relay.store;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -8,19 +7,18 @@ import java.util.List;
 import java.util.Set;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Kind;
-import org.chainmail.wire.Protos;
 
 /**
  * Carries out admins' orders to erase old bodies and attachments. An order may cover millions of
- * entries, so each replica does this in the background; a body that is still there harms no chain.
+ * entries, so each replica does this in the background; {@link ChainStore#served} hides the bodies
+ * meanwhile.
  */
 final class Eraser {
   private static final int STEP_ENTRIES = 1024;
-  private static final int DISCARDED_SHARE = 8;
-  private static final byte[] UNRECLAIMED = Table.UNRECLAIMED.key().toBytes();
+
+  /** Of one order in one step, so that a long order does not hold up the others. */
+  private static final int MOST_ENTRIES = 64 * STEP_ENTRIES;
 
   private record Order(ConversationId conversation, long from, long before, byte[] key) {}
 
@@ -33,9 +31,7 @@ final class Eraser {
     }
   }
 
-  /**
-   * Carries out every order, so that what it covers is never served. Gives whether there was any.
-   */
+  /** Takes every order a step further, and gives whether any is now complete. */
   static boolean eraseOrdered(ChainStore store) {
     List<Order> orders = new ArrayList<>();
     store
@@ -48,45 +44,33 @@ final class Eraser {
               ConversationId conversation = store.conversationAt(key, 1);
               return orders.add(new Order(conversation, ChainStore.number(from), before, key));
             });
-    if (orders.isEmpty()) {
-      return false;
-    }
-    Changes done = new Changes();
+    orders.forEach(order -> eraseChunks(store.database(), order));
+    boolean completed = false;
     for (Order order : orders) {
-      eraseBodies(store, order);
-      eraseChunks(store.database(), order);
-      done.delete(Table.ERASURE, order.key);
+      long end = Math.min(order.before, order.from + MOST_ENTRIES);
+      eraseBodies(store, order.conversation, order.from, end);
+      Changes progress = new Changes();
+      if (end == order.before) {
+        progress.delete(Table.ERASURE, order.key);
+        Garbage.PAYLOADS.mark(progress);
+        completed = true;
+      } else {
+        progress.put(Table.ERASURE, order.key, ChainStore.number(end));
+      }
+      store.database().write(progress);
     }
-    done.put(Table.UNRECLAIMED, UNRECLAIMED, Changes.NOTHING);
-    store.database().write(done);
-    return true;
+    return completed;
   }
 
-  /** What was erased must leave the files. Discarded drafts wait until the copy is worth it. */
-  static boolean hasLeftGarbage(Database database) {
-    return database.get(Table.UNRECLAIMED, UNRECLAIMED) != null
-        || new Uploads(database).discardedBytes() > database.payloadBytes() / DISCARDED_SHARE;
-  }
-
-  /** Removes what was erased from the files, by copying all else that the replica holds. */
-  static void reclaim(Database database) {
-    database.rewritePayloads();
-    Changes done = new Changes();
-    done.delete(Table.UNRECLAIMED, UNRECLAIMED);
-    done.delete(Table.DISCARDED_BYTES, Uploads.DISCARDED_BYTES);
-    database.write(done);
-  }
-
-  private static void eraseBodies(ChainStore store, Order order) {
-    for (long start = order.from; start < order.before; start += STEP_ENTRIES) {
+  private static void eraseBodies(
+      ChainStore store, ConversationId conversation, long from, long before) {
+    for (long start = from; start < before; start += STEP_ENTRIES) {
       Changes changes = new Changes();
-      for (long index = start; index < Math.min(start + STEP_ENTRIES, order.before); index++) {
-        StoredEntry stored = store.entry(order.conversation, index);
-        Entry entry = stored.entry(order.conversation);
-        if (entry.header().kind() == Kind.MESSAGE && !entry.isErased()) {
-          ByteString erased = Protos.bytes(entry.withBodyErased().encode());
-          byte[] key = Table.ENTRY.key(order.conversation, index);
-          changes.put(Table.ENTRY, key, new StoredEntry(stored.link(), erased).encode());
+      for (long index = start; index < Math.min(start + STEP_ENTRIES, before); index++) {
+        StoredEntry stored = store.entry(conversation, index);
+        StoredEntry erased = stored.withBodyErased(conversation);
+        if (!erased.equals(stored)) {
+          changes.put(Table.ENTRY, Table.ENTRY.key(conversation, index), erased.encode());
         }
       }
       store.database().write(changes);

@@ -6,6 +6,7 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Link;
 import org.chainmail.wire.Protos;
 
@@ -20,6 +21,14 @@ public record StoredEntry(Link link, ByteString encoded) {
   static StoredEntry decode(byte[] record) {
     return Decoder.whole(
         record, "stored entry", in -> new StoredEntry(Link.read(in), Protos.bytes(in.blob())));
+  }
+
+  /** Only a message has a body that can be erased. */
+  StoredEntry withBodyErased(ConversationId conversation) {
+    Entry entry = entry(conversation);
+    return entry.header().kind() == Kind.MESSAGE && !entry.isErased()
+        ? new StoredEntry(link, Protos.bytes(entry.withBodyErased().encode()))
+        : this;
   }
 
   public Entry entry(ConversationId conversation) {

@@ -39,8 +39,10 @@ enum Table {
   MARK('m', false),
   /** Conversation: the index from which ordered erasure has yet to be carried out. */
   ERASURE('x', false),
-  /** No key: present while the files still hold what was erased. */
-  UNRECLAIMED('X', false);
+  /** A {@link Garbage} and its stage: present while the files still hold what was erased. */
+  UNRECLAIMED('X', false),
+  /** No key: how many of the authority's revocations {@link WrapPurge} has carried out. */
+  PURGED_REVOCATIONS('R', false);
 
   private final char letter;
   final boolean payload;

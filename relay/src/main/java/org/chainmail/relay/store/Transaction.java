@@ -2,16 +2,23 @@ package org.chainmail.relay.store;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
+import org.chainmail.relay.space.Account;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.PutMark;
@@ -22,23 +29,34 @@ public final class Transaction {
    * What the commands did.
    *
    * @param missed conversations in which a run did not land
+   * @param written the bytes that users stored
    */
-  public record Outcome(List<Landed> landed, Set<ConversationId> missed) {}
+  public record Outcome(
+      List<Landed> landed, Set<ConversationId> missed, Map<Account, Long> written) {}
 
   private final ChainStore store;
+  private final Predicate<Hash> isRevoked;
   private final Uploads uploads;
   private final Changes changes = new Changes();
   private final Map<ConversationId, ChainEdit> edits = new LinkedHashMap<>();
-  private final Outcome outcome = new Outcome(new ArrayList<>(), new HashSet<>());
+  private final Outcome outcome = new Outcome(new ArrayList<>(), new HashSet<>(), new HashMap<>());
 
-  private Transaction(ChainStore store) {
+  private Transaction(ChainStore store, Predicate<Hash> isRevoked) {
+    this.isRevoked = isRevoked;
     this.store = store;
     uploads = store.uploads();
   }
 
-  /** The position is that of the last command. */
-  public static Outcome apply(ChainStore store, long position, List<Command> commands) {
-    Transaction transaction = new Transaction(store);
+  /**
+   * Applies some commands.
+   *
+   * @param position that of the last command
+   * @param isRevoked names the devices whose wraps are dropped. Replicas may differ on it for a
+   *     while, which {@link WrapPurge} evens out.
+   */
+  public static Outcome apply(
+      ChainStore store, long position, List<Command> commands, Predicate<Hash> isRevoked) {
+    Transaction transaction = new Transaction(store, isRevoked);
     commands.forEach(command -> command.getOperationsList().forEach(transaction::perform));
     List<StoredChain> changed = transaction.edits.values().stream().map(ChainEdit::finish).toList();
     store.commit(position, transaction.changes, changed);
@@ -46,16 +64,29 @@ public final class Transaction {
   }
 
   private void perform(Operation operation) {
+    long bytesBefore = changes.bytes();
     switch (operation.getKindCase()) {
-      case APPEND -> append(operation.getAppend(), true);
+      case APPEND -> {
+        List<Entry> landed = append(operation.getAppend(), true);
+        if (!landed.isEmpty()) {
+          charge(Account.ofRun(landed), bytesBefore);
+        }
+      }
       case QUIET_APPEND -> append(operation.getQuietAppend(), false);
-      case GRANT ->
-          edit(operation.getGrant().getConversation())
-              .grant(Protos.hash(operation.getDevice()), operation.getGrant().getWrapsList());
+      case RETURNED ->
+          edit(operation.getReturned().getConversation()).takeBack(operation.getReturned());
+      case GRANT -> {
+        edit(operation.getGrant().getConversation())
+            .grant(Protos.hash(operation.getDevice()), operation.getGrant().getWrapsList());
+        charge(operation, Account::ofGrant, bytesBefore);
+      }
       case WISH ->
           edit(operation.getWish().getConversation())
               .wish(Protos.hash(operation.getDevice()), operation.getWish());
-      case CHUNK -> uploads.put(operation, changes);
+      case CHUNK -> {
+        uploads.put(operation, changes);
+        charge(operation, Account::ordinary, bytesBefore);
+      }
       case DISCARD -> discard(operation.getDiscard());
       case MARK -> putMark(operation.getUser(), operation.getMark());
       case FREEZE -> edit(operation.getFreeze()).freeze();
@@ -64,10 +95,22 @@ public final class Transaction {
     }
   }
 
-  private void append(Append run, boolean push) {
-    if (!edit(run.getConversation()).append(run, push)) {
+  private List<Entry> append(Append run, boolean push) {
+    List<Entry> landed = edit(run.getConversation()).append(run, push);
+    if (landed.isEmpty()) {
       outcome.missed.add(Protos.conversation(run.getConversation()));
     }
+    return landed;
+  }
+
+  private void charge(Operation operation, Function<UserId, Account> account, long bytesBefore) {
+    if (!operation.getUser().isEmpty()) { // The first release logged no granter.
+      charge(account.apply(new UserId(operation.getUser())), bytesBefore);
+    }
+  }
+
+  private void charge(Account account, long bytesBefore) {
+    outcome.written.merge(account, changes.bytes() - bytesBefore, Long::sum);
   }
 
   /** An entry that has landed since the leader looked may cite one of the drafts. */
@@ -84,6 +127,7 @@ public final class Transaction {
 
   private ChainEdit edit(ByteString conversation) {
     return edits.computeIfAbsent(
-        Protos.conversation(conversation), id -> new ChainEdit(store, id, changes, outcome.landed));
+        Protos.conversation(conversation),
+        id -> new ChainEdit(store, id, changes, outcome.landed, isRevoked));
   }
 }

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -30,9 +31,9 @@ import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
+import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
-import org.chainmail.relay.store.Upkeep;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Failure;
@@ -71,7 +72,8 @@ class DraftsTest implements Replica {
     Entry founding = staff.founding(List.of("alice", "bob"));
     id = founding.header().conversation();
     apply(op().setAppend(staff.run(Head.NONE, founding)).build());
-    sequencer = new Sequencer(0, 1, store, this, Contention.Policy.OFFERS, _ -> {});
+    sequencer =
+        new Sequencer(0, 1, store, this, Contention.Policy.OFFERS, _ -> Optional.empty(), _ -> {});
     sequencer.start();
   }
 
@@ -192,7 +194,7 @@ class DraftsTest implements Replica {
     apply(draft("alice", PHOTO));
     assertThat(filesIn("before")).contains(PHOTO);
     apply(op().setDiscard(expired()).build());
-    new Upkeep(0, () -> Long.MAX_VALUE, () -> 0).step(store);
+    new Rewriter(0, () -> Long.MAX_VALUE, () -> 0).step(store);
     assertThat(filesIn("after")).doesNotContain(PHOTO);
   }
 
@@ -261,7 +263,7 @@ class DraftsTest implements Replica {
 
   private void apply(Operation... operations) {
     Command command = Command.newBuilder().addAllOperations(List.of(operations)).build();
-    Transaction.apply(store, store.appliedPosition() + 1, List.of(command));
+    Transaction.apply(store, store.appliedPosition() + 1, List.of(command), _ -> false);
   }
 
   private static Operation.Builder op() {

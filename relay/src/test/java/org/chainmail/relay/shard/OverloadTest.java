@@ -30,8 +30,11 @@ import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.Forwarded;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
+import org.chainmail.relay.space.Budgets;
+import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.Read;
@@ -58,7 +61,10 @@ class OverloadTest {
         new Shards(
             link,
             staff.node("n1"),
+            new Roster(),
             new Tuning(64 << 20),
+            new DataDisk(() -> Long.MAX_VALUE, 0),
+            new Budgets(Long.MAX_VALUE),
             Contention.Policy.OFFERS,
             new SimpleMeterRegistry(),
             Throwable::printStackTrace);

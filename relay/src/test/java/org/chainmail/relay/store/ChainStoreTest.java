@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -25,6 +26,7 @@ import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.relay.Grant;
 import org.chainmail.wire.relay.KeysWanted;
 import org.chainmail.wire.relay.PutChunk;
@@ -48,7 +50,11 @@ class ChainStoreTest {
   private long nowNanos;
 
   /** Each look at the clock finds it a second later. */
-  private final Upkeep upkeep = new Upkeep(0, () -> freeBytes, () -> nowNanos += 1_000_000_000L);
+  private final Rewriter rewriter =
+      new Rewriter(0, () -> freeBytes, () -> nowNanos += 1_000_000_000L);
+
+  private final Upkeep upkeep = new Upkeep(0, () -> nowNanos);
+  private final Roster directory = new Roster();
 
   @BeforeEach
   void open() throws IOException {
@@ -185,7 +191,7 @@ class ChainStoreTest {
     assertThat(Eraser.eraseOrdered(store)).isTrue();
     assertThat(Eraser.eraseOrdered(store)).isFalse();
     reopen();
-    upkeep.step(store);
+    rewriter.step(store);
     assertThat(onDisk()).contains("new result").doesNotContain("old result", "old photo");
     assertThat(store.annex().chunk(id, digest)).isEmpty();
     Entry erased = store.entry(id, 1).entry(id);
@@ -205,8 +211,57 @@ class ChainStoreTest {
     assertThat(eraseOneLeavesGarbage()).isFalse();
     assertThat(eraseOneLeavesGarbage()).isTrue();
     nowNanos += Duration.ofHours(1).toNanos();
-    upkeep.step(store);
-    assertThat(Eraser.hasLeftGarbage(store.database())).isFalse();
+    rewriter.step(store);
+    assertThat(Garbage.PAYLOADS.isIn(store.database())).isFalse();
+  }
+
+  @Test
+  void anErasedBodyIsNeverServedThoughNoUpkeepHasRun() {
+    found(List.of("alice"));
+    append(staff.message("alice", state(), "old result"));
+    append(staff.message("alice", state(), "new result"));
+    append(staff.control("alice", state(), new Control.Erase(2)));
+
+    assertThat(Protos.entries(id, store.served(state(), 0, 3, 1 << 20)))
+        .extracting(Entry::isErased)
+        .containsExactly(false, true, false, false);
+  }
+
+  @Test
+  void aRevokedDevicesWrapsLeaveTheFilesAndNoLaterOneIsKept(@TempDir Path elsewhere)
+      throws IOException {
+    found(List.of("alice", "bob", "carol"));
+    Certificate bob = staff.device("bob").certificate();
+    grant(bob.id(), "key for bob");
+    grant(staff.device("carol").certificate().id(), "key for carol");
+    append(staff.removal("alice", state(), "bob"));
+    store.snapshot(elsewhere.resolve("flushed"));
+
+    staff.revoke(bob, directory);
+    WrapPurge.due(store, directory).run();
+    grant(bob.id(), "late key for bob");
+    rewriter.step(store);
+
+    assertThat(store.annex().wraps(id, bob.id(), List.of())).isEmpty();
+    assertThat(onDisk()).contains("key for carol").doesNotContain("key for bob");
+  }
+
+  @Test
+  void aFrozenConversationTakesBackOnlyLostEntriesThatExtendIt() {
+    found(List.of("alice", "bob"));
+    ChainState founded = state();
+    Entry kept = staff.message("alice", founded, "kept");
+    Entry rival = staff.message("bob", founded, "on another branch");
+    append(kept);
+    Entry lost = staff.message("alice", state(), "lost");
+    ByteString signed = staff.run(state().head(), lost).getEntries(0);
+    apply(op().setFreeze(Protos.bytes(id)));
+
+    apply(op().setReturned(staff.run(founded.head(), rival).addEntries(signed)));
+    assertThat(state().head().index()).isOne();
+    apply(op().setReturned(staff.run(founded.head(), kept).addEntries(signed)));
+    assertThat(store.served(state(), 2)).isEqualTo(signed);
+    assertThat(append(staff.message("alice", state(), "new")).missed()).containsExactly(id);
   }
 
   private boolean eraseOneLeavesGarbage() {
@@ -214,8 +269,9 @@ class ChainStoreTest {
     long index = state().head().index();
     append(staff.control("alice", state(), new Control.Erase(index + 1)));
     upkeep.step(store);
+    rewriter.step(store);
     assertThat(store.entry(id, index).entry(id).isErased()).isTrue();
-    return Eraser.hasLeftGarbage(store.database());
+    return Garbage.PAYLOADS.isIn(store.database());
   }
 
   @Test
@@ -304,7 +360,8 @@ class ChainStoreTest {
   private Transaction.Outcome apply(Operation.Builder... operations) {
     Command.Builder command = Command.newBuilder();
     Stream.of(operations).forEach(command::addOperations);
-    return Transaction.apply(store, store.appliedPosition() + 1, List.of(command.build()));
+    return Transaction.apply(
+        store, store.appliedPosition() + 1, List.of(command.build()), directory::isRevoked);
   }
 
   private static Operation.Builder op() {

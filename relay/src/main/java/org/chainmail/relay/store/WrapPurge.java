@@ -1,0 +1,72 @@
+package org.chainmail.relay.store;
+
+import java.util.List;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.RevocationHead;
+import org.chainmail.wire.directory.Roster;
+
+/**
+ * Deletes the wraps of revoked devices. Whoever has a lost phone's key and a copy of a relay's disk
+ * could otherwise open every epoch that the phone was ever given. Each replica does this by itself,
+ * from its node's copy of the revocation list.
+ */
+public final class WrapPurge {
+  private static final byte[] PURGED = Table.PURGED_REVOCATIONS.key().toBytes();
+  private static final int STEP_REVOCATIONS = 256;
+
+  private final ChainStore store;
+  private final long first;
+  private final List<Revocation> revocations;
+
+  private WrapPurge(ChainStore store, long first, List<Revocation> revocations) {
+    this.store = store;
+    this.first = first;
+    this.revocations = revocations;
+  }
+
+  /** Takes the next revocations. Run it once every write that began before this call has ended. */
+  public static WrapPurge due(ChainStore store, Roster directory) {
+    long purged = purged(store);
+    // A snapshot may come from a node that knew of more, and this one has stored their wraps since.
+    long first = Math.min(purged, directory.head().map(RevocationHead::size).orElse(purged));
+    List<Revocation> due = directory.revocations(first);
+    return new WrapPurge(store, first, due.subList(0, Math.min(due.size(), STEP_REVOCATIONS)));
+  }
+
+  public void run() {
+    long through = first + revocations.size();
+    if (through == purged(store) && revocations.isEmpty()) {
+      return;
+    }
+    revocations.forEach(this::purge);
+    Changes done = new Changes();
+    done.put(Table.PURGED_REVOCATIONS, PURGED, ChainStore.number(through));
+    store.database().write(done);
+  }
+
+  private void purge(Revocation revocation) {
+    Changes changes = new Changes();
+    for (ChainStore.Membership membership :
+        store.conversationsOf(revocation.subject(), Hash.ZERO, Integer.MAX_VALUE)) {
+      store
+          .database()
+          .scan(
+              Table.WRAP,
+              Table.WRAP.key(membership.conversation()).hash(revocation.certificate()).toBytes(),
+              (key, _) -> {
+                changes.delete(Table.WRAP, key);
+                return true;
+              });
+    }
+    if (!changes.list().isEmpty()) {
+      Garbage.WRAPS.mark(changes);
+      store.database().write(changes);
+    }
+  }
+
+  private static long purged(ChainStore store) {
+    byte[] record = store.database().get(Table.PURGED_REVOCATIONS, PURGED);
+    return record == null ? 0 : ChainStore.number(record);
+  }
+}

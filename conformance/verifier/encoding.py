@@ -102,7 +102,7 @@ class Reader:
 
     def user(self) -> str:
         user = self.name()
-        if not re.fullmatch(r"[a-z0-9._@-]{1,64}", user):
+        if not re.fullmatch(r"[a-z0-9._@'-]{1,64}", user):
             raise Malformed(f"{user!r} is not a user name")
         return user
 

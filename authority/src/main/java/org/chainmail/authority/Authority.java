@@ -15,26 +15,29 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.ChangeParts;
 import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.directory.Roster;
+import org.chainmail.wire.directory.Staff;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.chainmail.wire.identity.ServerName;
-import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.identity.TrustAnchor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,10 +53,16 @@ public final class Authority implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Authority.class);
   private static final int FEED_BYTES = 1024 * 1024;
 
+  /** Fits a frame even if each is a leaver with all the certificates that one may have. */
+  private static final int ORDERS_PER_RECORD = 256;
+
   private final Issuer issuer;
   private final InstantSource clock;
   private final Roster roster = new Roster();
   private final Invitations invitations;
+  private final Registrar registrar;
+  private final DeviceRecords devices;
+  private final ChangeParts parts = new ChangeParts();
   private final DirectoryLog log;
   private boolean closed;
 
@@ -61,12 +70,15 @@ public final class Authority implements AutoCloseable {
     this.issuer = Issuer.load(keyFile);
     this.clock = clock;
     this.invitations = new Invitations(issuer);
+    this.registrar = new Registrar(roster, issuer.signingKey());
+    this.devices = new DeviceRecords(folder);
     this.log =
         DirectoryLog.open(
             folder,
             issuer.anchor(),
             DirectoryLog.OnDamage.REFUSE,
             (change, after) -> apply(DirectoryChange.parseFrom(change), after));
+    devices.load();
     signHead();
   }
 
@@ -147,29 +159,62 @@ public final class Authority implements AutoCloseable {
   }
 
   /**
-   * An invitation for one device.
+   * Judges an order and makes its invitation, if it asks for one, but changes nothing.
    *
-   * @param returning whether the user may be a leaver who has come back
    * @param addresses where the device will look for the authority
    */
-  public synchronized Invitation invite(
-      UserId user,
-      String displayName,
-      Duration lifetime,
-      boolean returning,
-      List<HostAndPort> addresses)
+  synchronized Optional<Invitation> approve(Order order, List<HostAndPort> addresses)
       throws Refusal {
-    Vetting.checkDisplayName(user, displayName);
-    if (!returning) {
-      invitations.checkNotALeaver(user);
+    registrar.check(order);
+    if (!order.hasInvitationMs() || order.getLeaves()) {
+      return Optional.empty();
     }
-    return invitations.issue(
-        user, displayName, addresses, clock.instant(), lifetime, log.end().offset());
+    return Optional.of(
+        invitations.issue(
+            new UserId(order.getUser()),
+            registrar.nameAfter(order),
+            addresses,
+            clock.instant(),
+            Duration.ofMillis(order.getInvitationMs()),
+            log.end().offset()));
+  }
+
+  /** All or none, even through a crash. Each is judged again, since others may have acted. */
+  synchronized void carryOut(List<Registrar.Approved> orders) throws IOException {
+    Set<String> users = new HashSet<>();
+    for (Registrar.Approved approved : orders) {
+      registrar.check(approved.order());
+      if (!users.add(approved.order().getUser())) {
+        throw new Refusal("there are two orders about " + approved.order().getUser());
+      }
+    }
+    long serial = log.end().offset();
+    commit(
+        Lists.partition(orders, ORDERS_PER_RECORD).stream()
+            .map(part -> registrar.change(part, serial))
+            .toList());
+  }
+
+  synchronized PersonRecord describe(Staff.Member member) {
+    return PersonRecord.newBuilder()
+        .setUser(member.user().name())
+        .setName(member.name())
+        .setDepartment(member.department())
+        .setLeft(member.left())
+        .addAllDevices(roster.devices(member.user()).stream().map(devices::of).toList())
+        .addAllInvitationsExpireMs(invitations.expiries(member.user(), clock.millis()))
+        .build();
+  }
+
+  DeviceRecords devices() {
+    return devices;
   }
 
   /** Uses up the invitation. With the same keys again, it gives the same certificate. */
   public synchronized Certificate redeem(
-      Invitation invitation, byte[] signingKey, byte[] encryptionKey) throws IOException {
+      Invitation invitation, byte[] signingKey, byte[] encryptionKey, String label)
+      throws IOException {
+    Vetting.checkDisplayName(invitation.user(), label);
     invitations.checkGenuine(invitation);
     Certificate.Claims claims =
         new Certificate.Claims(
@@ -184,12 +229,13 @@ public final class Authority implements AutoCloseable {
       return certificate;
     }
     invitations.checkUsable(invitation, clock.instant());
+    registrar.checkStillMeant(invitation);
     if (roster.devices(invitation.user()).contains(certificate)) {
       return certificate;
     }
     list(
         List.of(certificate),
-        DirectoryChange.newBuilder().setRedeemed(Protos.bytes(invitation.id())));
+        DirectoryChange.newBuilder().setRedeemed(Protos.bytes(invitation.id())).setLabel(label));
     LOG.info("Enrolled {}", certificate);
     return certificate;
   }
@@ -201,18 +247,25 @@ public final class Authority implements AutoCloseable {
     if (found.isEmpty() && !roster.isRevoked(id)) {
       throw new Refusal(subject + " has no certificate " + id);
     }
-    return found.isEmpty() ? found : revoke(found, DirectoryChange.newBuilder());
+    for (Certificate certificate : found) {
+      commit(
+          List.of(DirectoryChange.newBuilder().addRevocations(registrar.revocation(certificate))));
+      LOG.info("Revoked {}", certificate);
+    }
+    return found;
   }
 
   /** Revokes all of a person's certificates and invitations, and returns the certificates. */
   public synchronized List<Certificate> revokeLeaver(UserId user) throws IOException {
-    List<Certificate> held =
-        roster.certificates(user).stream().filter(c -> ServerRole.of(c.role()).isEmpty()).toList();
-    return revoke(held, DirectoryChange.newBuilder().setUninvited(user.name()).setLeft(true));
+    List<Certificate> held = registrar.personalCertificates(user);
+    Order order = Order.newBuilder().setUser(user.name()).setLeaves(true).build();
+    carryOut(List.of(new Registrar.Approved(order, Optional.empty())));
+    held.forEach(certificate -> LOG.info("Revoked {}", certificate));
+    return held;
   }
 
   public synchronized void cancelInvitations(UserId user) throws IOException {
-    commit(DirectoryChange.newBuilder().setUninvited(user.name()).build());
+    commit(List.of(DirectoryChange.newBuilder().addUninvited(user.name())));
   }
 
   long nowMillis() {
@@ -259,6 +312,7 @@ public final class Authority implements AutoCloseable {
   public synchronized void close() throws IOException {
     closed = true;
     notifyAll();
+    devices.save();
     log.close();
   }
 
@@ -293,7 +347,7 @@ public final class Authority implements AutoCloseable {
       }
     }
     if (change.getCertificatesCount() > 0) {
-      commit(change.build());
+      commit(List.of(change.setAtMs(clock.millis())));
     }
   }
 
@@ -303,29 +357,21 @@ public final class Authority implements AutoCloseable {
     }
   }
 
-  private List<Certificate> revoke(List<Certificate> certificates, DirectoryChange.Builder change)
-      throws IOException {
-    for (Certificate certificate : certificates) {
-      Revocation revocation =
-          Revocation.issue(certificate.id(), certificate.subject(), issuer.signingKey());
-      change.addRevocations(Protos.bytes(revocation.encode()));
-    }
-    commit(change.build());
-    certificates.forEach(certificate -> LOG.info("Revoked {}", certificate));
-    return certificates;
-  }
-
-  private synchronized void commit(DirectoryChange change) throws IOException {
-    log.append(List.of(change.toByteArray()));
-    apply(change, log.end());
-    if (change.getRevocationsCount() > 0) {
+  private synchronized void commit(List<DirectoryChange.Builder> step) throws IOException {
+    List<DirectoryChange> records = ChangeParts.number(step);
+    log.append(records.stream().map(DirectoryChange::toByteArray).toList());
+    records.forEach(record -> apply(record, log.end()));
+    if (records.stream().anyMatch(record -> record.getRevocationsCount() > 0)) {
       signHead();
     }
     notifyAll();
   }
 
-  private void apply(DirectoryChange change, DirectoryLog.Position after) {
-    roster.apply(change);
-    invitations.apply(change, after.offset());
+  private void apply(DirectoryChange record, DirectoryLog.Position after) {
+    for (DirectoryChange change : parts.add(record)) {
+      roster.apply(change);
+      invitations.apply(change, after.offset());
+      devices.apply(change);
+    }
   }
 }

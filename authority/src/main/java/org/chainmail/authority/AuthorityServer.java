@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves an authority to new devices, mirrors and operators, and re-signs its head each minute. */
+/** Serves an authority to devices, mirrors and operators, and re-signs its head each minute. */
 public final class AuthorityServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuthorityServer.class);
   private static final Duration RESIGN_INTERVAL = Duration.ofMinutes(1);
@@ -109,6 +109,7 @@ public final class AuthorityServer implements AutoCloseable {
 
   private void refresh() {
     authority.signHead();
+    authority.devices().save();
     Instant now = Instant.now();
     if (tls.isDueForRenewal(now)) {
       tls = authority.issuer().newTlsCredentials(ServerName.AUTHORITY, now);
@@ -118,10 +119,6 @@ public final class AuthorityServer implements AutoCloseable {
   private final class Door implements Gate {
     @Override
     public FrameHandler admit(Connection connection, Certificate peer) throws Disconnect {
-      if (peer.role() == Role.DEVICE) {
-        throw new Disconnect(
-            Disconnect.Reason.WRONG_ROLE, "a device's certificate is no use at the authority");
-      }
       if (authority.directory().isRevoked(peer.id())) {
         throw new Disconnect(Disconnect.Reason.REVOKED, peer + " is revoked");
       }
@@ -147,7 +144,10 @@ public final class AuthorityServer implements AutoCloseable {
     @Override
     public void onFrame(ByteBuf frame) throws IOException {
       AuthorityRequest request = AuthorityRequest.parseFrom(frame.nioBuffer());
-      int limit = peer == null ? GUEST_REQUESTS_IN_FLIGHT : REQUESTS_IN_FLIGHT;
+      int limit =
+          peer == null || peer.role() == Role.DEVICE
+              ? GUEST_REQUESTS_IN_FLIGHT
+              : REQUESTS_IN_FLIGHT;
       if (inFlight.incrementAndGet() > limit) {
         throw new Disconnect(Disconnect.Reason.BUSY, "over " + limit + " requests at once");
       }
@@ -162,7 +162,7 @@ public final class AuthorityServer implements AutoCloseable {
 
     @Override
     public void onClose(Disconnect why) {
-      followers.left(connection);
+      desk.onClosed(connection);
     }
 
     private void serve(AuthorityRequest request) {

@@ -25,7 +25,6 @@ import org.chainmail.wire.authority.CertifyTls;
 import org.chainmail.wire.authority.Enrolled;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
-import org.chainmail.wire.authority.Invite;
 import org.chainmail.wire.authority.Redeem;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -44,7 +43,7 @@ final class Desk {
 
   private final Authority authority;
   private final AuthorityConfig config;
-  private final Supplier<List<HostAndPort>> advertised;
+  private final StaffDesk staff;
   private final Followers followers;
   private final Map<UserId, Certificate> ahead = new ConcurrentHashMap<>();
 
@@ -55,7 +54,7 @@ final class Desk {
       Followers followers) {
     this.authority = authority;
     this.config = config;
-    this.advertised = advertised;
+    this.staff = new StaffDesk(authority, advertised);
     this.followers = followers;
   }
 
@@ -74,41 +73,58 @@ final class Desk {
       return reply.setEnrolled(enrol(request.getRedeem()));
     }
     refuseIfRevoked(peer);
+    if (!isAllowed(request, peer)) {
+      throw new Refusal("only an operator may ask that, and this is " + peer);
+    }
     return switch (request.getKindCase()) {
       case FOLLOW -> reply.setFeed(feed(request.getFollow(), connection, peer));
       case RENEW_TLS -> reply.setTlsCertificate(tls(peer, request.getRenewTls().getPublicKey()));
-      case CERTIFY, CERTIFY_TLS, INVITE, REVOKE, CERTIFICATES_OF -> administer(request, peer);
+      case CERTIFY_TLS -> {
+        CertifyTls certify = request.getCertifyTls();
+        Certificate server = Certificate.decode(certify.getCertificate().toByteArray());
+        yield reply.setTlsCertificate(tls(server, certify.getPublicKey()));
+      }
+      case CERTIFICATES_OF ->
+          reply.setCertificates(
+              encode(authority.directory().certificates(new UserId(request.getCertificatesOf()))));
+      case PERSON -> reply.setPeople(staff.person(request.getPerson()));
+      case PEOPLE_AFTER -> reply.setPeople(staff.pageAfter(request.getPeopleAfter()));
+      case ORDERS -> {
+        refuseIfBehind("");
+        reply.setRulings(staff.take(request.getOrders(), connection, peer));
+        yield request.getOrders().getApply() ? inForce(reply) : reply;
+      }
+      case CERTIFY -> inForce(reply.setCertificates(encode(certify(request.getCertify(), peer))));
+      case REVOKE -> inForce(reply.setCertificates(encode(revoke(request.getRevoke(), peer))));
       case REDEEM, TIME, KIND_NOT_SET ->
           throw new Refusal("this release does not know that request");
     };
   }
 
-  private AuthorityReply.Builder administer(AuthorityRequest request, Certificate peer)
-      throws IOException, InterruptedException {
-    if (peer.role() != Role.OPERATOR) {
-      throw new Refusal("only an operator may ask that, and this is " + peer);
-    }
-    AuthorityReply.Builder reply = AuthorityReply.newBuilder();
-    if (request.hasInvite()) {
-      return reply.setInvitation(invite(request.getInvite(), peer).toText());
-    }
-    if (request.hasCertifyTls()) {
-      CertifyTls certify = request.getCertifyTls();
-      Certificate server = Certificate.decode(certify.getCertificate().toByteArray());
-      return reply.setTlsCertificate(tls(server, certify.getPublicKey()));
-    }
-    if (request.hasCertificatesOf()) {
-      UserId subject = new UserId(request.getCertificatesOf());
-      return reply.setCertificates(encode(authority.directory().certificates(subject)));
-    }
-    List<Certificate> changed =
-        request.hasCertify()
-            ? certify(request.getCertify(), peer)
-            : revoke(request.getRevoke(), peer);
+  void onClosed(Connection connection) {
+    followers.left(connection);
+    staff.onClosed(connection);
+  }
+
+  private static boolean isAllowed(AuthorityRequest request, Certificate peer) {
+    String own = peer.subject().name();
+    return switch (peer.role()) {
+      case OPERATOR -> true;
+      case RELAY, WITNESS -> request.hasFollow() || request.hasRenewTls();
+      case DEVICE ->
+          request.getPerson().equals(own)
+              || (request.getRevoke().hasCertificate()
+                  && request.getRevoke().getSubject().equals(own));
+    };
+  }
+
+  /** Waits for the mirrors to hold what has just been changed. */
+  private AuthorityReply.Builder inForce(AuthorityReply.Builder reply)
+      throws Refusal, InterruptedException {
     followers.awaitAllReach(authority.directoryBytes());
     // Only now, so that a node cannot prevent a revocation by claiming to be ahead.
     refuseIfBehind("this is stored but NOT IN FORCE everywhere, so repeat it after the repair: ");
-    return reply.setCertificates(encode(changed));
+    return reply;
   }
 
   /** Says so if some mirror holds changes that this authority lacks, and has stopped following. */
@@ -136,6 +152,9 @@ final class Desk {
 
   private Feed feed(Follow follow, Connection connection, Certificate mirror)
       throws IOException, InterruptedException {
+    follow
+        .getUsedList()
+        .forEach(device -> authority.devices().onUsed(Protos.hash(device), authority.nowMillis()));
     if (authority.holdsAllOf(follow)) {
       ahead.remove(mirror.subject());
       followers.reached(connection, follow.getOffset());
@@ -153,26 +172,14 @@ final class Desk {
         authority.redeem(
             Invitation.parse(redeem.getInvitation()),
             redeem.getSigningKey().toByteArray(),
-            redeem.getEncryptionKey().toByteArray());
+            redeem.getEncryptionKey().toByteArray(),
+            redeem.getLabel());
     followers.awaitAllReach(authority.directoryBytes());
     return Enrolled.newBuilder()
         .setCertificate(Protos.bytes(certificate.encode()))
         .addAllRelays(config.relays().stream().map(HostAndPort::toString).toList())
         .addAllWitnesses(config.witnesses().stream().map(HostAndPort::toString).toList())
         .build();
-  }
-
-  private Invitation invite(Invite invite, Certificate operator) throws Refusal {
-    refuseIfBehind("");
-    Invitation invitation =
-        authority.invite(
-            new UserId(invite.getUser()),
-            invite.getDisplayName(),
-            Duration.ofMillis(invite.getLifetimeMs()),
-            invite.getReturning(),
-            advertised.get());
-    LOG.info("{} invited {}", operator, invitation.user());
-    return invitation;
   }
 
   private List<Certificate> certify(Certify certify, Certificate operator) throws IOException {
@@ -190,9 +197,15 @@ final class Desk {
     return issued;
   }
 
-  private List<Certificate> revoke(Revoke revoke, Certificate operator) throws IOException {
+  private List<Certificate> revoke(Revoke revoke, Certificate asker) throws IOException {
     UserId subject = new UserId(revoke.getSubject());
-    LOG.info("{} asks to revoke {} of {}", operator, revoke.getWhatCase(), subject);
+    LOG.info("{} asks to revoke {} of {}", asker, revoke.getWhatCase(), subject);
+    // A server or an operator may have the same name as a user.
+    if (asker.role() == Role.DEVICE
+        && authority.directory().devices(subject).stream()
+            .noneMatch(device -> Protos.bytes(device.id()).equals(revoke.getCertificate()))) {
+      throw new Refusal(subject + " has no such unrevoked device");
+    }
     return switch (revoke.getWhatCase()) {
       case CERTIFICATE -> authority.revoke(subject, Protos.hash(revoke.getCertificate()));
       case LEAVER -> authority.revokeLeaver(subject);

@@ -1,5 +1,7 @@
 package org.chainmail.authority;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -10,24 +12,23 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.Invite;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.TrustAnchor;
 
 /**
- * Issues and judges invitations. Each carries its own terms under a MAC, and only its use or
- * cancellation is recorded, in the directory, so a standby knows all that the authority does.
+ * Issues and judges invitations. Each carries its own terms under a MAC, so it outlives a restore.
+ * What became of it is in the directory, so a standby knows all that the authority does.
  */
 final class Invitations {
   static final Duration LONGEST_LIFETIME = Duration.ofDays(90);
@@ -38,7 +39,7 @@ final class Invitations {
   private final HashFunction mac;
   private final Map<Hash, Hash> certificateByInvitation = new HashMap<>();
   private final Map<String, Long> cancelledBeforeOffset = new HashMap<>();
-  private final Set<String> leavers = new HashSet<>();
+  private final Multimap<String, Invite> unused = ArrayListMultimap.create(16, 1);
 
   Invitations(Issuer issuer) {
     anchor = issuer.anchor();
@@ -67,14 +68,20 @@ final class Invitations {
     return new Invitation(terms, Hash.of(secret(terms).asBytes()));
   }
 
-  /** Conversations list members by name, so a newcomer with a leaver's would read all of theirs. */
-  void checkNotALeaver(UserId user) throws Refusal {
-    if (leavers.contains(user.name())) {
-      throw new Refusal(
-          user
-              + " was revoked as a leaver, and whoever gets that name can read their conversations."
-              + " Give a new person another name, or invite the same one with --returning");
-    }
+  static Invite record(Invitation invitation) {
+    return Invite.newBuilder()
+        .setId(Protos.bytes(invitation.id()))
+        .setUser(invitation.user().name())
+        .setExpiresMs(invitation.terms().expiry().toEpochMilli())
+        .build();
+  }
+
+  /** When each of a user's usable invitations expires. */
+  List<Long> expiries(UserId user, long nowMillis) {
+    return unused.get(user.name()).stream()
+        .map(Invite::getExpiresMs)
+        .filter(expiry -> expiry >= nowMillis)
+        .toList();
   }
 
   void checkGenuine(Invitation invitation) throws Refusal {
@@ -94,7 +101,9 @@ final class Invitations {
       throw new Refusal(
           "the invitation has been used. Ask for another, and if you did not use it, say so");
     }
-    if (terms.directoryOffset() < cancelledBeforeOffset.getOrDefault(terms.user().name(), 0L)) {
+    // One that was made by the very change that cancelled the earlier ones is listed as unused.
+    if (terms.directoryOffset() < cancelledBeforeOffset.getOrDefault(terms.user().name(), 0L)
+        && !unused.containsEntry(terms.user().name(), record(invitation))) {
       throw new Refusal("the invitation was cancelled. Ask for another");
     }
     if (now.isAfter(terms.expiry())) {
@@ -106,14 +115,15 @@ final class Invitations {
     if (!change.getRedeemed().isEmpty()) {
       Certificate certificate = Certificate.decode(change.getCertificates(0).toByteArray());
       certificateByInvitation.put(Protos.hash(change.getRedeemed()), certificate.id());
-      leavers.remove(certificate.subject().name());
+      unused
+          .get(certificate.subject().name())
+          .removeIf(it -> it.getId().equals(change.getRedeemed()));
     }
-    if (change.getLeft()) {
-      leavers.add(change.getUninvited());
+    for (String user : change.getUninvitedList()) {
+      cancelledBeforeOffset.put(user, offsetAfter);
+      unused.removeAll(user);
     }
-    if (!change.getUninvited().isEmpty()) {
-      cancelledBeforeOffset.put(change.getUninvited(), offsetAfter);
-    }
+    change.getInvitedList().forEach(invited -> unused.put(invited.getUser(), invited));
   }
 
   private HashCode secret(Invitation.Terms terms) {

@@ -1,14 +1,16 @@
 package org.chainmail.authority;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.csv.CSVFormat;
@@ -17,6 +19,9 @@ import org.apache.commons.csv.CSVRecord;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.TextFiles;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.Ruling;
+import org.chainmail.wire.directory.Names;
 import org.chainmail.wire.directory.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -26,29 +31,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param userHeading the heading of the column that the user names came from
  */
-public record StaffList(String userHeading, List<Person> people) {
-  // The headings looked for, best first, in lower case and with only letters and digits.
-  private static final List<String> USER =
-      List.of("user", "username", "login", "loginname", "userid", "email", "emailaddress", "mail");
-  private static final List<String> NAME = List.of("displayname", "fullname", "name");
-  private static final List<String> FIRST_NAME = List.of("firstname", "givenname", "forename");
-  private static final List<String> LAST_NAME = List.of("lastname", "surname", "familyname");
-
+public record StaffList(Path file, String userHeading, List<Person> people) {
+  private static final int MOST_BYTES = 128 << 20;
+  private static final int MOST_ROWS = 2_000_000;
+  private static final int TITLE_ROWS = 100;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MISTAKES_SHOWN = 10;
 
-  public record Person(UserId user, String displayName) {}
-
-  private record Row(long line, List<String> cells) {
-    String cell(int column) {
-      return column >= 0 && column < cells.size() ? cells.get(column) : "";
-    }
-
-    int find(List<String> headings) {
-      List<String> keys = cells.stream().map(StaffList::key).toList();
-      return headings.stream().mapToInt(keys::indexOf).filter(i -> i >= 0).findFirst().orElse(-1);
+  /** The department is absent if the list has no such column. */
+  public record Person(long line, UserId user, String displayName, Optional<String> department) {
+    public Order.Builder toOrder() {
+      Order.Builder order = Order.newBuilder().setUser(user.name()).setName(displayName);
+      department.ifPresent(order::setDepartment);
+      return order;
     }
   }
+
+  /** A row with no cells stands for one whose quote is never closed. */
+  private record Row(long line, List<String> cells) {}
 
   /**
    * Reads the file.
@@ -58,44 +58,60 @@ public record StaffList(String userHeading, List<Person> people) {
    */
   public static StaffList read(
       Path file, @Nullable String userHeading, @Nullable String nameHeading) throws IOException {
-    String text = TextFiles.read(file);
-    List<String> userHeadings = userHeading == null ? USER : List.of(key(userHeading));
-    Optional<List<Row>> table = Optional.empty();
-    for (char separator : SEPARATORS) {
-      List<Row> rows =
-          parse(text, separator).stream().dropWhile(row -> row.find(userHeadings) < 0).toList();
-      if (!rows.isEmpty() && (table.isEmpty() || width(rows) > width(table.get()))) {
-        table = Optional.of(rows);
+    String text = TextFiles.read(file, MOST_BYTES);
+    Row headings = null;
+    char separator = 0;
+    for (char tried : SEPARATORS) {
+      for (Row row : parse(text, tried, TITLE_ROWS)) {
+        if (StaffColumns.hasUser(row.cells, userHeading)
+            && (headings == null
+                || (tried != separator && row.cells.size() > headings.cells.size()))) {
+          headings = row;
+          separator = tried;
+        }
       }
     }
-    List<Row> rows =
-        table.orElseThrow(
-            () ->
-                new IOException(
-                    "%s has no column headed %s. Name the right one with --user-column."
-                        .formatted(
-                            file, userHeading == null ? "user, login or email" : userHeading)));
-    Row headings = rows.getFirst();
-    int userColumn = headings.find(userHeadings);
+    if (headings == null) {
+      throw new IOException(
+          "%s has no column headed %s. Name the right one with --user-column."
+              .formatted(file, userHeading == null ? "user, login or email" : userHeading));
+    }
+    List<Row> rows = parse(text, separator, MOST_ROWS + 1);
+    if (rows.size() > MOST_ROWS) {
+      throw new IOException(file + " has over " + MOST_ROWS + " rows");
+    }
+    StaffColumns columns = StaffColumns.of(file, headings.cells, userHeading, nameHeading);
     return new StaffList(
-        headings.cell(userColumn),
-        people(file, rows, userColumn, nameColumns(file, headings, nameHeading)));
+        file,
+        headings.cells.get(columns.user()),
+        people(file, rows.subList(rows.indexOf(headings), rows.size()), columns));
   }
 
-  private static List<Integer> nameColumns(Path file, Row headings, @Nullable String chosen)
+  /** Names the line of each order that the authority objects to, if there is any. */
+  public void requireApproved(List<Order> orders, List<Ruling> rulings) throws IOException {
+    Map<String, Long> lines = new HashMap<>();
+    people.forEach(person -> lines.put(person.user.name(), person.line));
+    List<String> mistakes = new ArrayList<>();
+    for (int i = 0; i < orders.size(); i++) {
+      String objection = rulings.get(i).getObjection();
+      if (!objection.isEmpty()) {
+        mistakes.add("line " + lines.get(orders.get(i).getUser()) + ": " + objection);
+      }
+    }
+    requireNone(file, mistakes);
+  }
+
+  private static void requireNone(Path file, List<String> mistakes) throws IOException {
+    if (!mistakes.isEmpty()) {
+      List<String> shown = mistakes.subList(0, Math.min(mistakes.size(), MISTAKES_SHOWN));
+      throw new IOException(
+          "Nobody was invited, and nothing was changed. Rows to correct in %s: %d\n  %s"
+              .formatted(file, mistakes.size(), String.join("\n  ", shown)));
+    }
+  }
+
+  private static List<Person> people(Path file, List<Row> rows, StaffColumns columns)
       throws IOException {
-    int whole = headings.find(chosen == null ? NAME : List.of(key(chosen)));
-    if (whole >= 0) {
-      return List.of(whole);
-    }
-    if (chosen != null) {
-      throw new IOException(file + " has no column headed " + chosen);
-    }
-    return List.of(headings.find(FIRST_NAME), headings.find(LAST_NAME));
-  }
-
-  private static List<Person> people(
-      Path file, List<Row> rows, int userColumn, List<Integer> nameColumns) throws IOException {
     Map<UserId, Person> people = new LinkedHashMap<>();
     List<String> mistakes = new ArrayList<>();
     Row headings = rows.getFirst();
@@ -110,41 +126,44 @@ public record StaffList(String userHeading, List<Person> people) {
         if (row.cells.stream().skip(headings.cells.size()).anyMatch(cell -> !cell.isEmpty())) {
           throw new Refusal("it has more cells than there are headings; is a quote missing?");
         }
-        Person person = person(row, userColumn, nameColumns);
+        Person person = person(row, columns);
         Person earlier = people.putIfAbsent(person.user, person);
-        if (earlier != null && !earlier.equals(person)) {
+        if (earlier != null && !Names.same(earlier.displayName, person.displayName)) {
           throw new Refusal(person.user + " is already the user name of " + earlier.displayName);
         }
       } catch (Refusal e) {
         mistakes.add("line " + row.line + ": " + e.getMessage());
       }
     }
-    if (!mistakes.isEmpty()) {
-      List<String> shown = mistakes.subList(0, Math.min(mistakes.size(), MISTAKES_SHOWN));
-      throw new IOException(
-          "Nobody was invited. Rows to correct in %s: %d\n  %s"
-              .formatted(file, mistakes.size(), String.join("\n  ", shown)));
-    }
+    requireNone(file, mistakes);
     if (people.isEmpty()) {
       throw new IOException(file + " has headings, but no people");
     }
     return List.copyOf(people.values());
   }
 
-  private static Person person(Row row, int userColumn, List<Integer> nameColumns) throws Refusal {
-    String typed = row.cell(userColumn);
+  private static Person person(Row row, StaffColumns columns) throws Refusal {
+    String typed = StaffColumns.cell(row.cells, columns.user());
     UserId user;
     try {
-      user = new UserId(typed.toLowerCase(Locale.ROOT));
+      user = UserId.typed(typed);
     } catch (MalformedException e) {
-      throw new Refusal("\"" + typed + "\" will not do, because " + e.getMessage());
+      throw new Refusal(
+          "\"%s\" will not do, because %s"
+              .formatted(Ascii.truncate(typed, 80, "..."), e.getMessage()));
     }
-    String name = tidy(String.join(" ", nameColumns.stream().map(row::cell).toList()));
+    String name = columns.nameIn(row.cells);
+    String department = StaffColumns.cell(row.cells, columns.department());
     Vetting.checkDisplayName(user, name);
-    return new Person(user, name.isEmpty() ? user.name() : name);
+    Vetting.checkDisplayName(user, department);
+    return new Person(
+        row.line,
+        user,
+        name.isEmpty() ? user.name() : name,
+        Optional.of(department).filter(_ -> columns.department() >= 0));
   }
 
-  private static List<Row> parse(String text, char separator) throws IOException {
+  private static List<Row> parse(String text, char separator, int mostRows) throws IOException {
     CSVFormat format =
         CSVFormat.DEFAULT
             .builder()
@@ -152,6 +171,7 @@ public record StaffList(String userHeading, List<Person> people) {
             .setIgnoreEmptyLines(false)
             .setIgnoreSurroundingSpaces(separator != '\t')
             .setTrailingData(true)
+            .setMaxRows(mostRows)
             .get();
     List<Row> rows = new ArrayList<>();
     long line = 1;
@@ -161,21 +181,17 @@ public record StaffList(String userHeading, List<Person> people) {
         line = parser.getCurrentLineNumber() + 1;
       }
     } catch (UncheckedIOException e) {
-      // A row with no cells, reported only if this separator turns out to be the file's.
       rows.add(new Row(line, List.of()));
     }
     return rows;
   }
 
-  private static int width(List<Row> table) {
-    return table.getFirst().cells.size();
-  }
-
+  /**
+   * Pasted text brings zero-width spaces, and some systems store an accent apart from its letter.
+   */
   private static String tidy(String cell) {
-    return CharMatcher.whitespace().trimAndCollapseFrom(cell, ' ');
-  }
-
-  private static String key(String heading) {
-    return heading.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
+    String visible = CharMatcher.anyOf("\u200B\uFEFF").removeFrom(cell);
+    return CharMatcher.whitespace()
+        .trimAndCollapseFrom(Normalizer.normalize(visible, Normalizer.Form.NFC), ' ');
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.chainmail.authority.Hospital.Keys;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
@@ -19,7 +20,9 @@ import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.Draft;
 import org.chainmail.wire.directory.Enrolment;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Refusal;
@@ -109,7 +112,10 @@ class EnrolmentTest {
     hospital.restart();
     assertRefused(unused, "cancelled");
     assertThatThrownBy(() -> hospital.invite("alice")).hasMessageContaining("--returning");
-    Invitation again = hospital.operator().invite(ALICE, "Alice", Duration.ofDays(1), true);
+    Order.Builder order = Order.newBuilder().setUser("alice").setInvitationMs(60_000);
+    Draft returning = hospital.operator().draft(List.of(order.setReturning(true).build()));
+    returning.apply();
+    Invitation again = Invitation.parse(returning.rulings().getFirst().getInvitation());
     Certificate back = hospital.redeem(again, Keys.fresh()).certificate();
     Certificate second = hospital.enrol("alice");
     assertThat(hospital.operator().certificates(ALICE)).containsExactly(back, second);
@@ -150,8 +156,19 @@ class EnrolmentTest {
     Certificate.Claims claims =
         new Keys(key.publicKey(), Keys.fresh().encryption()).claims("a", "");
     Signer device = new Signer(hospital.operator().certify(List.of(claims)).getFirst(), key);
-    assertThatThrownBy(() -> connect(new Identity(device, hospital.authority.anchor(), null)))
-        .hasMessageContaining("a device's certificate is no use");
+    Certificate colleagues = hospital.enrol("alice");
+    Certificate namesake = hospital.operator().newIdentity(Role.RELAY, "a").certificate();
+    try (AuthorityClient own = connect(new Identity(device, hospital.authority.anchor(), null))) {
+      List<ThrowingCallable> forbidden =
+          List.of(
+              () -> own.invite(new UserId("a"), "", Duration.ofDays(1)),
+              () -> own.revoke(ALICE, colleagues.id()),
+              () -> own.revoke(namesake.subject(), namesake.id()),
+              () -> own.revokeLeaver(new UserId("a")),
+              () -> own.person(ALICE),
+              own::people);
+      forbidden.forEach(call -> assertThatThrownBy(call).isInstanceOf(Refusal.class));
+    }
 
     try (AuthorityClient relay = connect(hospital.operator().newIdentity(Role.RELAY, "n1"))) {
       assertThatThrownBy(() -> relay.revokeLeaver(ALICE)).hasMessageContaining("only an operator");

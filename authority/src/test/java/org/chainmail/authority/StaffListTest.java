@@ -10,18 +10,13 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.chainmail.authority.StaffList.Person;
-import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StaffListTest {
-  private static final List<Person> STAFF =
-      List.of(
-          new Person(new UserId("zoe"), "Zoë O'Neil"),
-          new Person(new UserId("bob"), "Bob Ray, RN"));
+  private static final List<String> STAFF = List.of("zoe: Zoë O'Neil", "bob: Bob Ray, RN");
   private static final String PLAIN = "user,name\nzoe,Zoë O'Neil\nbob,\"Bob Ray, RN\"\n";
 
   @TempDir private Path folder;
@@ -34,16 +29,19 @@ class StaffListTest {
         "Staff list, January\n\nName\tLogin\nZoë O'Neil\tzoe\nBob Ray, RN\tbob\n",
         "sep=;\nE-mail;First name;Surname;user\nz@x.org;Zoë;O'Neil;zoe\nb@x.org;Bob;Ray, RN;bob\n",
         "\"user\";\"name\"\n\"zoe\";\"Zoë\nO'Neil\"\n\"bob\";\"Bob Ray, RN\"\n",
+        "Login;Name;First name\nzoe;O'Neil;Zoë\nbob;Ray, RN;Bob\n",
+        "Login;Name;Surname\nzoe;Zoë;O'Neil\nbob;Bob;Ray, RN\n",
+        "Login;Name;First name\nzoe;Zoe\u0308 O'Neil;Zoë\nbob\u200B;Bob Ray, RN;Bob\n",
         PLAIN + PLAIN
       })
   void readsWhatASpreadsheetSaves(String text) throws IOException {
-    assertThat(read(text, UTF_8).people()).isEqualTo(STAFF);
+    assertThat(people(read(text, UTF_8))).isEqualTo(STAFF);
   }
 
   @Test
   void readsWindowsEncodings() throws IOException {
-    assertThat(read(PLAIN, UTF_16).people()).isEqualTo(STAFF);
-    assertThat(read(PLAIN, Charset.forName("windows-1252")).people()).isEqualTo(STAFF);
+    assertThat(people(read(PLAIN, UTF_16))).isEqualTo(STAFF);
+    assertThat(people(read(PLAIN, Charset.forName("windows-1252")))).isEqualTo(STAFF);
   }
 
   @Test
@@ -51,7 +49,7 @@ class StaffListTest {
     Path file = Files.writeString(folder.resolve("f"), PLAIN.replace("user,name", "Kürzel,Wer"));
     assertThatThrownBy(() -> StaffList.read(file, null, null))
         .hasMessageContaining("--user-column");
-    assertThat(StaffList.read(file, "kürzel", "Wer").people()).isEqualTo(STAFF);
+    assertThat(people(StaffList.read(file, "kürzel", "Wer"))).isEqualTo(STAFF);
   }
 
   @Test
@@ -64,6 +62,16 @@ class StaffListTest {
             "line 6: \"no good\" will not do",
             "line 7: it has more cells",
             "line 8: a quote is never closed");
+  }
+
+  @Test
+  void anAddressWithAnApostropheIsALogin() throws IOException {
+    assertThat(people(read("Email,Name\nNiamh.O’Keeffe@example.org,Niamh\n", UTF_8)))
+        .containsExactly("niamh.o'keeffe@example.org: Niamh");
+  }
+
+  private static List<String> people(StaffList list) {
+    return list.people().stream().map(it -> it.user() + ": " + it.displayName()).toList();
   }
 
   private StaffList read(String text, Charset charset) throws IOException {

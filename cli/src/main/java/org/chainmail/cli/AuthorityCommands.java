@@ -28,7 +28,8 @@ import picocli.CommandLine.Parameters;
       AuthorityCommands.Run.class,
       AuthorityCommands.Certify.class,
       InviteCommand.class,
-      AuthorityCommands.Show.class,
+      SyncCommand.class,
+      ListCommand.class,
       AuthorityCommands.Revoke.class,
       AuthorityCommands.Recover.class
     })
@@ -139,22 +140,6 @@ final class AuthorityCommands {
       Identity identity = authority.newIdentity(role, name.name());
       identity.save(out);
       show("", identity.certificate());
-      return Exit.DONE;
-    }
-  }
-
-  @Command(name = "list", description = "List a user's or server's certificates, oldest first.")
-  static final class Show extends AuthorityAction {
-    @Parameters(paramLabel = "NAME")
-    UserId name;
-
-    @Override
-    int run(AuthorityClient authority) throws IOException {
-      List<Certificate> held = authority.certificates(name);
-      held.forEach(certificate -> show("", certificate));
-      if (held.isEmpty()) {
-        tell(name + " has no unrevoked certificate.");
-      }
       return Exit.DONE;
     }
   }

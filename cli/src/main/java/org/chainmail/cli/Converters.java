@@ -15,7 +15,7 @@ final class Converters {
   private Converters() {}
 
   static UserId user(String name) {
-    return parse(name, text -> new UserId(text.strip()));
+    return parse(name, UserId::typed);
   }
 
   static HostAndPort address(String address) {

@@ -1,6 +1,8 @@
 package org.chainmail.cli;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.UserId;
@@ -25,6 +27,12 @@ final class EnrollCommand extends Action {
       description = "On a real cluster, in place of --dir. '-' reads it from standard input.")
   @Nullable String invitation;
 
+  @Option(
+      names = "--label",
+      paramLabel = "TEXT",
+      description = "What to call it in the list of your devices. Default: this machine's name.")
+  @Nullable String label;
+
   @Override
   public Integer call() throws IOException {
     if (DeviceFolder.isEnrolled(home.path)) {
@@ -37,7 +45,8 @@ final class EnrollCommand extends Action {
       throw new CommandFailure(
           "That invitation is for %s, not %s.".formatted(granted.user(), user));
     }
-    Certificate device = DeviceFolder.enrol(home.path, granted.toText());
+    Certificate device =
+        DeviceFolder.enrol(home.path, granted.toText(), label == null ? machineName() : label);
     print(
         "Enrolled a device for %s in %s.".formatted(device.subject(), home.path),
         new JsonObject()
@@ -45,6 +54,14 @@ final class EnrollCommand extends Action {
             .put("device", device.id())
             .put("home", home.path.toAbsolutePath()));
     return Exit.DONE;
+  }
+
+  private static String machineName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException e) {
+      return "";
+    }
   }
 
   private String invitationText() throws IOException {

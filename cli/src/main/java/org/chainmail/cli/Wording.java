@@ -13,6 +13,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.ConversationId;
+import org.jspecify.annotations.Nullable;
 
 /** How outcomes and states are put, for people and for scripts. */
 final class Wording {
@@ -62,6 +63,20 @@ final class Wording {
 
   static String time(long epochMillis) {
     return Clock.FORMAT.format(Instant.ofEpochMilli(epochMillis));
+  }
+
+  /** For scripts. Null for zero, which stands for a time that is not known. */
+  static @Nullable Instant instant(long epochMillis) {
+    return epochMillis == 0 ? null : Instant.ofEpochMilli(epochMillis);
+  }
+
+  /** What tells one of a user's devices from another. */
+  static String device(String label, long enrolledMillis, long lastUsedMillis) {
+    return "%senrolled %s, last used %s"
+        .formatted(
+            label.isEmpty() ? "" : "\"" + label + "\", ",
+            enrolledMillis == 0 ? "unknown" : time(enrolledMillis),
+            lastUsedMillis == 0 ? "unknown" : time(lastUsedMillis));
   }
 
   /** Further lines are set apart, so that no message can pass for a second one by someone else. */

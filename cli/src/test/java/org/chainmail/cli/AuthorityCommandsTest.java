@@ -8,8 +8,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.authority.AuthorityServer;
@@ -65,13 +67,66 @@ class AuthorityCommandsTest {
 
     Invitation invitation = Invitation.parse(row.substring(row.lastIndexOf(',') + 1));
     byte[] key = SigningKey.generate(Ed25519.portable()).publicKey();
-    Certificate phone = authority.redeem(invitation, key, key);
+    Certificate phone = authority.redeem(invitation, key, key, "");
     assertThat(operate(Exit.ERROR, "revoke", "zoey", "--leaver")).contains("Check the name");
     assertThat(operate(Exit.DONE, "revoke", "zoe", "--leaver")).contains("revoked " + phone.id());
     assertThat(operate(Exit.ERROR, "invite", "--csv", path("staff.csv")))
         .contains("zoe was revoked as a leaver");
     assertThat(Invitation.parse(operate(Exit.DONE, "invite", "zoe", "--returning")).user())
         .isEqualTo(phone.subject());
+  }
+
+  @Test
+  void aListThatReusesLoginsInvitesNobodyAndNamesTheLines() throws IOException {
+    enrol(operate(Exit.DONE, "invite", "Bob", "--name", "Bob Ray"));
+    enrol(operate(Exit.DONE, "invite", "gone"));
+    operate(Exit.DONE, "revoke", "gone", "--leaver");
+    String list = staffList("user,name", "ann,Ann", "bob,Bob Stone", "gone,gone", "zoe,Zoë");
+
+    assertThat(operate(Exit.ERROR, "invite", "--csv", list, "--out", path("sent.csv")))
+        .contains("line 3: bob is the login of \"Bob Ray\"", "line 4: gone was revoked");
+
+    assertThat(root.resolve("sent.csv")).doesNotExist();
+    assertThat(operate(Exit.DONE, "list", "--invitations")).isEmpty();
+    assertThat(Invitation.parse(operate(Exit.DONE, "invite", "bob")).terms().displayName())
+        .isEqualTo("Bob Ray");
+  }
+
+  @Test
+  void syncShowsTheChangesAndAppliesThemOnlyWhenAllAreConfirmed() throws IOException {
+    for (String user : List.of("ann", "bob", "cy", "di", "lab-bot")) {
+      enrol(operate(Exit.DONE, "invite", user, "--name", "Dr " + user));
+    }
+    String list =
+        staffList("user,name,department", "ann,Dr ann,ICU", "bob,Bob Stone,", "eve,=Eve,");
+    List<String> sync = new ArrayList<>(List.of("sync", list, "--keep", "lab-bot"));
+    String before = operate(Exit.DONE, "list");
+
+    assertThat(operate(Exit.DONE, sync).lines())
+        .containsExactly(
+            "moves    ann  Dr ann -> Dr ann (ICU)",
+            "renamed  bob  Dr bob -> Bob Stone",
+            "joins    eve  =Eve",
+            "leaves   cy  Dr cy",
+            "leaves   di  Dr di");
+    sync.add("--apply");
+    for (String needed : List.of("--leavers 2", "--renamed", "--out")) {
+      assertThat(operate(Exit.ERROR, sync)).contains(needed);
+      assertThat(operate(Exit.DONE, "list")).isEqualTo(before);
+      sync.add(needed.replace(' ', '='));
+    }
+    sync.add(path("sent.csv"));
+    operate(Exit.DONE, sync);
+
+    assertThat(Files.readAllLines(root.resolve("sent.csv")))
+        .hasSize(2)
+        .last(InstanceOfAssertFactories.STRING)
+        .startsWith("eve,'=Eve,");
+    assertThat(operate(Exit.DONE, "list").replaceAll(" +", " "))
+        .contains("ann enrolled 1 0 ICU Dr ann", "bob enrolled 1 0 Bob Stone")
+        .contains("cy left 0 0", "eve invited 0 1", "lab-bot enrolled");
+    assertThat(operate(Exit.DONE, "list", "ann")).contains("\"phone\", enrolled 20");
+    assertThat(operate(Exit.DONE, "sync", list, "--keep", "lab-bot")).isEmpty();
   }
 
   @Test
@@ -103,6 +158,19 @@ class AuthorityCommandsTest {
     stop();
     run(Exit.DONE, "authority", "recover", path("ca"), "--operator-out", path("op2"));
     assertThat(Identity.load(root.resolve("op2")).anchor()).isEqualTo(authority.anchor());
+  }
+
+  private void enrol(String invitation) throws IOException {
+    byte[] key = SigningKey.generate(Ed25519.portable()).publicKey();
+    authority.redeem(Invitation.parse(invitation), key, key, "phone");
+  }
+
+  private String staffList(String... lines) throws IOException {
+    return Files.write(root.resolve("staff.csv"), List.of(lines)).toString();
+  }
+
+  private String operate(int status, List<String> words) {
+    return operate(status, words.toArray(String[]::new));
   }
 
   private String operate(int status, String... words) {

@@ -46,13 +46,19 @@ public final class DeviceFolder {
 
   /** Makes keys and has the authority certify them. If that fails midway, it can be repeated. */
   public static Certificate enrol(Path home, String invitation) {
+    return enrol(home, invitation, "");
+  }
+
+  /** The label is what the device is called in the list of its user's devices. */
+  public static Certificate enrol(Path home, String invitation, String label) {
     Invitation parsed = Invitation.parse(invitation);
     return inFolder(
         () -> {
           requireVacant(home);
           byte[][] secrets = draftKeys(home.resolve(DRAFT_KEYS));
           byte[] signingKey = new SigningKey(Ed25519.portable(), secrets[0]).publicKey();
-          Enrolment enrolment = redeem(parsed, signingKey, new WrappingKey(secrets[1]).publicKey());
+          Enrolment enrolment =
+              redeem(parsed, signingKey, new WrappingKey(secrets[1]).publicKey(), label);
           write(home, secrets[0], secrets[1], enrolment);
           Files.delete(home.resolve(DRAFT_KEYS));
           return enrolment.certificate();
@@ -128,10 +134,12 @@ public final class DeviceFolder {
         in -> new byte[][] {in.raw(Ed25519.KEY_BYTES), in.raw(WrappingKey.BYTES)});
   }
 
-  private static Enrolment redeem(Invitation invitation, byte[] signingKey, byte[] encryptionKey) {
+  private static Enrolment redeem(
+      Invitation invitation, byte[] signingKey, byte[] encryptionKey, String label) {
     EventLoopGroup group = Transport.newGroup("enrol", 1);
     try {
-      return Enrolment.redeem(invitation, signingKey, encryptionKey, group, Route.DIRECT).join();
+      return Enrolment.redeem(invitation, signingKey, encryptionKey, label, group, Route.DIRECT)
+          .join();
     } catch (CompletionException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       throw new ChainmailException("the device was not enrolled: " + cause.getMessage(), cause);

@@ -1,16 +1,23 @@
 package org.chainmail.protocol;
 
 import com.google.common.base.CharMatcher;
+import java.util.Locale;
 
 /** A login name. Lower-case ASCII only, so that two different names cannot look alike. */
 public record UserId(String name) implements Comparable<UserId> {
   private static final CharMatcher ALLOWED =
-      CharMatcher.anyOf("abcdefghijklmnopqrstuvwxyz0123456789._-@").precomputed();
+      CharMatcher.anyOf("abcdefghijklmnopqrstuvwxyz0123456789._-@'").precomputed();
 
   public UserId {
     if (name.isEmpty() || name.length() > 64 || !ALLOWED.matchesAllOf(name)) {
-      throw new MalformedException("a user name is 1 to 64 of a-z, 0-9, '.', '_', '-' and '@'");
+      throw new MalformedException("a user name is 1 to 64 of a-z, 0-9 and the signs . _ - @ '");
     }
+  }
+
+  /** As a person would type or paste it, in any case and with a word processor's apostrophe. */
+  public static UserId typed(String text) {
+    return new UserId(
+        CharMatcher.whitespace().trimFrom(text).replace('’', '\'').toLowerCase(Locale.ROOT));
   }
 
   public static UserId read(Decoder in) {

@@ -70,6 +70,13 @@ public final class Gateway implements Gate {
     requests = new Requests(cluster, screening, mirror.directory(), this::subscription, meters);
     pushed = meters.counter("chainmail.pushes");
     meters.gauge("chainmail.connections", sessions, Sessions::count);
+    mirror.onCertified(sessions::tellOfNewDevice);
+    var _ =
+        loops.scheduleWithFixedDelay(
+            () -> sessions.forEach(session -> mirror.noteUse(session.peer())),
+            1,
+            1,
+            TimeUnit.HOURS);
     var _ = loops.scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -96,6 +103,7 @@ public final class Gateway implements Gate {
             requests::handle,
             sessions::remove);
     sessions.add(session);
+    mirror.noteUse(peer);
     connection.write(welcome());
     return session;
   }

@@ -21,6 +21,9 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.peer.Push;
 import org.chainmail.relay.peer.Pushes;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Directory;
+import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.transport.ServerFrame;
 
 /** The connections of this gateway. Tells every node which users they belong to. Thread-safe. */
@@ -125,6 +128,16 @@ final class Sessions {
     if (session != null) {
       session.outlet().add(session, frame, false);
       session.outlet().wake();
+    }
+  }
+
+  void tellOfNewDevice(Certificate device) {
+    for (Session session : of(device.subject().name())) {
+      Directory.Builder news =
+          Directory.newBuilder().addCertificates(Protos.bytes(device.encode()));
+      reply(
+          session.id(),
+          new ServerFrame(RelayFrame.newBuilder().setDirectory(news).build().toByteString()));
     }
   }
 

@@ -9,6 +9,8 @@ import java.security.KeyPair;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
@@ -22,8 +24,11 @@ import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
-import org.chainmail.wire.authority.Invite;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.Orders;
+import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.Revoke;
+import org.chainmail.wire.authority.Ruling;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.identity.TlsCredentials;
@@ -44,6 +49,7 @@ public final class AuthorityClient implements AutoCloseable {
   private final TrustAnchor anchor;
   private final EventLoopGroup group;
   private final AuthorityLink link;
+  private final AtomicInteger drafts = new AtomicInteger();
 
   private AuthorityClient(TrustAnchor anchor, EventLoopGroup group, AuthorityLink link) {
     this.anchor = anchor;
@@ -85,20 +91,46 @@ public final class AuthorityClient implements AutoCloseable {
     return new Identity(new Signer(certificate, key), anchor, tls);
   }
 
+  /** Refused for a leaver, and for a login that has another name. An empty name keeps theirs. */
   public Invitation invite(UserId user, String displayName, Duration lifetime) throws IOException {
-    return invite(user, displayName, lifetime, false);
+    Order.Builder order =
+        Order.newBuilder()
+            .setUser(user.name())
+            .setName(displayName)
+            .setInvitationMs(lifetime.toMillis());
+    Orders.Builder orders = Orders.newBuilder().addOrders(order).setApply(true);
+    return Invitation.parse(send(orders, drafts.incrementAndGet()).getFirst().getInvitation());
   }
 
-  /** A leaver's name is refused unless they are {@code returning}. */
-  public Invitation invite(UserId user, String displayName, Duration lifetime, boolean returning)
-      throws IOException {
-    Invite.Builder invite =
-        Invite.newBuilder()
-            .setUser(user.name())
-            .setDisplayName(displayName)
-            .setReturning(returning)
-            .setLifetimeMs(lifetime.toMillis());
-    return Invitation.parse(ask(AuthorityRequest.newBuilder().setInvite(invite)).getInvitation());
+  /** Has any number of orders judged, to be carried out together. */
+  public Draft draft(List<Order> orders) throws IOException {
+    int number = drafts.incrementAndGet();
+    return new Draft(orders, part -> send(part, number));
+  }
+
+  private List<Ruling> send(Orders.Builder orders, int draft) throws IOException {
+    return ask(AuthorityRequest.newBuilder().setOrders(orders.setDraft(draft)))
+        .getRulings()
+        .getRulingsList();
+  }
+
+  public Optional<PersonRecord> person(UserId user) throws IOException {
+    return people(AuthorityRequest.newBuilder().setPerson(user.name())).stream().findFirst();
+  }
+
+  /** Everyone who has ever been listed or enrolled, by login. */
+  public List<PersonRecord> people() throws IOException {
+    List<PersonRecord> all = new ArrayList<>();
+    while (true) {
+      String last = all.isEmpty() ? "" : all.getLast().getUser();
+      if (!all.addAll(people(AuthorityRequest.newBuilder().setPeopleAfter(last)))) {
+        return all;
+      }
+    }
+  }
+
+  private List<PersonRecord> people(AuthorityRequest.Builder request) throws IOException {
+    return ask(request).getPeople().getPeopleList();
   }
 
   /** The unrevoked certificates of a user or node. */

@@ -58,6 +58,17 @@ final class AuthorityLink implements FrameHandler, AutoCloseable {
                 .exceptionallyCompose(_ -> first));
   }
 
+  /** Asks on a connection of its own. */
+  static CompletableFuture<AuthorityReply> askOnce(
+      WebSocketClient client,
+      List<HostAndPort> addresses,
+      @Nullable Signer signer,
+      Route route,
+      AuthorityRequest.Builder request) {
+    return dial(client, addresses, signer, route)
+        .thenCompose(link -> link.ask(request).whenComplete((_, _) -> link.close()));
+  }
+
   /** Fails with a {@link Refusal}, or with a {@link Disconnect} if the outcome is unknown. */
   @SuppressWarnings("FutureReturnValueIgnored")
   CompletableFuture<AuthorityReply> ask(AuthorityRequest.Builder request) {

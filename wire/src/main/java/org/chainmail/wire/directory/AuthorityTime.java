@@ -19,11 +19,8 @@ public final class AuthorityTime {
   public static CompletableFuture<Long> ask(
       TrustAnchor anchor, List<HostAndPort> addresses, EventLoopGroup group, Route route) {
     WebSocketClient client = new WebSocketClient(group, anchor, ServerRole.AUTHORITY);
-    return AuthorityLink.dial(client, addresses, null, route)
-        .thenCompose(
-            link ->
-                link.ask(AuthorityRequest.newBuilder().setTime(true))
-                    .whenComplete((_, _) -> link.close()))
+    return AuthorityLink.askOnce(
+            client, addresses, null, route, AuthorityRequest.newBuilder().setTime(true))
         .thenApply(AuthorityReply::getTimeMs);
   }
 }

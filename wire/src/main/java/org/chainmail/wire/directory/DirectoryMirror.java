@@ -1,5 +1,6 @@
 package org.chainmail.wire.directory;
 
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -17,10 +18,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
@@ -54,6 +59,7 @@ import org.slf4j.LoggerFactory;
 public final class DirectoryMirror implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryMirror.class);
   private static final String HEAD_FILE = "revocation-head";
+  private static final int USES_PER_REQUEST = 20_000;
   private static final Duration REDIAL_PAUSE = Duration.ofMillis(250);
 
   private final Identity identity;
@@ -61,11 +67,14 @@ public final class DirectoryMirror implements AutoCloseable {
   private final List<HostAndPort> authority;
   private final Consumer<Revocation> onRevoked;
   private final Roster roster = new Roster();
+  private final ChangeParts parts = new ChangeParts();
+  private final Set<Hash> used = ConcurrentHashMap.newKeySet();
   private final DirectoryLog log;
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final Thread follower =
       Thread.ofPlatform().name("directory").daemon().unstarted(this::run);
   private final EventLoopGroup group;
+  private volatile Consumer<Certificate> onCertified = _ -> {};
   private volatile @Nullable String trouble = "it has not been reached yet";
 
   private DirectoryMirror(
@@ -84,7 +93,7 @@ public final class DirectoryMirror implements AutoCloseable {
             folder,
             identity.anchor(),
             DirectoryLog.OnDamage.TRUNCATE,
-            (change, _) -> roster.apply(DirectoryChange.parseFrom(change)));
+            (change, _) -> parts.add(DirectoryChange.parseFrom(change)).forEach(roster::apply));
     this.group = Transport.newGroup("directory-link", 1);
   }
 
@@ -111,6 +120,16 @@ public final class DirectoryMirror implements AutoCloseable {
 
   public Roster directory() {
     return roster;
+  }
+
+  /** The listener is called on the mirror's thread, for each certificate that arrives from now. */
+  public void onCertified(Consumer<Certificate> listener) {
+    onCertified = listener;
+  }
+
+  /** The authority is told, so that a device in use can be told from one that is not. */
+  public void noteUse(Certificate device) {
+    used.add(device.id());
   }
 
   /** Present until a whole copy is here. Before then, nobody can tell who is revoked. */
@@ -176,6 +195,8 @@ public final class DirectoryMirror implements AutoCloseable {
               .setOffset(end.offset())
               .setHash(Protos.bytes(end.hash()))
               .setRevocationHead(knownHead);
+      Iterables.limit(Iterables.consumingIterable(used), USES_PER_REQUEST)
+          .forEach(device -> follow.addUsed(Protos.bytes(device)));
       Feed feed =
           AuthorityLink.await(link.ask(AuthorityRequest.newBuilder().setFollow(follow))).getFeed();
       take(feed);
@@ -186,13 +207,14 @@ public final class DirectoryMirror implements AutoCloseable {
   }
 
   private void take(Feed feed) throws IOException {
-    List<DirectoryChange> changes = new ArrayList<>();
+    List<DirectoryChange> records = new ArrayList<>();
     for (ByteString encoded : feed.getChangesList()) {
-      changes.add(checked(DirectoryChange.parseFrom(encoded)));
+      records.add(checked(DirectoryChange.parseFrom(encoded)));
     }
-    if (!changes.isEmpty()) {
+    if (!records.isEmpty()) {
       log.append(feed.getChangesList().stream().map(ByteString::toByteArray).toList());
     }
+    List<DirectoryChange> changes = records.stream().flatMap(it -> parts.add(it).stream()).toList();
     List<Revocation> revoked = new ArrayList<>();
     changes.forEach(change -> revoked.addAll(roster.apply(change)));
     try {
@@ -203,6 +225,9 @@ public final class DirectoryMirror implements AutoCloseable {
       }
     } finally {
       revoked.forEach(onRevoked);
+      changes.stream()
+          .flatMap(change -> change.getCertificatesList().stream())
+          .forEach(encoded -> onCertified.accept(Certificate.decode(encoded.toByteArray())));
     }
   }
 

@@ -16,6 +16,7 @@ import org.chainmail.wire.authority.Enrolled;
 import org.chainmail.wire.authority.Redeem;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.identity.TrustAnchor;
+import org.chainmail.wire.transport.Disconnect;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.WebSocketClient;
 
@@ -38,18 +39,31 @@ public record Enrolment(
       byte[] encryptionKey,
       EventLoopGroup group,
       Route route) {
+    return redeem(invitation, signingKey, encryptionKey, "", group, route);
+  }
+
+  /** The label is what the device is called in the list of its user's devices. */
+  public static CompletableFuture<Enrolment> redeem(
+      Invitation invitation,
+      byte[] signingKey,
+      byte[] encryptionKey,
+      String label,
+      EventLoopGroup group,
+      Route route) {
     Redeem redeem =
         Redeem.newBuilder()
+            .setLabel(label)
             .setInvitation(invitation.toText())
             .setSigningKey(ByteString.copyFrom(signingKey))
             .setEncryptionKey(ByteString.copyFrom(encryptionKey))
             .build();
     WebSocketClient client = new WebSocketClient(group, invitation.anchor(), ServerRole.AUTHORITY);
-    return AuthorityLink.dial(client, invitation.terms().authority(), null, route)
-        .thenCompose(
-            link ->
-                link.ask(AuthorityRequest.newBuilder().setRedeem(redeem))
-                    .whenComplete((_, _) -> link.close()))
+    return AuthorityLink.askOnce(
+            client,
+            invitation.terms().authority(),
+            null,
+            route,
+            AuthorityRequest.newBuilder().setRedeem(redeem))
         .thenApply(reply -> check(reply.getEnrolled(), invitation, redeem));
   }
 

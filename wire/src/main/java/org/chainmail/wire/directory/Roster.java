@@ -1,20 +1,16 @@
 package org.chainmail.wire.directory;
 
-import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
@@ -41,18 +37,17 @@ public final class Roster {
   /** Keeps a reply well inside a frame. Whoever needs more asks again from where it got to. */
   public static final int REVOCATIONS_PER_REPLY = 20_000;
 
-  private static final Pattern ACCENTS = Pattern.compile("\\p{M}+");
-
-  /** Certificates stay encoded, which takes a third of the memory. */
-  private record Holder(String searchText, ImmutableList<byte[]> certificates) {}
-
-  private final Map<String, Holder> staff = new ConcurrentSkipListMap<>();
-  private final Map<String, Holder> serversAndOperators = new ConcurrentHashMap<>();
+  private final Staff staff = new Staff();
+  private final Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
   private final Set<Hash> revoked = ConcurrentHashMap.newKeySet();
   private final List<byte[]> revocations = new ArrayList<>();
   private Hash revocationList = Hash.ZERO;
   private @Nullable RevocationHead head;
   private final AtomicLong deviceCount = new AtomicLong();
+
+  public Staff staff() {
+    return staff;
+  }
 
   public boolean isRevoked(Hash certificate) {
     return revoked.contains(certificate);
@@ -60,13 +55,16 @@ public final class Roster {
 
   /** The user's unrevoked devices, oldest first. */
   public List<Certificate> devices(UserId user) {
-    return encoded(staff, user.name()).stream().map(Certificate::decode).toList();
+    return staff.find(user.name()).stream()
+        .flatMap(member -> member.devices().stream())
+        .map(encoded -> Certificate.decode(encoded.toByteArray()))
+        .toList();
   }
 
   /** The unrevoked certificates of every role. */
   public List<Certificate> certificates(UserId subject) {
     List<Certificate> all = new ArrayList<>(devices(subject));
-    encoded(serversAndOperators, subject.name()).forEach(c -> all.add(Certificate.decode(c)));
+    all.addAll(serversAndOperators.getOrDefault(subject, List.of()));
     return all;
   }
 
@@ -114,32 +112,46 @@ public final class Roster {
     }
     long bytes = reply.build().getSerializedSize();
     for (String user : request.getUsersList()) {
-      for (byte[] certificate : encoded(staff, user)) {
-        bytes += certificate.length + 4;
-        if (bytes > Limits.FRAME_BYTES - 64) {
-          throw new MalformedException("the answer would not fit in a frame: look up fewer users");
-        }
-        reply.addCertificates(Protos.bytes(certificate));
+      Directory found =
+          staff
+              .find(user)
+              .map(member -> describe(member, request.getDetail()))
+              .orElse(Directory.getDefaultInstance());
+      bytes += found.getSerializedSize();
+      if (bytes > Limits.FRAME_BYTES - 64) {
+        throw new MalformedException("the answer would not fit in a frame: look up fewer users");
       }
+      reply.mergeFrom(found);
     }
     return reply.build();
   }
 
-  /** Ignores case and accents. It scans every user, so keep it off an event loop. */
+  /** It scans every user, so keep it off an event loop. */
   public Directory search(Search request) {
-    String text = fold(request.getText().strip());
+    int limit = (int) Math.min(Integer.toUnsignedLong(request.getLimit()), SEARCH_RESULTS);
     Directory.Builder reply = Directory.newBuilder();
-    staff.values().stream()
-        .filter(holder -> holder.searchText.contains(text))
-        .limit(Math.min(Integer.toUnsignedLong(request.getLimit()), SEARCH_RESULTS))
-        .forEach(holder -> reply.addCertificates(Protos.bytes(holder.certificates.getLast())));
+    staff.search(request, limit).forEach(it -> reply.mergeFrom(describe(it, Lookup.Detail.CARDS)));
     return reply.build();
+  }
+
+  private Directory describe(Staff.Member member, Lookup.Detail detail) {
+    Directory.Builder found = Directory.newBuilder();
+    if (member.devices().isEmpty()) {
+      found.addCards(staff.card(member));
+    } else if (detail == Lookup.Detail.CARDS) {
+      found.addCards(staff.card(member)).addCertificates(member.devices().getLast());
+    } else if (detail == Lookup.Detail.DEVICES) {
+      found.addAllCertificates(member.devices());
+    }
+    return found.build();
   }
 
   /** Returns the revocations that the change made. */
   public List<Revocation> apply(DirectoryChange change) {
-    for (ByteString encoded : change.getCertificatesList()) {
-      add(encoded.toByteArray());
+    change.getListingsList().forEach(staff::list);
+    change.getCertificatesList().forEach(this::add);
+    if (change.getLeft()) {
+      staff.markLeft(new UserId(change.getUninvited(0)));
     }
     List<Revocation> made =
         change.getRevocationsList().stream().map(r -> Revocation.decode(r.toByteArray())).toList();
@@ -180,50 +192,29 @@ public final class Roster {
     return List.copyOf(revocations.subList((int) from, (int) Math.min(through, from + limit)));
   }
 
-  private void add(byte[] encoded) {
-    Certificate.Claims claims = Certificate.decode(encoded).claims();
-    boolean isDevice = claims.role() == Role.DEVICE;
-    Map<String, Holder> holders = isDevice ? staff : serversAndOperators;
-    String name = claims.subject().name();
-    ImmutableList<byte[]> held =
-        ImmutableList.<byte[]>builder().addAll(encoded(holders, name)).add(encoded).build();
-    holders.put(name, new Holder(name + "\n" + fold(claims.displayName()), held));
-    deviceCount.addAndGet(isDevice ? 1 : 0);
+  private void add(ByteString encoded) {
+    Certificate certificate = Certificate.decode(encoded.toByteArray());
+    if (certificate.role() == Role.DEVICE) {
+      staff.add(certificate, encoded);
+      deviceCount.incrementAndGet();
+    } else {
+      serversAndOperators.merge(
+          certificate.subject(),
+          List.of(certificate),
+          (held, added) -> Stream.concat(held.stream(), added.stream()).toList());
+    }
   }
 
   private synchronized void revoke(Revocation revocation) {
     revoked.add(revocation.certificate());
     revocations.add(revocation.encode());
     revocationList = revocation.appendTo(revocationList);
-    deviceCount.addAndGet(-remove(staff, revocation));
-    remove(serversAndOperators, revocation);
-  }
-
-  private static int remove(Map<String, Holder> holders, Revocation revocation) {
-    String name = revocation.subject().name();
-    Holder holder = holders.get(name);
-    if (holder == null) {
-      return 0;
+    if (staff.remove(revocation)) {
+      deviceCount.decrementAndGet();
     }
-    ImmutableList<byte[]> kept =
-        holder.certificates.stream()
-            .filter(encoded -> !Certificate.decode(encoded).id().equals(revocation.certificate()))
-            .collect(ImmutableList.toImmutableList());
-    if (kept.isEmpty()) {
-      holders.remove(name);
-    } else {
-      holders.put(name, new Holder(holder.searchText, kept));
-    }
-    return holder.certificates.size() - kept.size();
-  }
-
-  private static List<byte[]> encoded(Map<String, Holder> holders, String name) {
-    Holder holder = holders.get(name);
-    return holder == null ? List.of() : holder.certificates;
-  }
-
-  private static String fold(String text) {
-    String decomposed = Normalizer.normalize(text, Normalizer.Form.NFKD);
-    return ACCENTS.matcher(decomposed).replaceAll("").toLowerCase(Locale.ROOT);
+    serversAndOperators.computeIfPresent(
+        revocation.subject(),
+        (_, held) ->
+            held.stream().filter(it -> !it.id().equals(revocation.certificate())).toList());
   }
 }

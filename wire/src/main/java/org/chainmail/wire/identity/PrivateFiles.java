@@ -11,9 +11,12 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.TextFiles;
 
 /** Files that only their owner may read, and that a crash leaves either old or new. */
 public final class PrivateFiles {
+  private static final int KEY_FILE_BYTES = 1 << 20;
+
   private PrivateFiles() {}
 
   public static void createFolder(Path folder) throws IOException {
@@ -47,12 +50,17 @@ public final class PrivateFiles {
 
   /** Reads a file that starts with a format version, and names the file in any error. */
   public static <T> T read(Path file, String what, Function<Decoder, T> read) throws IOException {
+    return read(file, what, KEY_FILE_BYTES, read);
+  }
+
+  public static <T> T read(Path file, String what, int mostBytes, Function<Decoder, T> read)
+      throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new IOException("there is no " + what + " at " + file);
     }
     try {
       return Decoder.whole(
-          Files.readAllBytes(file),
+          TextFiles.readBytes(file, mostBytes),
           what,
           in -> {
             in.version();

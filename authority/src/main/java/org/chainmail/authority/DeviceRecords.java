@@ -1,0 +1,88 @@
+package org.chainmail.authority;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.DeviceRecord;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.identity.PrivateFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What tells a user's devices apart: a label, and when each was enrolled and last used. Use is the
+ * relay's word, changes all the time and decides nothing, so it is kept outside the directory.
+ */
+final class DeviceRecords {
+  private static final Logger LOG = LoggerFactory.getLogger(DeviceRecords.class);
+  private static final String FILE_NAME = "last-used";
+  private static final int FILE_BYTES = 1 << 30;
+
+  private final Path file;
+  private final Map<Hash, DeviceRecord> records = new ConcurrentHashMap<>();
+  private final AtomicBoolean unsaved = new AtomicBoolean();
+
+  DeviceRecords(Path folder) {
+    this.file = folder.resolve(FILE_NAME);
+  }
+
+  void apply(DirectoryChange change) {
+    for (ByteString encoded : change.getCertificatesList()) {
+      Hash id = Certificate.decode(encoded.toByteArray()).id();
+      records.put(
+          id,
+          DeviceRecord.newBuilder()
+              .setId(Protos.bytes(id))
+              .setLabel(change.getLabel())
+              .setEnrolledMs(change.getAtMs())
+              .build());
+    }
+  }
+
+  DeviceRecord of(Certificate device) {
+    return records.getOrDefault(
+        device.id(), DeviceRecord.newBuilder().setId(Protos.bytes(device.id())).build());
+  }
+
+  void onUsed(Hash device, long atMillis) {
+    records.computeIfPresent(
+        device, (_, known) -> known.toBuilder().setLastUsedMs(atMillis).build());
+    unsaved.set(true);
+  }
+
+  /** After the directory has been replayed. */
+  void load() {
+    if (Files.exists(file)) {
+      try {
+        PrivateFiles.read(
+                file, "list of uses", FILE_BYTES, in -> in.list(d -> Map.entry(d.hash(), d.u64())))
+            .forEach(use -> onUsed(use.getKey(), use.getValue()));
+      } catch (IOException e) {
+        LOG.warn("Forgetting when devices were last used: {}", e.getMessage());
+      }
+    }
+  }
+
+  synchronized void save() {
+    if (unsaved.getAndSet(false)) {
+      List<DeviceRecord> used =
+          records.values().stream().filter(it -> it.getLastUsedMs() > 0).toList();
+      Encoder out = new Encoder().version();
+      out.list(used, (it, o) -> o.raw(it.getId().toByteArray()).u64(it.getLastUsedMs()));
+      try {
+        PrivateFiles.write(file, out.toBytes());
+      } catch (IOException e) {
+        LOG.warn("Cannot store when devices were last used: {}", e.toString());
+      }
+    }
+  }
+}

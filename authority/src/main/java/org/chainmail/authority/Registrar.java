@@ -1,0 +1,128 @@
+package org.chainmail.authority;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Listing;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.Invite;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.directory.Invitation;
+import org.chainmail.wire.directory.Names;
+import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.Roster;
+import org.chainmail.wire.directory.Staff;
+import org.chainmail.wire.identity.ServerRole;
+
+/**
+ * What an operator's order about a person comes to. Conversations list their members by login, so
+ * whoever is given a login reads all that was ever sent to it: one login is one person, for good.
+ */
+final class Registrar {
+  /** An order that passed, with the invitation that it asked for, if any. */
+  record Approved(Order order, Optional<Invite> invited) {}
+
+  private final Roster roster;
+  private final SigningKey key;
+
+  Registrar(Roster roster, SigningKey key) {
+    this.roster = roster;
+    this.key = key;
+  }
+
+  void check(Order order) throws Refusal {
+    UserId user = new UserId(order.getUser());
+    Vetting.checkDisplayName(user, order.getName());
+    Vetting.checkDisplayName(user, order.getDepartment());
+    Staff.Member known = roster.staff().find(user.name()).orElse(null);
+    if (known == null || order.getLeaves()) {
+      return;
+    }
+    if (known.left() && !order.getReturning()) {
+      throw new Refusal(
+          user
+              + " was revoked as a leaver, and whoever gets that login can read their conversations."
+              + " Give a new person another, or invite the same one with --returning");
+    }
+    if (!order.getRenamed() && !Names.same(known.name(), nameAfter(order))) {
+      throw new Refusal(
+          "%s is the login of \"%s\", whose conversations \"%s\" could then read. Give a new person another, or add --renamed if it is the same one"
+              .formatted(user, known.name(), order.getName()));
+    }
+  }
+
+  /** Before logins were checked, two people could each be given an invitation for the same one. */
+  void checkStillMeant(Invitation invitation) throws Refusal {
+    Order order =
+        Order.newBuilder()
+            .setUser(invitation.user().name())
+            .setName(invitation.terms().displayName())
+            .build();
+    Optional<Staff.Member> known = roster.staff().find(order.getUser());
+    if (known.filter(it -> !Names.same(it.name(), nameAfter(order))).isPresent()) {
+      throw new Refusal("the invitation's login now has another name. Ask for another");
+    }
+  }
+
+  /** An order that gives no name, or only the login, keeps the name that the person has. */
+  String nameAfter(Order order) {
+    return order.getName().isEmpty() || order.getName().equals(order.getUser())
+        ? roster.staff().find(order.getUser()).map(Staff.Member::name).orElse(order.getUser())
+        : order.getName();
+  }
+
+  /** Signs on all cores. */
+  DirectoryChange.Builder change(List<Approved> orders, long serial) {
+    DirectoryChange.Builder change = DirectoryChange.newBuilder();
+    orders.parallelStream()
+        .map(approved -> change(approved, serial))
+        .toList()
+        .forEach(change::mergeFrom);
+    return change;
+  }
+
+  private DirectoryChange change(Approved approved, long serial) {
+    Order order = approved.order;
+    UserId user = new UserId(order.getUser());
+    Optional<Staff.Member> known = roster.staff().find(user.name());
+    String name = nameAfter(order);
+    String department =
+        order.hasDepartment()
+            ? order.getDepartment()
+            : known.map(Staff.Member::department).orElse("");
+    DirectoryChange.Builder change = DirectoryChange.newBuilder();
+    boolean listedSo =
+        known
+            .filter(it -> !it.listing().isEmpty() && it.left() == order.getLeaves())
+            .filter(it -> it.name().equals(name) && it.department().equals(department))
+            .isPresent();
+    if (!listedSo) {
+      Listing listing = Listing.issue(user, name, department, order.getLeaves(), serial, key);
+      change.addListings(Protos.bytes(listing.encode()));
+    }
+    if (order.getLeaves()) {
+      personalCertificates(user).forEach(held -> change.addRevocations(revocation(held)));
+    }
+    if (order.getLeaves() || known.filter(it -> !Names.same(it.name(), name)).isPresent()) {
+      change.addUninvited(user.name());
+    }
+    approved.invited.ifPresent(change::addInvited);
+    return change.build();
+  }
+
+  /** Devices and operators' certificates, but not those of a server with the same name. */
+  List<Certificate> personalCertificates(UserId user) {
+    return roster.certificates(user).stream()
+        .filter(c -> ServerRole.of(c.role()).isEmpty())
+        .toList();
+  }
+
+  ByteString revocation(Certificate certificate) {
+    return Protos.bytes(Revocation.issue(certificate.id(), certificate.subject(), key).encode());
+  }
+}

@@ -1,0 +1,97 @@
+package org.chainmail.authority;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.chainmail.wire.Folding;
+import org.jspecify.annotations.Nullable;
+
+/** Which columns of a staff list say what, by their headings. -1 stands for none. */
+record StaffColumns(
+    int user, int wholeName, int name, int firstName, int lastName, int department) {
+  // The headings looked for, best first, folded and with only letters and digits.
+  private static final List<String> USER =
+      List.of(
+          "user",
+          "username",
+          "login",
+          "loginname",
+          "loginid",
+          "userid",
+          "samaccountname",
+          "benutzername",
+          "identifiant",
+          "email",
+          "emailaddress",
+          "mail");
+  private static final List<String> WHOLE_NAME =
+      List.of("displayname", "fullname", "employeename", "staffname");
+  private static final List<String> NAME = List.of("name", "nom");
+  private static final List<String> FIRST_NAME =
+      List.of("firstname", "firstnames", "givenname", "forename", "forenames", "vorname", "prenom");
+  private static final List<String> LAST_NAME =
+      List.of("lastname", "surname", "familyname", "nachname");
+  private static final List<String> DEPARTMENT = List.of("department", "dept", "abteilung");
+
+  private static final Pattern SIGNS = Pattern.compile("[^\\p{L}\\p{N}]");
+  private static final Splitter WORDS = Splitter.on(CharMatcher.anyOf(" ,")).omitEmptyStrings();
+
+  /** Whether a row could be the headings. */
+  static boolean hasUser(List<String> row, @Nullable String userHeading) {
+    return find(row, userHeading, USER) >= 0;
+  }
+
+  static StaffColumns of(
+      Path file, List<String> headings, @Nullable String userHeading, @Nullable String nameHeading)
+      throws IOException {
+    int wholeName = find(headings, nameHeading, WHOLE_NAME);
+    if (wholeName < 0 && nameHeading != null) {
+      throw new IOException(file + " has no column headed " + nameHeading);
+    }
+    return new StaffColumns(
+        find(headings, userHeading, USER),
+        wholeName,
+        find(headings, null, NAME),
+        find(headings, null, FIRST_NAME),
+        find(headings, null, LAST_NAME),
+        find(headings, null, DEPARTMENT));
+  }
+
+  /** Beside a first name alone, "Name" means the surname, and beside a surname the first name. */
+  String nameIn(List<String> row) {
+    String whole = cell(row, wholeName);
+    if (!whole.isEmpty()) {
+      return whole;
+    }
+    String named = cell(row, name);
+    String first = cell(row, firstName);
+    String last = cell(row, lastName);
+    boolean namedInFull =
+        !named.isEmpty()
+            && ((firstName >= 0 && lastName >= 0) || holdsAndMore(named, first + last));
+    return namedInFull ? named : String.join(" ", first, named, last).strip().replace("  ", " ");
+  }
+
+  private static boolean holdsAndMore(String name, String part) {
+    List<String> words = WORDS.splitToList(Folding.fold(name));
+    List<String> sought = WORDS.splitToList(Folding.fold(part));
+    return words.size() > sought.size() && words.containsAll(sought);
+  }
+
+  static String cell(List<String> row, int column) {
+    return column >= 0 && column < row.size() ? row.get(column) : "";
+  }
+
+  private static int find(List<String> row, @Nullable String chosen, List<String> usual) {
+    List<String> keys = row.stream().map(StaffColumns::key).toList();
+    return (chosen == null ? usual : List.of(key(chosen)))
+        .stream().mapToInt(keys::indexOf).filter(i -> i >= 0).findFirst().orElse(-1);
+  }
+
+  private static String key(String heading) {
+    return SIGNS.matcher(Folding.fold(heading)).replaceAll("");
+  }
+}

@@ -1,0 +1,111 @@
+package org.chainmail.authority;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.Orders;
+import org.chainmail.wire.authority.People;
+import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.authority.Ruling;
+import org.chainmail.wire.authority.Rulings;
+import org.chainmail.wire.directory.Invitation;
+import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.Staff;
+import org.chainmail.wire.transport.Connection;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers requests about people, and holds each connection's drafts until they are applied. */
+final class StaffDesk {
+  private static final Logger LOG = LoggerFactory.getLogger(StaffDesk.class);
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private record DraftId(Connection connection, int number) {}
+
+  private static final class Held {
+    final List<Registrar.Approved> approved = new ArrayList<>();
+    @Nullable String objection;
+  }
+
+  private final Authority authority;
+  private final Supplier<List<HostAndPort>> advertised;
+  private final Map<DraftId, Held> drafts = new ConcurrentHashMap<>();
+
+  StaffDesk(Authority authority, Supplier<List<HostAndPort>> advertised) {
+    this.authority = authority;
+    this.advertised = advertised;
+  }
+
+  Rulings take(Orders orders, Connection connection, Certificate operator) throws IOException {
+    DraftId id = new DraftId(connection, orders.getDraft());
+    Held draft = drafts.computeIfAbsent(id, _ -> new Held());
+    if (orders.getApply() || !connection.isOpen()) {
+      drafts.remove(id);
+    }
+    Rulings.Builder rulings = Rulings.newBuilder();
+    synchronized (draft) {
+      orders.getOrdersList().forEach(order -> rulings.addRulings(rule(order, draft)));
+      if (orders.getApply()) {
+        if (draft.objection != null) {
+          throw new Refusal(draft.objection);
+        }
+        authority.carryOut(draft.approved);
+        draft.approved.forEach(it -> LOG.info("{} {}", operator, describe(it)));
+      }
+    }
+    return rulings.build();
+  }
+
+  private Ruling rule(Order order, Held draft) {
+    try {
+      Optional<Invitation> invitation = authority.approve(order, advertised.get());
+      draft.approved.add(new Registrar.Approved(order, invitation.map(Invitations::record)));
+      return Ruling.newBuilder()
+          .setInvitation(invitation.map(Invitation::toText).orElse(""))
+          .build();
+    } catch (Refusal | MalformedException e) {
+      draft.objection = String.valueOf(e.getMessage());
+      return Ruling.newBuilder().setObjection(draft.objection).build();
+    }
+  }
+
+  private static String describe(Registrar.Approved approved) {
+    Order order = approved.order();
+    String verb = approved.invited().isPresent() ? "invited " : "listed ";
+    return (order.getLeaves() ? "revoked the leaver " : verb) + order.getUser();
+  }
+
+  void onClosed(Connection connection) {
+    drafts.keySet().removeIf(id -> id.connection.equals(connection));
+  }
+
+  People person(String login) {
+    People.Builder found = People.newBuilder();
+    authority.directory().staff().find(login).map(authority::describe).ifPresent(found::addPeople);
+    return found.build();
+  }
+
+  /** Empty after the last. */
+  People pageAfter(String login) {
+    People.Builder page = People.newBuilder();
+    int bytes = 0;
+    for (Staff.Member member : authority.directory().staff().after(login)) {
+      PersonRecord person = authority.describe(member);
+      page.addPeople(person);
+      bytes += person.getSerializedSize();
+      if (bytes >= PAGE_BYTES) {
+        break;
+      }
+    }
+    return page.build();
+  }
+}

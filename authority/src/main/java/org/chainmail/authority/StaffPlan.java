@@ -1,0 +1,102 @@
+package org.chainmail.authority;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.directory.Names;
+
+/**
+ * What must change for the directory to match a whole staff list.
+ *
+ * @param staffBefore how many people the directory holds, leavers apart
+ */
+public record StaffPlan(List<Step> steps, long staffBefore) {
+  /** More than this share leaving at once is more likely a list that was cut short. */
+  private static final double USUAL_DEPARTURES = 0.05;
+
+  public enum Change {
+    JOINS,
+    RETURNS,
+    RENAMED,
+    MOVES,
+    /** They have neither a device nor an invitation that still works. */
+    INVITED_AGAIN,
+    LEAVES
+  }
+
+  /** {@code before} is empty for a joiner. */
+  public record Step(Set<Change> changes, PersonRecord before, Order order) {}
+
+  /**
+   * Compares the two.
+   *
+   * @param kept those who stay although the list lacks them, such as bots
+   */
+  public static StaffPlan of(
+      List<PersonRecord> directory, StaffList list, Set<UserId> kept, Duration invitations) {
+    Map<String, PersonRecord> unlisted = new LinkedHashMap<>();
+    directory.forEach(person -> unlisted.put(person.getUser(), person));
+    List<Step> steps = new ArrayList<>();
+    for (StaffList.Person person : list.people()) {
+      PersonRecord before =
+          Objects.requireNonNullElse(
+              unlisted.remove(person.user().name()), PersonRecord.getDefaultInstance());
+      Set<Change> changes = changes(before, person);
+      Order.Builder order = person.toOrder();
+      if (!Collections.disjoint(
+          changes, Set.of(Change.JOINS, Change.RETURNS, Change.INVITED_AGAIN))) {
+        order.setInvitationMs(invitations.toMillis());
+      }
+      if (!changes.isEmpty()) {
+        steps.add(new Step(changes, before, order.build()));
+      }
+    }
+    for (PersonRecord person : unlisted.values()) {
+      if (!person.getLeft() && !kept.contains(new UserId(person.getUser()))) {
+        Order order = Order.newBuilder().setUser(person.getUser()).setLeaves(true).build();
+        steps.add(new Step(Set.of(Change.LEAVES), person, order));
+      }
+    }
+    return new StaffPlan(steps, directory.stream().filter(person -> !person.getLeft()).count());
+  }
+
+  private static Set<Change> changes(PersonRecord before, StaffList.Person now) {
+    if (before.getUser().isEmpty()) {
+      return Set.of(Change.JOINS);
+    }
+    Set<Change> changes = EnumSet.noneOf(Change.class);
+    String name = now.displayName().equals(before.getUser()) ? before.getName() : now.displayName();
+    if (!name.equals(before.getName())) {
+      changes.add(Change.RENAMED);
+    }
+    if (now.department().filter(it -> !it.equals(before.getDepartment())).isPresent()) {
+      changes.add(Change.MOVES);
+    }
+    // Another name cancels the invitations that were made in the old one.
+    boolean invited =
+        before.getInvitationsExpireMsCount() > 0 && Names.same(name, before.getName());
+    if (before.getLeft()) {
+      changes.add(Change.RETURNS);
+    } else if (before.getDevicesCount() == 0 && !invited) {
+      changes.add(Change.INVITED_AGAIN);
+    }
+    return changes;
+  }
+
+  public long count(Change change) {
+    return steps.stream().filter(step -> step.changes.contains(change)).count();
+  }
+
+  public boolean isMassDeparture() {
+    return count(Change.LEAVES) > Math.max(1, USUAL_DEPARTURES * staffBefore);
+  }
+}

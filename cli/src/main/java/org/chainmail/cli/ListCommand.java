@@ -1,0 +1,113 @@
+package org.chainmail.cli;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.DeviceRecord;
+import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "list", description = "List the staff, their devices or their open invitations.")
+final class ListCommand extends AuthorityAction {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "NAME",
+      description = "Only this user's or server's certificates, oldest first.")
+  @Nullable UserId name;
+
+  @Option(names = "--devices", description = "Every unrevoked device.")
+  boolean devices;
+
+  @Option(names = "--invitations", description = "Every invitation that could still be used.")
+  boolean invitations;
+
+  @Override
+  int run(AuthorityClient authority) throws IOException {
+    if (devices && invitations) {
+      throw misuse("give --devices or --invitations, not both");
+    }
+    List<PersonRecord> people =
+        name == null ? authority.people() : authority.person(name).stream().toList();
+    if (invitations) {
+      people.forEach(this::showInvitations);
+    } else if (name != null) {
+      List<Certificate> held = authority.certificates(name);
+      people.forEach(this::showDevices);
+      held.stream().filter(it -> it.role() != Role.DEVICE).forEach(it -> show("", it));
+      if (held.isEmpty()) {
+        tell(name + " has no unrevoked certificate.");
+      }
+    } else if (devices) {
+      people.forEach(this::showDevices);
+    } else {
+      showPeople(people);
+    }
+    return Exit.DONE;
+  }
+
+  private void showPeople(List<PersonRecord> people) {
+    Table table = new Table("USER", "STATE", "DEVICES", "INVITATIONS", "DEPARTMENT", "NAME");
+    for (PersonRecord person : people) {
+      int open = person.getInvitationsExpireMsCount();
+      int held = person.getDevicesCount();
+      String state =
+          person.getLeft() ? "left" : held > 0 ? "enrolled" : open > 0 ? "invited" : "listed";
+      if (json) {
+        out()
+            .println(
+                json(person).put("state", state).put("devices", held).put("invitations", open));
+      } else {
+        table.add(person.getUser(), state, held, open, person.getDepartment(), person.getName());
+      }
+    }
+    if (!json) {
+      out().println(table);
+    }
+  }
+
+  private void showDevices(PersonRecord person) {
+    for (DeviceRecord device : person.getDevicesList()) {
+      Hash id = Protos.hash(device.getId());
+      print(
+          "%s  device  %s  %s  %s"
+              .formatted(
+                  id,
+                  person.getUser(),
+                  person.getName(),
+                  Wording.device(
+                      device.getLabel(), device.getEnrolledMs(), device.getLastUsedMs())),
+          new JsonObject()
+              .put("certificate", id)
+              .put("role", "device")
+              .put("subject", person.getUser())
+              .put("name", person.getName())
+              .put("label", device.getLabel())
+              .put("enrolled", Wording.instant(device.getEnrolledMs()))
+              .put("last_used", Wording.instant(device.getLastUsedMs())));
+    }
+  }
+
+  private void showInvitations(PersonRecord person) {
+    for (long expiry : person.getInvitationsExpireMsList()) {
+      print(
+          "%s  %s  expires %s".formatted(person.getUser(), person.getName(), Wording.time(expiry)),
+          json(person).put("expires", Instant.ofEpochMilli(expiry)));
+    }
+  }
+
+  private static JsonObject json(PersonRecord person) {
+    return new JsonObject()
+        .put("user", person.getUser())
+        .put("name", person.getName())
+        .put("department", person.getDepartment());
+  }
+}

@@ -1,0 +1,132 @@
+package org.chainmail.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.chainmail.authority.StaffList;
+import org.chainmail.authority.StaffPlan;
+import org.chainmail.authority.StaffPlan.Change;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.Draft;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "sync",
+    description = "Show what a whole staff list would change, or with --apply change it all.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the required fields.
+final class SyncCommand extends AuthorityAction {
+  @Parameters(paramLabel = "FILE", description = "Everyone on the staff. The rest are leavers.")
+  Path staff;
+
+  @Option(names = "--apply", description = "Make all of the changes, or none if one is refused.")
+  boolean apply;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "USER",
+      split = ",",
+      description = "Not leavers, although the list lacks them: bots, for example.")
+  Set<UserId> kept = new HashSet<>();
+
+  @Option(
+      names = "--leavers",
+      paramLabel = "N",
+      description =
+          "Confirms that exactly this many leave. Needed if that is over 5%% of the staff.")
+  @Nullable Long leavers;
+
+  @Mixin InvitationOptions options;
+
+  @Override
+  int run(AuthorityClient authority) throws IOException {
+    StaffList list = options.read(staff);
+    StaffPlan plan = StaffPlan.of(authority.people(), list, kept, options.lifetime());
+    plan.steps().forEach(step -> out().println(json ? json(step) : line(step)));
+    if (plan.steps().isEmpty()) {
+      tell("The directory already matches the list.");
+      return Exit.DONE;
+    }
+    tell(totals(plan));
+    if (!apply) {
+      tell("Nothing was changed. Add --apply to make these changes.");
+      return Exit.DONE;
+    }
+    List<Order> orders =
+        plan.steps().stream().map(step -> options.confirmed(step.order().toBuilder())).toList();
+    requireConfirmed(plan);
+    Draft draft = authority.draft(orders);
+    list.requireApproved(orders, draft.rulings());
+    if (options.file == null && orders.stream().anyMatch(Order::hasInvitationMs)) {
+      throw new CommandFailure("Nothing was changed. Say where the invitations go, with --out.");
+    }
+    int invited = options.apply(draft).size();
+    tell(
+        invited == 0 ? "Done." : "Done. %s holds %d invitations.".formatted(options.file, invited));
+    return Exit.DONE;
+  }
+
+  private void requireConfirmed(StaffPlan plan) {
+    long leaving = plan.count(Change.LEAVES);
+    if (leavers == null ? plan.isMassDeparture() : leavers != leaving) {
+      throw new CommandFailure(
+          "Nothing was changed. %d of %d people would be revoked, which cannot be undone. If the list is whole, add --leavers %d."
+              .formatted(leaving, plan.staffBefore(), leaving));
+    }
+  }
+
+  private static String totals(StaffPlan plan) {
+    return Stream.of(Change.values())
+        .map(change -> word(change) + ": " + plan.count(change))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String line(StaffPlan.Step step) {
+    String before = described(step.before().getName(), step.before().getDepartment());
+    String after = described(name(step), department(step));
+    return "%-8s %s  %s"
+        .formatted(
+            step.changes().stream().map(SyncCommand::word).collect(Collectors.joining(", ")),
+            step.order().getUser(),
+            before.isEmpty() || before.equals(after) ? after : before + " -> " + after);
+  }
+
+  private static JsonObject json(StaffPlan.Step step) {
+    return new JsonObject()
+        .put("user", step.order().getUser())
+        .put("changes", step.changes().stream().map(Wording::name).toList())
+        .put("name", name(step))
+        .put("department", department(step))
+        .put("name_before", step.before().getName())
+        .put("department_before", step.before().getDepartment());
+  }
+
+  private static String name(StaffPlan.Step step) {
+    return step.changes().contains(Change.JOINS) || step.changes().contains(Change.RENAMED)
+        ? step.order().getName()
+        : step.before().getName();
+  }
+
+  private static String department(StaffPlan.Step step) {
+    return step.order().hasDepartment()
+        ? step.order().getDepartment()
+        : step.before().getDepartment();
+  }
+
+  private static String described(String name, String department) {
+    return department.isEmpty() ? name : name + " (" + department + ")";
+  }
+
+  private static String word(Change change) {
+    return Wording.name(change).replace('_', ' ');
+  }
+}

@@ -24,7 +24,7 @@ def alterations(file: bytes) -> Iterator[bytes]:
 
 
 def texts(history: export.History) -> list[str]:
-    return [text for entry in history.entries if (text := messages.text_of(entry, history))]
+    return [text for at in range(len(history.entries)) if (text := messages.text_of(at, history))]
 
 
 class ExportTest(unittest.TestCase):

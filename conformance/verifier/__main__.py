@@ -20,8 +20,10 @@ def _report(file: bytes, trust: Trust) -> int:
     conversation, head = history.statement.conversation, history.statement.head
     print(f"sound: {conversation.hex()}, through index {head.position}, from {history.author}")
     for index, entry in enumerate(history.entries):
-        if (text := messages.text_of(entry, history)) is not None:
-            print(index, entry.sender.subject, json.dumps(text))
+        if (text := messages.text_of(index, history)) is not None:
+            hearsay = history.disclosures[index].kind == export.Disclosed.PLAINTEXT
+            note = " (on the exporter's word)" if hearsay else ""
+            print(index, entry.sender.subject + note, json.dumps(text))
     return 0
 
 

@@ -1,28 +1,51 @@
-"""Reads the messages of an export that discloses its keys, as in docs/encryption.md."""
+"""Reads the messages of an export that discloses them, as in docs/encryption.md."""
+
+import hmac
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from .encoding import VERSION, Malformed, Reader, parse, tag
+from .encoding import Malformed, Reader, parse, tag, tagged_hash
 from .entry import Entry, Kind
-from .export import History
+from .export import Disclosed, Disclosure, History
+
+_MARKER = b"CMBODY\0\2"
 
 
-def text_of(entry: Entry, history: History) -> str | None:
+def text_of(index: int, history: History) -> str | None:
     """None for what is not a text, was erased, or does not decrypt."""
-    key = history.keys_by_commitment.get(entry.epoch)
-    if entry.kind != Kind.MESSAGE or entry.body is None or key is None:
+    entry = history.entries[index]
+    if entry.kind != Kind.MESSAGE or entry.body is None:
         return None
-    send_id, nonce, ciphertext = entry.body[:16], entry.body[16:28], entry.body[28:]
-    context = tag("sealed-message") + history.statement.conversation + entry.sender.id + send_id
+    context = tag("sealed-message") + history.statement.conversation + entry.sender.id
     try:
-        content_type, content = parse(AESGCM(key).decrypt(nonce, ciphertext, context), _read)
+        plain = _plaintext(entry, entry.body, context + entry.body[:16], history.disclosures[index])
+        if plain is None:
+            return None
+        content_type, content = parse(plain, _read)
         return content.decode() if content_type == "text" else None
     except (InvalidTag, Malformed, ValueError):
         return None
 
 
+def _plaintext(entry: Entry, body: bytes, context: bytes, disclosure: Disclosure) -> bytes | None:
+    kind, given = disclosure.kind, disclosure.data
+    is_epoch_key = kind == Disclosed.EPOCH_KEY and tagged_hash("epoch-key", given) == entry.epoch
+    if body[16:24] != _MARKER or len(body) < 68:
+        if kind == Disclosed.PLAINTEXT:
+            return given
+        return AESGCM(given).decrypt(body[16:28], body[28:], context) if is_epoch_key else None
+    nonce, commitment, ciphertext = body[24:36], body[36:68], body[68:]
+    if is_epoch_key:
+        given = hmac.digest(given, context + nonce, "sha256")
+    elif kind != Disclosed.MESSAGE_KEY:
+        return None
+    if len(given) != 32 or tagged_hash("message-key", given) != commitment:
+        return None
+    return AESGCM(given).decrypt(nonce, ciphertext, context)
+
+
 def _read(reader: Reader) -> tuple[str, bytes]:
-    reader.expect(VERSION)
+    reader.expect(b"\x01")
     _written_at, _seen = reader.u64(), reader.u64()
     return reader.name(), reader.blob()

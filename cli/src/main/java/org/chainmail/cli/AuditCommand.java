@@ -5,22 +5,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
-import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.protocol.evidence.Disclosure;
 import org.chainmail.protocol.evidence.Evidence;
-import org.chainmail.protocol.evidence.Export;
+import org.chainmail.protocol.evidence.SignedHead;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -56,19 +54,19 @@ final class AuditCommand extends Action {
                 .put("nodes", evidence.nodes().stream().map(Certificate::subject).toList()));
         yield Exit.ALARM;
       }
-      case Audit.SoundExport(Export export, ChainState state) -> {
+      case Audit.SoundExport(SignedHead signed, ChainState state) -> {
         if (messages) {
-          printMessages(audit, export); // A second pass, so that nothing unproved is printed.
+          check(audit, this::printMessage); // A second pass, so that nothing unproved is printed.
         }
-        report(export, state.head());
+        report(signed, state.head());
         yield Exit.DONE;
       }
     };
   }
 
-  private void report(Export export, Head head) {
-    Receipt receipt = export.head().receipt();
-    UserId exporter = export.head().member().subject();
+  private void report(SignedHead signed, Head head) {
+    Receipt receipt = signed.receipt();
+    UserId exporter = signed.member().subject();
     print(
         "SOUND: entries 0 to %d of conversation %s are signed, linked and within the rules.\nNode %s and member %s signed the head, %s."
             .formatted(
@@ -85,29 +83,29 @@ final class AuditCommand extends Action {
             .put("exported_by", exporter));
   }
 
-  private void printMessages(Audit audit, Export export) throws IOException {
-    Map<Hash, EpochKey> keys = new HashMap<>();
-    export.keysByEpoch().forEach((epoch, secret) -> keys.put(epoch, new EpochKey(secret)));
-    check(
-        audit,
-        (_, head, entry) -> {
-          if (entry.header().kind() == Kind.MESSAGE) {
-            Optional<String> text =
-                Optional.ofNullable(entry.isErased() ? null : keys.get(entry.header().epoch()))
-                    .flatMap(key -> MessageBody.open(key, entry))
-                    .flatMap(letter -> Content.in(letter.payload()))
-                    .map(Content::describe);
-            UserId sender = entry.sender().subject();
-            print(
-                "%d  %s: %s"
-                    .formatted(head.index(), sender, Wording.indented(text.orElse("[unreadable]"))),
-                new JsonObject()
-                    .put("index", head.index())
-                    .put("hash", head.hash())
-                    .put("sender", sender)
-                    .put("text", text.orElse(null)));
-          }
-        });
+  private void printMessage(Head head, Entry entry, Disclosure disclosure) {
+    if (entry.header().kind() != Kind.MESSAGE) {
+      return;
+    }
+    Optional<String> text =
+        MessageBody.open(disclosure, entry)
+            .flatMap(letter -> Content.in(letter.payload()))
+            .map(Content::describe);
+    boolean hearsay = text.isPresent() && disclosure.kind() == Disclosure.Kind.PLAINTEXT;
+    UserId sender = entry.sender().subject();
+    print(
+        "%d  %s%s: %s"
+            .formatted(
+                head.index(),
+                sender,
+                hearsay ? " (on the exporter's word)" : "",
+                Wording.indented(text.orElse("[unreadable]"))),
+        new JsonObject()
+            .put("index", head.index())
+            .put("hash", head.hash())
+            .put("sender", sender)
+            .put("text", text.orElse(null))
+            .put("proved", text.isPresent() && !hearsay));
   }
 
   private Audit.Finding check(Audit audit, Audit.Reader reader) throws IOException {

@@ -38,7 +38,7 @@ final class ExportCommand extends DeviceAction {
   @ArgGroup Form form = new Form();
 
   static final class Form {
-    @Option(names = "--keys", description = "Include the keys, so that the auditor can read it.")
+    @Option(names = "--keys", description = "Include what opens these messages, and no later ones.")
     boolean keys;
 
     @Option(names = "--evidence", description = "Only the proof of a fork. It holds no messages.")

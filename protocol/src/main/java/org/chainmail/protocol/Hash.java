@@ -11,14 +11,16 @@ public record Hash(long a, long b, long c, long d) implements Comparable<Hash> {
   public static final Hash ZERO = new Hash(0, 0, 0, 0);
 
   private static final ThreadLocal<MessageDigest> SHA_256 =
-      ThreadLocal.withInitial(
-          () -> {
-            try {
-              return MessageDigest.getInstance("SHA-256");
-            } catch (NoSuchAlgorithmException e) {
-              throw new IllegalStateException(e);
-            }
-          });
+      ThreadLocal.withInitial(Hash::newSha256);
+
+  /** For a stream. */
+  public static MessageDigest newSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
 
   public static Hash of(byte[] bytes) {
     return Decoder.whole(bytes, "hash", Decoder::hash);

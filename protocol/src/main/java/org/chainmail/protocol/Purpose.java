@@ -18,6 +18,8 @@ public enum Purpose {
   REVOCATION_HEAD,
   LISTING,
   EPOCH_KEY,
+  MESSAGE_KEY,
+  EXPORT,
   HEAD,
   ADMISSION,
   READ_MARK;

@@ -1,5 +1,6 @@
 package org.chainmail.client.crypto;
 
+import com.google.common.primitives.Bytes;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import javax.crypto.spec.SecretKeySpec;
 /** AES-256-GCM with a random nonce. A box is the nonce, the ciphertext and the tag. */
 public final class Aead {
   public static final int KEY_BYTES = 32;
-  private static final int NONCE_BYTES = 12;
+  static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
   private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(Aead::newCipher);
 
@@ -22,11 +23,13 @@ public final class Aead {
   public static byte[] seal(byte[] key, byte[] context, byte[] plain, RandomGenerator random) {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
-    byte[] box = Arrays.copyOf(nonce, NONCE_BYTES + plain.length + TAG_BYTES);
+    return Bytes.concat(nonce, encrypt(key, nonce, context, plain));
+  }
+
+  /** The ciphertext and the tag. The nonce must never be used again with this key. */
+  static byte[] encrypt(byte[] key, byte[] nonce, byte[] context, byte[] plain) {
     try {
-      cipher(Cipher.ENCRYPT_MODE, key, box, 0, context)
-          .doFinal(plain, 0, plain.length, box, NONCE_BYTES);
-      return box;
+      return cipher(Cipher.ENCRYPT_MODE, key, nonce, context).doFinal(plain);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
@@ -39,11 +42,19 @@ public final class Aead {
 
   static Optional<byte[]> open(byte[] key, byte[] context, byte[] bytes, int offset) {
     int start = offset + NONCE_BYTES;
+    return bytes.length < start
+        ? Optional.empty()
+        : decrypt(key, Arrays.copyOfRange(bytes, offset, start), context, bytes, start);
+  }
+
+  /** The reverse of {@link #encrypt}, for the bytes from {@code start} on. */
+  static Optional<byte[]> decrypt(
+      byte[] key, byte[] nonce, byte[] context, byte[] bytes, int start) {
     if (bytes.length < start + TAG_BYTES) {
       return Optional.empty();
     }
     try {
-      Cipher cipher = cipher(Cipher.DECRYPT_MODE, key, bytes, offset, context);
+      Cipher cipher = cipher(Cipher.DECRYPT_MODE, key, nonce, context);
       return Optional.of(cipher.doFinal(bytes, start, bytes.length - start));
     } catch (AEADBadTagException e) {
       return Optional.empty();
@@ -52,13 +63,10 @@ public final class Aead {
     }
   }
 
-  private static Cipher cipher(int mode, byte[] key, byte[] nonce, int offset, byte[] context)
+  private static Cipher cipher(int mode, byte[] key, byte[] nonce, byte[] context)
       throws GeneralSecurityException {
     Cipher cipher = CIPHER.get();
-    cipher.init(
-        mode,
-        new SecretKeySpec(key, "AES"),
-        new GCMParameterSpec(8 * TAG_BYTES, nonce, offset, NONCE_BYTES));
+    cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(8 * TAG_BYTES, nonce));
     cipher.updateAAD(context);
     return cipher;
   }

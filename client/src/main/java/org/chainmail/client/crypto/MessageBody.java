@@ -1,45 +1,114 @@
 package org.chainmail.client.crypto;
 
 import com.google.common.primitives.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Purpose;
+import org.chainmail.protocol.evidence.Disclosure;
 import org.jspecify.annotations.Nullable;
 
-/** A message entry's body, in the layout of docs/encryption.md. */
+/**
+ * A message entry's body, in the layout of docs/encryption.md. Each has a key of its own, derived
+ * from the epoch's, so that one message can be disclosed without any other. The body commits to
+ * that key, because AES-GCM alone lets a sender make one box that opens two ways under two keys.
+ *
+ * <p>Bodies of the first format, sealed directly under the epoch key, are read and never written.
+ */
 public final class MessageBody {
   private static final byte[] MESSAGE = Sealing.tag("message");
+  private static final int PLAINTEXT_VERSION = 1;
+  private static final String HMAC = "HmacSHA256";
+  private static final ThreadLocal<Mac> MACS = ThreadLocal.withInitial(MessageBody::newMac);
+
+  /** Where the first format has a random nonce, so that no key is needed to tell them apart. */
+  private static final byte[] MARKER = "CMBODY\0\2".getBytes(StandardCharsets.US_ASCII);
+
+  // send id, marker, nonce, commitment, ciphertext and tag
+  private static final int NONCE_AT = SendId.BYTES + MARKER.length;
+  private static final int COMMITMENT_AT = NONCE_AT + Aead.NONCE_BYTES;
+  private static final int CIPHERTEXT_AT = COMMITMENT_AT + Hash.BYTES;
 
   private MessageBody() {}
 
-  /** The body of a message entry by a device. */
+  /** The randomness is an argument so that test data can be derived from a seed. */
   public static byte[] seal(
-      EpochKey key,
+      EpochKey epoch,
       ConversationId conversation,
       Hash device,
       Letter letter,
       RandomGenerator random) {
-    Encoder plain = new Encoder(64 + letter.payload().bytes().length).version();
-    letter.write(plain);
-    byte[] context = messageContext(conversation, device, letter.id());
-    byte[] box = Aead.seal(key.secret(), context, plain.toBytes(), random);
-    return Bytes.concat(letter.id().bytes(), box);
+    byte[] nonce = new byte[Aead.NONCE_BYTES];
+    random.nextBytes(nonce);
+    byte[] context = context(conversation, device, letter.id());
+    byte[] key = derive(epoch, context, nonce);
+    return Bytes.concat(
+        letter.id().bytes(),
+        MARKER,
+        nonce,
+        Purpose.MESSAGE_KEY.hash(key).bytes(),
+        Aead.encrypt(key, nonce, context, plaintextOf(letter)));
   }
 
-  /** Empty if the entry's sender did not seal a letter under this key. */
-  public static Optional<Letter> open(EpochKey key, Entry entry) {
-    SendId id = sendId(entry);
-    if (id == null) {
-      return Optional.empty();
+  /** Empty if the entry's sender did not seal a letter in this epoch. */
+  public static Optional<Letter> open(EpochKey epoch, Entry entry) {
+    return Box.of(entry).flatMap(box -> box.open(box.keyIn(epoch)));
+  }
+
+  /** Empty unless the disclosure is of a kind that this body allows, and opens it. */
+  public static Optional<Letter> open(Disclosure disclosure, Entry entry) {
+    return Box.of(entry).flatMap(box -> open(disclosure, box, entry.header().epoch()));
+  }
+
+  private static Optional<Letter> open(Disclosure disclosure, Box box, Hash epoch) {
+    byte[] bytes = disclosure.bytes();
+    boolean isKey = bytes.length == Aead.KEY_BYTES;
+    return switch (disclosure.kind()) {
+      case NOTHING -> Optional.empty();
+      case MESSAGE_KEY -> isKey && box.hasOwnKey() ? box.open(bytes) : Optional.empty();
+      case EPOCH_KEY ->
+          isKey && new EpochKey(bytes).commitment().equals(epoch)
+              ? box.open(box.keyIn(new EpochKey(bytes)))
+              : Optional.empty();
+      case PLAINTEXT -> box.hasOwnKey() ? Optional.empty() : parse(box.id(), bytes);
+    };
+  }
+
+  /**
+   * The least that lets someone else read this message.
+   *
+   * @param closed whether no further message can land in its epoch. Only then may a body of the
+   *     first format be proved, since that takes the epoch's key.
+   */
+  public static Disclosure disclose(EpochKey epoch, boolean closed, Entry entry) {
+    Box box = Box.of(entry).orElse(null);
+    if (box == null) {
+      return Disclosure.NOTHING;
     }
-    byte[] context = messageContext(entry.header().conversation(), entry.header().device(), id);
-    return Sealing.parse(
-        Aead.open(key.secret(), context, entry.body(), SendId.BYTES), in -> Letter.read(id, in));
+    byte[] key = box.keyIn(epoch);
+    Letter letter = box.open(key).orElse(null);
+    if (letter == null) {
+      return Disclosure.NOTHING;
+    }
+    if (box.hasOwnKey()) {
+      return new Disclosure(Disclosure.Kind.MESSAGE_KEY, key);
+    }
+    return closed
+        ? new Disclosure(Disclosure.Kind.EPOCH_KEY, key.clone())
+        : new Disclosure(Disclosure.Kind.PLAINTEXT, plaintextOf(letter));
   }
 
   /** Readable without a key, so that a device always recognises its own sends on the chain. */
@@ -49,8 +118,88 @@ public final class MessageBody {
         : null;
   }
 
-  private static byte[] messageContext(ConversationId conversation, Hash device, SendId id) {
+  /** A body that is there, and all that binds it to its entry. */
+  private record Box(SendId id, byte[] context, byte[] body) {
+    static Optional<Box> of(Entry entry) {
+      return Optional.ofNullable(sendId(entry))
+          .map(
+              id ->
+                  new Box(
+                      id,
+                      MessageBody.context(
+                          entry.header().conversation(), entry.header().device(), id),
+                      entry.body()));
+    }
+
+    boolean hasOwnKey() {
+      return body.length >= CIPHERTEXT_AT
+          && Arrays.equals(body, SendId.BYTES, NONCE_AT, MARKER, 0, MARKER.length);
+    }
+
+    byte[] keyIn(EpochKey epoch) {
+      return hasOwnKey() ? derive(epoch, context, nonce()) : epoch.secret();
+    }
+
+    Optional<Letter> open(byte[] key) {
+      return decrypt(key).flatMap(plain -> parse(id, plain));
+    }
+
+    private Optional<byte[]> decrypt(byte[] key) {
+      if (!hasOwnKey()) {
+        return Aead.open(key, context, body, SendId.BYTES);
+      }
+      Hash commitment = Hash.of(Arrays.copyOfRange(body, COMMITMENT_AT, CIPHERTEXT_AT));
+      return commitment.equals(Purpose.MESSAGE_KEY.hash(key))
+          ? Aead.decrypt(key, nonce(), context, body, CIPHERTEXT_AT)
+          : Optional.empty();
+    }
+
+    private byte[] nonce() {
+      return Arrays.copyOfRange(body, NONCE_AT, COMMITMENT_AT);
+    }
+  }
+
+  private static byte[] context(ConversationId conversation, Hash device, SendId id) {
     Encoder out = new Encoder(MESSAGE.length + ConversationId.BYTES + Hash.BYTES + SendId.BYTES);
     return id.write(conversation.write(out.raw(MESSAGE)).hash(device)).toBytes();
+  }
+
+  private static byte[] derive(EpochKey epoch, byte[] context, byte[] nonce) {
+    Mac mac = MACS.get();
+    try {
+      mac.init(new SecretKeySpec(epoch.secret(), HMAC));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+    mac.update(context);
+    return mac.doFinal(nonce);
+  }
+
+  private static Mac newMac() {
+    try {
+      return Mac.getInstance(HMAC);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static byte[] plaintextOf(Letter letter) {
+    Encoder plain = new Encoder(64 + letter.payload().bytes().length).u8(PLAINTEXT_VERSION);
+    return letter.payload().write(plain.u64(letter.writtenAtMillis()).u64(letter.seen())).toBytes();
+  }
+
+  private static Optional<Letter> parse(SendId id, byte[] plain) {
+    try {
+      return Optional.of(Decoder.whole(plain, "plaintext", in -> read(id, in)));
+    } catch (MalformedException e) {
+      return Optional.empty(); // A member's nonsense is unreadable, and nothing worse.
+    }
+  }
+
+  private static Letter read(SendId id, Decoder in) {
+    if (in.u8() != PLAINTEXT_VERSION) {
+      throw in.malformed("has an unknown version");
+    }
+    return new Letter(id, in.u64(), in.u64(), Payload.read(in));
   }
 }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
@@ -146,10 +147,16 @@ public final class Heads {
             loop);
   }
 
-  /** The device's verified head, signed, as an export opens with. */
-  public CompletableFuture<SignedHead> signedHead(ConversationId conversation) {
+  /** The verified head and who belongs at it, as of one moment, and the keys to sign for them. */
+  record Snapshot(Receipt receipt, Access access, Signer signer) {}
+
+  CompletableFuture<Snapshot> snapshot(ConversationId conversation) {
     return CompletableFuture.supplyAsync(
-        () -> SignedHead.sign(chain(conversation).receipt(), self), loop);
+        () -> {
+          Chain chain = chain(conversation);
+          return new Snapshot(chain.receipt(), chain.access(), self);
+        },
+        loop);
   }
 
   // A chain that was joined after the other's head cannot prove it, so the relay is asked to.

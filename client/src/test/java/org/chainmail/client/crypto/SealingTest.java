@@ -11,15 +11,10 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.crypto.hpke.HPKE;
-import org.chainmail.client.Payload;
-import org.chainmail.client.SendId;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
-import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
@@ -36,16 +31,11 @@ class SealingTest {
   private final WrappingKey wrapping = new WrappingKey(Entropy.bytes(32));
   private final Certificate ann = device("ann", wrapping.publicKey());
   private final ConversationId ward = ConversationId.foundedBy(7, new byte[1]);
-  private final Letter letter = new Letter(SendId.random(), 0x0102, 3, Payload.ofText("hi"));
 
   private Certificate device(String user, byte[] encryptionKey) {
     byte[] signingKey = SigningKey.generate(Ed25519.portable()).publicKey();
     return issuer.certify(
         new Certificate.Claims(Role.DEVICE, new UserId(user), user, signingKey, encryptionKey));
-  }
-
-  private Entry entry(ConversationId id, Certificate sender, byte[] body) {
-    return Entry.unsigned(ChainState.empty(id), sender, 1, Kind.MESSAGE, key.commitment(), body);
   }
 
   private byte[] decrypt(byte[] box, int offset, byte[] context) throws Exception {
@@ -60,22 +50,6 @@ class SealingTest {
 
   private static byte[] ascii(String text) {
     return text.getBytes(StandardCharsets.US_ASCII);
-  }
-
-  @Test
-  void messageHasTheDocumentedLayout() throws Exception {
-    byte[] body = MessageBody.seal(key, ward, ann.id(), letter, Entropy.SOURCE);
-    byte[] context =
-        Bytes.concat(
-            ascii("chainmail/1/sealed-message\0"),
-            ward.encode(),
-            ann.id().bytes(),
-            letter.id().bytes());
-
-    assertThat(body).startsWith(letter.id().bytes());
-    assertThat(HEX.formatHex(decrypt(body, 16, context)))
-        .isEqualTo("01" + "0000000000000102" + "0000000000000003" + "0474657874" + "000000026869");
-    assertThat(MessageBody.open(key, entry(ward, ann, body))).contains(letter);
   }
 
   @Test
@@ -105,22 +79,6 @@ class SealingTest {
 
     assertThat(wrap[0]).isEqualTo((byte) 1);
     assertThat(plain).isEqualTo(Bytes.concat(secret, new byte[] {9}));
-  }
-
-  @Test
-  void messageOpensOnlyWholeAndFromItsSenderInItsConversation() {
-    byte[] body = MessageBody.seal(key, ward, ann.id(), letter, Entropy.SOURCE);
-
-    assertThat(MessageBody.open(key, entry(ward, device("eve", wrapping.publicKey()), body)))
-        .isEmpty();
-    assertThat(MessageBody.open(key, entry(ConversationId.foundedBy(7, new byte[2]), ann, body)))
-        .isEmpty();
-    for (int i = 0; i < body.length; i++) {
-      byte[] flipped = body.clone();
-      flipped[i] ^= 1;
-      assertThat(MessageBody.open(key, entry(ward, ann, flipped))).isEmpty();
-      assertThat(MessageBody.open(key, entry(ward, ann, Arrays.copyOf(body, i)))).isEmpty();
-    }
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.chainmail.protocol.evidence;
 
 import com.google.common.primitives.Bytes;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -37,14 +36,14 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
   public record ProvenFork(Evidence evidence) implements Finding {}
 
   /** Every entry is signed, linked and within the rules, and a receipt covers the last. */
-  public record SoundExport(Export export, ChainState state) implements Finding {}
+  public record SoundExport(SignedHead head, ChainState state) implements Finding {}
 
   /** The file proves nothing. The reason is a clause that follows "because". */
   public record Invalid(String reason) implements Finding {}
 
   /** Sees an export's entries as they pass. They are proved only by a {@link SoundExport}. */
   public interface Reader {
-    void onEntry(Export export, Head head, Entry entry);
+    void onEntry(Head head, Entry entry, Disclosure disclosure);
   }
 
   public Finding check(InputStream file) throws IOException {
@@ -54,9 +53,9 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
   /** Its memory does not grow with the length of an export. */
   public Finding check(InputStream file, Reader reader) throws IOException {
     try {
-      byte[] magic = file.readNBytes(Export.MAGIC.length);
-      if (Arrays.equals(magic, Export.MAGIC)) {
-        return checkExport(new DataInputStream(file), reader);
+      byte[] magic = file.readNBytes(ExportReader.MAGIC.length);
+      if (Arrays.equals(magic, ExportReader.MAGIC)) {
+        return checkExport(new ExportReader(file), reader);
       }
       if (Arrays.equals(magic, Evidence.MAGIC)) {
         Evidence evidence = Evidence.decode(Bytes.concat(magic, file.readNBytes(EVIDENCE_BYTES)));
@@ -69,8 +68,7 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
     }
   }
 
-  private Finding checkExport(DataInputStream in, Reader reader) throws IOException {
-    Export export = Export.readOpening(in);
+  private Finding checkExport(ExportReader export, Reader reader) throws IOException {
     Statement claimed = export.head().statement();
     if (!export.head().isAuthentic(trust)) {
       return new Invalid("its head is not signed by a relay node and a device of this authority");
@@ -83,7 +81,8 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
     ChainState state = ChainState.empty(claimed.conversation());
     long lastErased = -1;
     while (state.head().index() < claimed.head().index()) {
-      Entry entry = Entry.decode(claimed.conversation(), Export.readBlock(in));
+      ExportReader.Row row = export.next();
+      Entry entry = row.entry();
       switch (ChainRules.extend(state, entry, recent, trust)) {
         case Verdict.BrokenLink(long index, Fault fault) -> {
           return new Invalid("entry " + index + " is a broken link: " + fault.explanation());
@@ -92,7 +91,7 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
       }
       recent.add(state.head());
       lastErased = entry.isErased() ? state.head().index() : lastErased;
-      reader.onEntry(export, state.head(), entry);
+      reader.onEntry(state.head(), entry, row.disclosure());
     }
     if (lastErased >= state.access().erasedBefore()) {
       return new Invalid(
@@ -101,7 +100,8 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
     if (!state.statement().equals(claimed)) {
       return new Invalid("its entries are not the ones that its receipt covers");
     }
-    return in.read() < 0 ? new SoundExport(export, state) : new Invalid("bytes follow its head");
+    export.finish(trust);
+    return new SoundExport(export.head(), state);
   }
 
   private static final class RecentHashes implements History {

@@ -71,7 +71,7 @@ class AuditTest {
     Audit.Finding finding =
         audit.check(
             new ByteArrayInputStream(export(stop, stop.entries)),
-            (_, head, _) -> indexes.add(head.index()));
+            (head, _, _) -> indexes.add(head.index()));
     assertThat(((Audit.SoundExport) finding).state()).isEqualTo(stop.state);
     assertThat(indexes).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L);
   }
@@ -149,8 +149,11 @@ class AuditTest {
 
   private byte[] export(Ward.Chain chain, List<Entry> entries) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    new Export(SignedHead.sign(chain.receipt(), ward.bob), List.of())
-        .write(index -> entries.get((int) index), out);
+    ExportWriter file = new ExportWriter(chain.receipt(), ward.bob, out);
+    for (Entry entry : entries) {
+      file.add(entry, new Disclosure(Disclosure.Kind.PLAINTEXT, new byte[] {7}));
+    }
+    file.finish();
     return out.toByteArray();
   }
 

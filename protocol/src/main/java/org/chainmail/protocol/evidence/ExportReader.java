@@ -1,0 +1,100 @@
+package org.chainmail.protocol.evidence;
+
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.Map;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Purpose;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Trust;
+
+/** Takes an export apart, in order. It throws {@link MalformedException} for any other layout. */
+final class ExportReader {
+  static final byte[] MAGIC = "CMEX".getBytes(StandardCharsets.US_ASCII);
+  static final int VERSION = 2;
+
+  /** It lists epoch keys in its opening, and has no disclosures and no closing signature. */
+  private static final int FIRST_VERSION = 1;
+
+  record Row(Entry entry, Disclosure disclosure) {}
+
+  private final MessageDigest read = Hash.newSha256();
+  private final DataInputStream in;
+  private final Map<Hash, Disclosure> listedKeys = new HashMap<>();
+  private final SignedHead head;
+  private int version;
+
+  /** The stream must stand just after the magic. */
+  ExportReader(InputStream file) throws IOException {
+    read.update(MAGIC);
+    in = new DataInputStream(new DigestInputStream(file, read));
+    head = Decoder.whole(readBlock(), "export", this::readOpening);
+  }
+
+  private SignedHead readOpening(Decoder opening) {
+    version = opening.u8();
+    if (version != VERSION && version != FIRST_VERSION) {
+      throw opening.malformed("has format version " + version + ", which this release cannot read");
+    }
+    SignedHead signed = SignedHead.read(opening);
+    if (version == FIRST_VERSION) {
+      for (byte[] key : opening.list(Decoder::blob)) {
+        listedKeys.put(Purpose.EPOCH_KEY.hash(key), new Disclosure(Disclosure.Kind.EPOCH_KEY, key));
+      }
+    }
+    return signed;
+  }
+
+  SignedHead head() {
+    return head;
+  }
+
+  Row next() throws IOException {
+    Entry entry = Entry.decode(head.receipt().conversation(), readBlock());
+    return new Row(
+        entry,
+        version == FIRST_VERSION
+            ? listedKeys.getOrDefault(entry.header().epoch(), Disclosure.NOTHING)
+            : Disclosure.decode(readBlock()));
+  }
+
+  /** Call it after the last entry. */
+  void finish(Trust trust) throws IOException {
+    if (version != FIRST_VERSION) {
+      Hash digest = Hash.of(read.digest());
+      byte[] signature =
+          Decoder.whole(readBlock(), "export's signature", it -> it.raw(Ed25519.SIGNATURE_BYTES));
+      if (!trust.signed(head.member(), Role.DEVICE, Purpose.EXPORT, digest, signature)) {
+        throw new MalformedException("it was changed after its exporter signed it");
+      }
+    }
+    if (in.read() >= 0) {
+      throw new MalformedException("bytes follow its head");
+    }
+  }
+
+  private byte[] readBlock() throws IOException {
+    try {
+      int length = in.readInt();
+      if (length < 0 || length > Limits.FRAME_BYTES) {
+        throw new MalformedException("the export has a block that is too large");
+      }
+      byte[] block = new byte[length];
+      in.readFully(block);
+      return block;
+    } catch (EOFException e) {
+      throw new MalformedException("the export is cut off");
+    }
+  }
+}

@@ -3,20 +3,20 @@ package org.chainmail.lab.browser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.microsoft.playwright.Browser;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 
 /** Adds a real browser. A test fails if any of its pages throws, or breaks its security policy. */
 abstract class BrowserTest extends HospitalTest {
   private final List<Tab> tabs = new ArrayList<>();
 
-  @BeforeEach
-  void requireChromium() {
+  Browser browser() {
     assumeTrue(
         Chromium.find().isPresent(), "Chromium is not on the PATH, so this test is skipped.");
+    return once(Chromium.class, () -> new Chromium(Chromium.find().orElseThrow())).browser();
   }
 
   Tab browse(Clinician clinician) {
@@ -24,8 +24,7 @@ abstract class BrowserTest extends HospitalTest {
   }
 
   Tab browse(URI link) {
-    Tab tab =
-        new Tab(once(Chromium.class, () -> new Chromium(Chromium.find().orElseThrow())), link);
+    Tab tab = new Tab(browser(), link);
     tabs.add(tab);
     return tab;
   }

@@ -8,6 +8,7 @@ import com.microsoft.playwright.options.AriaRole;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.chainmail.client.content.Attachment;
@@ -117,28 +118,38 @@ class ChatTest extends BrowserTest {
   }
 
   @Test
-  void aNotificationNamesTheSenderAndNothingElse() throws IOException {
+  void eachUrgentMessageRaisesADesktopNotificationThatNamesTheSenderAndNothingElse()
+      throws IOException {
     Clinician reader = enrol("Zoe Baptiste");
     Clinician writer = enrol("Xavier Ruiz");
     ConversationId ward = writer.found("Oncology", reader);
     Tab zoe = browse(reader);
     assertThat(zoe.line("Oncology")).isVisible();
+    zoe.page().context().grantPermissions(List.of("notifications"));
     zoe.page()
         .evaluate(
             """
             () => {
-              window.Notification = class {
-                static permission = "granted";
-                constructor(title, { body = "" }) { window.notified = title + body; }
+              window.shown = [];
+              window.Notification = class extends Notification {
+                constructor(...values) {
+                  super(...values);
+                  this.addEventListener("show", () => shown.push(this));
+                }
               };
             }\
             """);
 
-    writer.say(ward, Content.of("Bed 1 is neutropenic").asUrgent());
+    for (int count = 1; count <= 2; count++) {
+      writer.say(ward, Content.of("Bed " + count + " is neutropenic").asUrgent());
+      zoe.page().waitForFunction("count => shown.length === count", count);
+    }
 
-    assertThat(zoe.page().waitForFunction("() => window.notified").jsonValue())
-        .isEqualTo("Urgent message from Xavier Ruiz");
+    assertThat(zoe.page().evaluate("shown.map((it) => it.title + it.body + it.requireInteraction)"))
+        .isEqualTo(Collections.nCopies(2, "Urgent message from Xavier Ruiz" + true));
     assertThat(zoe.page()).hasTitle("(1) Zoe Baptiste · Chainmail");
+    zoe.page().evaluate("shown[0].dispatchEvent(new Event('click'))");
+    assertThat(zoe.message("Bed 1")).isVisible();
   }
 
   @Test

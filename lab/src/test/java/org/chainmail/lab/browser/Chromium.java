@@ -23,7 +23,7 @@ final class Chromium implements AutoCloseable {
   private final Browser browser;
 
   Chromium(Path executable) {
-    playwright = Playwright.create(new Playwright.CreateOptions().setEnv(NO_DOWNLOADS));
+    playwright = startPlaywright();
     browser =
         playwright
             .chromium()
@@ -31,13 +31,21 @@ final class Chromium implements AutoCloseable {
                 new BrowserType.LaunchOptions()
                     .setExecutablePath(executable)
                     .setArgs(List.of("--disable-quic")));
+  }
+
+  static Playwright startPlaywright() {
     PlaywrightAssertions.setDefaultAssertionTimeout((double) PATIENCE.toMillis());
+    return Playwright.create(new Playwright.CreateOptions().setEnv(NO_DOWNLOADS));
   }
 
   static Optional<Path> find() {
+    return onPath("chromium", "chromium-browser");
+  }
+
+  static Optional<Path> onPath(String... names) {
     return Splitter.on(File.pathSeparatorChar)
         .splitToStream(System.getenv().getOrDefault("PATH", ""))
-        .flatMap(dir -> Stream.of("chromium", "chromium-browser").map(name -> Path.of(dir, name)))
+        .flatMap(dir -> Stream.of(names).map(name -> Path.of(dir, name)))
         .filter(Files::isExecutable)
         .findFirst();
   }

@@ -11,6 +11,7 @@ import com.microsoft.playwright.assertions.LocatorAssertions;
 import com.microsoft.playwright.options.AriaRole;
 import com.microsoft.playwright.options.ColorScheme;
 import com.microsoft.playwright.options.FilePayload;
+import com.microsoft.playwright.options.ScreenshotCaret;
 import com.microsoft.playwright.options.ViewportSize;
 import java.io.IOException;
 import java.net.URI;
@@ -47,14 +48,12 @@ final class Tab implements AutoCloseable {
   private final Page page;
   private final List<String> errors = new ArrayList<>();
 
-  Tab(Chromium chromium, URI link) {
+  Tab(Browser browser, URI link) {
     context =
-        chromium
-            .browser()
-            .newContext(
-                new Browser.NewContextOptions()
-                    .setViewportSize(DESKTOP_WIDTH, 800)
-                    .setTimezoneId(morningZone()));
+        browser.newContext(
+            new Browser.NewContextOptions()
+                .setViewportSize(DESKTOP_WIDTH, 800)
+                .setTimezoneId(morningZone()));
     context.setDefaultTimeout((double) Chromium.PATIENCE.toMillis());
     if (JITTER_MILLIS > 0) {
       context.addInitScript(JITTER);
@@ -216,7 +215,10 @@ final class Tab implements AutoCloseable {
   private void shoot(String name, int width, int height, ColorScheme scheme) {
     page.setViewportSize(width, height);
     page.emulateMedia(new Page.EmulateMediaOptions().setColorScheme(scheme));
-    page.screenshot(new Page.ScreenshotOptions().setPath(Path.of(SCREENSHOTS, name + ".png")));
+    page.screenshot(
+        new Page.ScreenshotOptions()
+            .setCaret(ScreenshotCaret.INITIAL)
+            .setPath(Path.of(SCREENSHOTS, name + ".png")));
   }
 
   private static Locator button(Locator within, String name) {

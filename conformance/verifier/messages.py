@@ -48,4 +48,7 @@ def _plaintext(entry: Entry, body: bytes, context: bytes, disclosure: Disclosure
 def _read(reader: Reader) -> tuple[str, bytes]:
     reader.expect(b"\x01")
     _written_at, _seen = reader.u64(), reader.u64()
-    return reader.name(), reader.blob()
+    content_type, content = reader.name(), reader.blob()
+    if not reader.at_end():
+        _skipped = reader.many(lambda span: (span.u64(), span.u64()))
+    return content_type, content

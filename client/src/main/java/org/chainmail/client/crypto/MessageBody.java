@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -185,7 +184,7 @@ public final class MessageBody {
 
   private static byte[] plaintextOf(Letter letter) {
     Encoder plain = new Encoder(64 + letter.payload().bytes().length).u8(PLAINTEXT_VERSION);
-    return letter.payload().write(plain.u64(letter.writtenAtMillis()).u64(letter.seen())).toBytes();
+    return letter.write(plain).toBytes();
   }
 
   private static Optional<Letter> parse(SendId id, byte[] plain) {
@@ -200,6 +199,6 @@ public final class MessageBody {
     if (in.u8() != PLAINTEXT_VERSION) {
       throw in.malformed("has an unknown version");
     }
-    return new Letter(id, in.u64(), in.u64(), Payload.read(in));
+    return Letter.read(id, in);
   }
 }

@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommands.Initialize.class,
       ClusterCommands.Add.class,
       ClusterCommands.Drain.class,
+      ClusterCommands.Abandon.class,
       ClusterCommands.Grow.class,
       ClusterCommands.Backup.class
     })
@@ -153,6 +154,32 @@ final class ClusterCommands {
         cluster.server(name).stop();
       }
       return exit;
+    }
+  }
+
+  @Command(
+      name = "abandon",
+      description = {
+        "Let shards that wait for a dead node go on without it, when 'cluster status' says so.",
+        "It counts as one lost disk. A shard that has lost another is closed for good."
+      })
+  static final class Abandon extends Change {
+    @Parameters(paramLabel = "NODE", description = "Its name.")
+    String name;
+
+    @Override
+    int run(Session session) throws InterruptedException {
+      session.send(ClusterCommand.newBuilder().setAbandonNode(name));
+      int exit = showWhen(session, limit, status -> status.getReady() || awaitsAnother(status));
+      tell(
+          "Next, replace it: add a node if none is spare, and 'chainmail cluster drain %s'."
+              .formatted(name));
+      return exit;
+    }
+
+    /** A shard of five may be waiting for two nodes, and then goes on only without both. */
+    private boolean awaitsAnother(ClusterStatus status) {
+      return status.getAwaitedList().stream().anyMatch(node -> !node.equals(name));
     }
   }
 

@@ -57,6 +57,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
                             .put("up", server.isUp())
                             .put("problem", problems.get(server.name())))
                 .toList())
+        .put("awaited", status.getAwaitedList())
         .put("ready", status.getReady())
         .put("settled", status.getSettled());
   }
@@ -97,7 +98,25 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
           replicas(shard),
           note(shard));
     }
-    return verdict() + "\n\n" + nodes + (status.getShardsCount() == 0 ? "" : "\n\n" + shards);
+    return verdict()
+        + remedy()
+        + "\n\n"
+        + nodes
+        + (status.getShardsCount() == 0 ? "" : "\n\n" + shards);
+  }
+
+  private String remedy() {
+    return status.getAwaitedList().stream()
+        .map(
+            node ->
+                """
+
+                Replicas wait for %1$s, which alone may know what they promised. Start it, or if its \
+                disk is lost for good:
+                  chainmail cluster abandon %1$s\
+                """
+                    .formatted(node))
+        .collect(joining());
   }
 
   private String running(String server) {

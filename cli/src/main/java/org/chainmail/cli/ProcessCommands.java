@@ -77,7 +77,7 @@ final class ProcessCommands {
       for (NodeStatus member : cluster.status().getNodesList()) {
         if (!cluster.server(member.getSpec().getName()).isUp()) {
           throw new CommandFailure(
-              "%s is down, so restarting another node would stop their shards. Start or drain it first."
+              "%s is down, so restarting another node would interrupt their shards. Start or drain it first."
                   .formatted(member.getSpec().getName()));
         }
       }

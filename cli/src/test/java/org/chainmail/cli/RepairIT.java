@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +40,19 @@ class RepairIT {
       assertThat(ward.onCluster("cluster", "add").succeeds().err()).contains("cluster drain n3");
       ward.onCluster("cluster", "drain", "n3").succeeds();
       ward.onCluster("cluster", "status", "--settled=120").succeeds();
+
+      ward.kill("n1", "n2", "n4");
+      ward.onCluster("cluster", "start", "n1").succeeds();
+      ward.onCluster("cluster", "start", "n2").succeeds();
+      await()
+          .atMost(Typed.PATIENCE)
+          .until(
+              () ->
+                  ward.onCluster("cluster", "status")
+                      .succeeds()
+                      .out()
+                      .contains("chainmail cluster abandon n4"));
+      assertThat(ward.onCluster("cluster", "abandon", "n4").succeeds().out()).startsWith("Serving");
     }
   }
 }

@@ -181,7 +181,7 @@ final class ClusterNode implements Links.Receiver {
           .run(request.getCommand(), true)
           .thenApply(reply -> PeerReply.newBuilder().setCommand(reply).build());
     } else {
-      return replicas.onRequest(request);
+      return replicas.onRequest(node, request);
     }
     return CompletableFuture.completedFuture(PeerReply.getDefaultInstance());
   }

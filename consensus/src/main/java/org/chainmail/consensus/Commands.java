@@ -17,6 +17,7 @@ import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
 import org.chainmail.consensus.link.RefusedException;
 import org.chainmail.consensus.peer.ClusterMap;
+import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.MapEdits;
@@ -60,6 +61,7 @@ final class Commands {
       case STATUS -> status();
       case INIT -> init(MapEdits.found(command.getInit()));
       case BACKUP_TO -> backUp(command.getBackupTo());
+      case ABANDON_NODE -> abandon(command, forwarded);
       case ADD_NODE ->
           edit(command, forwarded, map -> MapEdits.withNode(map, command.getAddNode()));
       case DRAIN_NODE ->
@@ -142,6 +144,31 @@ final class Commands {
                                 Groups.placement(maps.newest(), Groups.META).getVotersList())));
     return inTime(host.links().call(leader, PeerRequest.newBuilder().setCommand(command).build()))
         .getCommand();
+  }
+
+  /** Goes to every node, and not through the meta group, which may be waiting for this too. */
+  private ClusterReply abandon(ClusterCommand command, boolean forwarded) {
+    String node = command.getAbandonNode();
+    if (!forwarded) {
+      requireAwaited(node);
+      PeerRequest request = PeerRequest.newBuilder().setCommand(command).build();
+      var _ = host.links().callAll(host.links().linked(), request);
+    }
+    host.reports().abandon(node);
+    return status();
+  }
+
+  private void requireAwaited(String node) {
+    if (!status().getStatus().getAwaitedList().contains(node)) {
+      throw new RefusedException("no shard is waiting for node " + node + " to come back");
+    }
+    for (String other : host.links().linked()) {
+      NodeReport report = host.reports().of(other);
+      if (report.getMapVersion() > 0 && !report.getUnreachableList().contains(node)) {
+        throw new RefusedException(
+            "node %s is running: %s has a link to it".formatted(node, other));
+      }
+    }
   }
 
   /** The copy is a data folder: a node is restored by starting it on one. */

@@ -1,9 +1,12 @@
 package org.chainmail.consensus;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeStatus;
+import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.admin.ShardStatus;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.MapNode;
@@ -32,6 +35,12 @@ final class StatusView {
     for (int shard = 0; shard < Groups.shardCount(map); shard++) {
       status.addShards(shard(shard, map.getGroupsOrThrow(shard), reports));
     }
+    status.addAllAwaited(
+        map.getGroupsMap().entrySet().stream()
+            .flatMap(group -> awaited(group.getKey(), group.getValue(), reports))
+            .distinct()
+            .sorted()
+            .toList());
     boolean ready =
         status.getCreated()
             && map.getOpenShards() == Groups.shardCount(map)
@@ -59,6 +68,24 @@ final class StatusView {
     return status.build();
   }
 
+  /** The nodes that are down, if a group has a majority up and lacks only their word. */
+  private static Stream<String> awaited(int group, Placement placement, Reports reports) {
+    List<String> up =
+        placement.getVotersList().stream()
+            .filter(node -> reports.state(node, group) != ReplicaStatus.State.DOWN)
+            .toList();
+    boolean held =
+        reports.leader(group).isEmpty()
+            && up.size() >= Groups.majority(placement.getVotersCount())
+            && up.stream()
+                .map(node -> reports.of(node, group))
+                .anyMatch(
+                    replica ->
+                        replica.getStatus().getState() == ReplicaStatus.State.UNCONFIRMED
+                            || replica.getShunnedList().stream().anyMatch(up::contains));
+    return Groups.hosts(placement).stream().filter(node -> held && !reports.isUp(node));
+  }
+
   private static boolean isPlaced(ClusterMap map, Reports reports) {
     return reports.leader(Groups.META).isPresent()
         && isWell(map, reports, reports::isUp)
@@ -76,6 +103,11 @@ final class StatusView {
                 group ->
                     group.getValue().getVotersList().stream()
                         .filter(chosen)
-                        .allMatch(node -> reports.serves(node, group.getKey())));
+                        .allMatch(node -> isWell(node, group.getKey(), reports, chosen)));
+  }
+
+  private static boolean isWell(String node, int group, Reports reports, Predicate<String> chosen) {
+    return reports.serves(node, group)
+        && reports.of(node, group).getShunnedList().stream().noneMatch(chosen);
   }
 }

@@ -184,6 +184,11 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  void mend(TestNode one, TestNode other) {
+    cuts.remove(List.of(one.name(), other.name()));
+    cuts.remove(List.of(other.name(), one.name()));
+  }
+
   void heal() {
     cuts.clear();
   }

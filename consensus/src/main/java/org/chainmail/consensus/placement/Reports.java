@@ -3,6 +3,7 @@ package org.chainmail.consensus.placement;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.NodeReport;
@@ -11,9 +12,23 @@ import org.chainmail.consensus.peer.ReplicaReport;
 /** The latest report of this node and of each linked one. Thread-safe. */
 public final class Reports {
   private final Map<String, NodeReport> byNode = new ConcurrentHashMap<>();
+  private final Set<String> abandoned = ConcurrentHashMap.newKeySet();
 
   public void put(String node, NodeReport report) {
     byNode.put(node, report);
+    abandoned.remove(node);
+  }
+
+  /** Takes an operator's word that a node has lost its disk, until that node is next heard. */
+  public void abandon(String node) {
+    abandoned.add(node);
+    if (isUp(node)) {
+      abandoned.remove(node);
+    }
+  }
+
+  public boolean isAbandoned(String node) {
+    return abandoned.contains(node);
   }
 
   public void remove(String node) {

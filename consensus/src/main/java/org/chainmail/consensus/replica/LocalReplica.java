@@ -20,9 +20,10 @@ import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.Arrival;
 import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
+import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaReport;
-import org.chainmail.consensus.replica.ReturnRule.Floor;
+import org.chainmail.consensus.replica.Standing.Legacy;
 import org.chainmail.consensus.storage.DamageException;
 import org.chainmail.consensus.storage.Disk;
 import org.jspecify.annotations.Nullable;
@@ -157,13 +158,14 @@ final class LocalReplica implements Replica {
   }
 
   /** Network thread only. */
-  CompletableFuture<PeerReply> onRequest(PeerRequest request) {
+  CompletableFuture<PeerReply> onRequest(String node, PeerRequest request) {
     if (seat.stopped()) {
       throw seat.refusal("has stopped");
     }
     Running parts = running;
     return switch (request.getRequestCase()) {
-      case PROBE -> CompletableFuture.supplyAsync(() -> answerProbe(request), seat.lane());
+      case PROBE -> CompletableFuture.supplyAsync(() -> answerProbe(node, request), seat.lane());
+      case PLEDGE -> CompletableFuture.supplyAsync(() -> holdPledge(node, request), seat.lane());
       case FETCH -> snapshotServer.fetch(request.getFetch());
       case VERIFY_SNAPSHOT -> {
         snapshotServer.verify(request.getVerifySnapshot());
@@ -172,25 +174,59 @@ final class LocalReplica implements Replica {
       default ->
           parts == null
               ? CompletableFuture.failedFuture(seat.refusal("is unconfirmed"))
-              : parts.inbound.onRequest(request);
+              : onRaftRequest(node, request, parts.inbound);
     };
   }
 
-  private PeerReply answerProbe(PeerRequest request) {
+  private PeerReply answerProbe(String node, PeerRequest request) {
     PeerReply.Builder reply = PeerReply.newBuilder();
     if (seat.stopped()
-        || !seat.attempt(() -> reply.setProbe(standing.answer(request.getProbe())))) {
+        || !seat.attempt(() -> reply.setProbe(standing.answer(node, request.getProbe())))) {
       throw seat.refusal("has stopped");
     }
     // Checked last, so that the answer holds nothing of a placement that the prober has not seen.
-    if (request.getPlacementVersion() != seat.placement().getVersion()) {
-      throw seat.refusal("has another version of the map");
-    }
+    var _ = sharedPlacement(request);
     return reply.build();
   }
 
+  private PeerReply holdPledge(String node, PeerRequest request) {
+    Placement placement = sharedPlacement(request);
+    if (seat.stopped()
+        || !seat.attempt(() -> standing.hold(node, request.getPledge(), placement))) {
+      throw seat.refusal("has stopped");
+    }
+    return PeerReply.getDefaultInstance();
+  }
+
+  private Placement sharedPlacement(PeerRequest request) {
+    Placement placement = seat.placement();
+    if (request.getPlacementVersion() != placement.getVersion()) {
+      throw seat.refusal("has another version of the map");
+    }
+    return placement;
+  }
+
+  /** Checked on the way out too, since the sender may have been shunned while it waited. */
+  private CompletableFuture<PeerReply> onRaftRequest(
+      String node, PeerRequest request, Inbound inbound) {
+    requireNotShunned(node);
+    return inbound
+        .onRequest(request)
+        .thenApply(
+            reply -> {
+              requireNotShunned(node);
+              return reply;
+            });
+  }
+
+  private void requireNotShunned(String node) {
+    if (seat.shuns(node)) {
+      throw seat.refusal("has pledged to shun " + node);
+    }
+  }
+
   /** Carries on from a replica that failed in this process. Must come before the first tick. */
-  void inherit(Floor legacy) {
+  void inherit(Legacy legacy) {
     seat.inLane(
         () -> {
           standing.inherit(legacy);
@@ -199,7 +235,7 @@ final class LocalReplica implements Replica {
   }
 
   /** Once closed: what its successor in this process must assume, unless that is not known. */
-  Optional<Floor> legacy() {
+  Optional<Legacy> legacy() {
     Running parts = running;
     if (parts == null) {
       return Optional.empty();
@@ -276,6 +312,7 @@ final class LocalReplica implements Replica {
                 .setLastPosition(seat.store().last().getIndex())
                 .setAppliedPosition(appliedIndex))
         .setMayHaveLostData(mayHaveLostData())
+        .addAllShunned(seat.shunned())
         .setSyncMicros(
             Math.clamp(
                 TimeUnit.NANOSECONDS.toMicros(logAdapter.syncNanos(System.nanoTime())),

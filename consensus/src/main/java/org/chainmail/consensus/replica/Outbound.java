@@ -121,6 +121,9 @@ final class Outbound implements RpcClient {
     if (seat.failure().isDone() && !request.hasTimeoutNow()) {
       return CompletableFuture.failedFuture(seat.refusal("has failed"));
     }
+    if (seat.shuns(peer)) {
+      return CompletableFuture.failedFuture(seat.refusal("has pledged to shun " + peer));
+    }
     if (request.hasVote() && !node.standing().serving()) {
       return CompletableFuture.failedFuture(
           seat.refusal("may not campaign until it has caught up"));

@@ -25,7 +25,7 @@ import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.Reports;
-import org.chainmail.consensus.replica.ReturnRule.Floor;
+import org.chainmail.consensus.replica.Standing.Legacy;
 import org.chainmail.consensus.storage.DamageException;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.ReplicaStore;
@@ -73,14 +73,14 @@ public final class Replicas {
     open().values().forEach(LocalReplica::tick);
   }
 
-  public CompletableFuture<PeerReply> onRequest(PeerRequest request) {
+  public CompletableFuture<PeerReply> onRequest(String node, PeerRequest request) {
     Slot slot = slots.get(request.getGroup());
     LocalReplica replica = slot == null ? null : slot.replica;
     if (replica == null) {
       throw new RefusedException(
           Groups.name(request.getGroup()) + " is not open on " + host.self());
     }
-    return replica.onRequest(request);
+    return replica.onRequest(node, request);
   }
 
   public Map<Integer, ReplicaReport> report() {
@@ -153,7 +153,7 @@ public final class Replicas {
 
     private final Executor lifecycle = MoreExecutors.newSequentialExecutor(host.workers());
     private volatile @Nullable LocalReplica replica;
-    private Optional<Floor> legacy = Optional.empty();
+    private Optional<Legacy> legacy = Optional.empty();
 
     Slot(int group) {
       this.group = group;

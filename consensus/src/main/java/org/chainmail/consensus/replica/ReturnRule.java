@@ -3,6 +3,7 @@ package org.chainmail.consensus.replica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.Position;
@@ -35,7 +36,7 @@ final class ReturnRule {
 
   /** Empty until enough replicas have answered. */
   static Optional<Floor> floor(Answers answers) {
-    if (!allAnswered(answers) && !provedNewcomer(answers)) {
+    if (!allAnswered(answers) && !vouchedFor(answers) && !provedNewcomer(answers)) {
       return Optional.empty();
     }
     Map<String, ProbeReply> replies = new HashMap<>(answers.others);
@@ -54,8 +55,23 @@ final class ReturnRule {
    * one node, the one that holds it, and that node can go on to complete a majority later.
    */
   private static boolean allAnswered(Answers answers) {
+    return silent(answers).isEmpty();
+  }
+
+  /** Every voter that answered holds this replica's {@link PledgeRule pledge} to shun the rest. */
+  private static boolean vouchedFor(Answers answers) {
+    List<String> voters = answers.placement.getVotersList();
+    List<ProbeReply> holders =
+        voters.stream().map(answers.others::get).filter(Objects::nonNull).toList();
+    return holders.size() + 1 >= Groups.majority(voters.size())
+        && !holders.isEmpty()
+        && holders.stream().allMatch(reply -> reply.getPledgedList().containsAll(silent(answers)));
+  }
+
+  private static List<String> silent(Answers answers) {
     return Groups.hosts(answers.placement).stream()
-        .allMatch(node -> node.equals(answers.self) || answers.others.containsKey(node));
+        .filter(node -> !node.equals(answers.self) && !answers.others.containsKey(node))
+        .toList();
   }
 
   /**

@@ -2,6 +2,7 @@ package org.chainmail.consensus.replica;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.chainmail.consensus.link.RefusedException;
@@ -57,6 +58,15 @@ final class Seat {
 
   long term() {
     return store.state().getTerm();
+  }
+
+  /** The voters with which this replica exchanges no Raft message, by {@link PledgeRule}. */
+  List<String> shunned() {
+    return store.state().getShunnedList();
+  }
+
+  boolean shuns(String node) {
+    return shunned().contains(node);
   }
 
   PeerRequest.Builder newRequest() {

@@ -2,6 +2,8 @@ package org.chainmail.consensus.replica;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +11,7 @@ import java.util.function.Supplier;
 import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.Placement;
+import org.chainmail.consensus.peer.Pledge;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.Probe;
 import org.chainmail.consensus.peer.ProbeReply;
@@ -33,7 +36,15 @@ final class Standing {
   private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final Logger log = LoggerFactory.getLogger(Standing.class);
 
+  /** What a node that has been given up for lost would say, if it were started empty. */
+  private static final ProbeReply EMPTY_DISK =
+      ProbeReply.newBuilder().setOwed(Positions.UNKNOWN).build();
+
+  /** What a replica that starts again in this process must assume. */
+  record Legacy(Floor floor, List<String> shunned) {}
+
   private final Seat seat;
+  private final Pledges pledges;
   private final Supplier<Position> lastPosition;
   private volatile Position floor = Positions.UNKNOWN;
   private volatile boolean serving;
@@ -43,6 +54,7 @@ final class Standing {
   Standing(Seat seat, Supplier<Position> lastPosition) {
     this.seat = seat;
     this.lastPosition = lastPosition;
+    this.pledges = new Pledges(seat);
   }
 
   boolean confirmed() {
@@ -57,30 +69,34 @@ final class Standing {
     return serving || Positions.reaches(candidate, floor);
   }
 
-  /** What a replica that starts again in this process must assume, given what this one promised. */
-  Optional<Floor> legacy(Position promised) {
-    Position position = serving ? promised : Positions.max(promised, floor);
-    return confirmed()
-        ? Optional.of(new Floor(seat.term(), position, seat.store().state().getMayHaveLostData()))
-        : Optional.empty();
+  /** Given how far anybody may rely on this stopped replica's own log. Empty if unconfirmed. */
+  Optional<Legacy> legacy(Position own) {
+    Floor owed = new Floor(seat.term(), promised(own), seat.store().state().getMayHaveLostData());
+    return confirmed() ? Optional.of(new Legacy(owed, seat.shunned())) : Optional.empty();
+  }
+
+  private Position promised(Position own) {
+    return serving ? own : Positions.max(own, floor);
   }
 
   /** Needs no probes, because the process remembers what its disk has lost. */
-  void inherit(Floor legacy) throws IOException {
-    if (legacy.lost()) {
+  void inherit(Legacy legacy) throws IOException {
+    if (legacy.floor.lost()) {
       markLost();
     }
-    adopt(legacy);
+    pledges.onConfirmed(Map.of(), legacy.shunned);
+    adopt(legacy.floor);
   }
 
-  ProbeReply answer(Probe probe) throws IOException {
+  ProbeReply answer(String prober, Probe probe) throws IOException {
     if (probe.getMayHaveLostData()) {
       markLost();
     }
     Position last = lastPosition.get();
     ReplicaState state = seat.store().state(); // Read second, so its term is not below the log's.
     ProbeReply.Builder reply =
-        ProbeReply.newBuilder()
+        pledges
+            .describeTo(prober)
             .setTerm(state.getTerm())
             .setLast(last)
             .setMayHaveLostData(state.getMayHaveLostData());
@@ -92,12 +108,19 @@ final class Standing {
     return (state.getRefilling() ? reply.setOwed(floor) : reply).build();
   }
 
+  void hold(String maker, Pledge pledge, Placement placement) throws IOException {
+    pledges.hold(maker, pledge, placement);
+  }
+
   /** Probes again while below the floor, which may be an entry that will never commit. */
   void tick(long nowNanos, Seat.Task afterRound) throws IOException {
     checkCaughtUp();
     if (!serving && !probing && (!confirmed() || nowNanos - nextProbeNanos >= 0)) {
       nextProbeNanos = nowNanos + REPROBE_NANOS;
       probe(afterRound);
+    }
+    if (confirmed()) {
+      pledges.tick(nowNanos, () -> promised(lastPosition.get()));
     }
   }
 
@@ -121,8 +144,14 @@ final class Standing {
       Placement placement, Probe probe, Map<String, ProbeReply> replies, Seat.Task afterRound)
       throws IOException {
     probing = false;
+    ProbeReply own = answer(seat.self(), probe);
     Optional<Floor> found =
-        ReturnRule.floor(new Answers(seat.self(), placement, answer(probe), replies));
+        ReturnRule.floor(new Answers(seat.self(), placement, own, replies))
+            .or(
+                () ->
+                    ReturnRule.floor(
+                        new Answers(
+                            seat.self(), placement, own, withAbandoned(placement, replies))));
     if (found.isEmpty() || serving) {
       return;
     }
@@ -130,9 +159,21 @@ final class Standing {
       // The next round tells the others, before this replica helps any of them lead.
       markLost();
     } else {
+      if (!confirmed()) {
+        pledges.onConfirmed(replies, List.of());
+      }
       adopt(found.get());
       afterRound.run();
     }
+  }
+
+  private Map<String, ProbeReply> withAbandoned(
+      Placement placement, Map<String, ProbeReply> replies) {
+    Map<String, ProbeReply> all = new HashMap<>(replies);
+    Groups.hosts(placement).stream()
+        .filter(seat.host().reports()::isAbandoned)
+        .forEach(node -> all.putIfAbsent(node, EMPTY_DISK));
+    return all;
   }
 
   private void adopt(Floor found) throws IOException {

@@ -101,7 +101,8 @@ public final class ReplicaStore implements AutoCloseable {
       if (snapshot != null) {
         snapshot.copyTo(SnapshotStore.folderOf(destination.resolve(SNAPSHOTS), snapshot.index()));
       }
-      Disk.write(destination.resolve(STATE), state.toBuilder().setRefilling(true).build());
+      Disk.write(
+          destination.resolve(STATE), state.toBuilder().setRefilling(true).clearPledges().build());
     } finally {
       if (snapshot != null) {
         snapshots.release(snapshot);

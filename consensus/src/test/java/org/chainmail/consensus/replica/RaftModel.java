@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Function;
 import org.chainmail.consensus.peer.Placement;
+import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ProbeReply;
 import org.chainmail.consensus.replica.ReturnRule.Answers;
 import org.chainmail.consensus.replica.ReturnRule.Floor;
@@ -33,7 +35,20 @@ final class RaftModel {
    * @param losses how often a disk falls back, each time after the last such replica caught up
    * @param restarts how often a node restarts with all that it had synced
    */
-  record Bounds(int voters, boolean moves, int terms, int losses, int restarts) {}
+  record Bounds(int voters, boolean moves, int terms, int losses, int restarts, Shunning shunning) {
+    Bounds(int voters, boolean moves, int terms, int losses, int restarts) {
+      this(voters, moves, terms, losses, restarts, new Shunning(0, 0, 0, -1));
+    }
+  }
+
+  /**
+   * Any replica may shun any voter at any moment, so the shunned one may be dead, paused or well.
+   *
+   * @param times how often a replica begins to shun one more
+   * @param by the nodes that may do so, and {@code of} those that they may shun
+   * @param losers the nodes whose disks may fall back
+   */
+  record Shunning(int times, int by, int of, int losers) {}
 
   record Result(int states, Optional<String> violation) {}
 
@@ -43,8 +58,27 @@ final class RaftModel {
     }
   }
 
-  /** What the replies to one round of probes add up to. A position is term * 16 + index. */
-  private record Round(int answered, int term, int position, boolean namesProber) {}
+  /**
+   * What the replies to one round of probes add up to. A position is term * 16 + index.
+   *
+   * @param missed nodes that restarted during the round, and so cannot answer in it
+   * @param heldByAll whom the prober has pledged to shun, by the word of every voter that answered
+   * @param pledging five bits for each node that answered: whom it pledges to shun
+   */
+  private record Round(
+      int answered,
+      int missed,
+      int term,
+      int position,
+      boolean namesProber,
+      int heldByAll,
+      int heldByAny,
+      int pledging) {
+    Round missing(int nodes) {
+      return new Round(
+          answered, missed | nodes, term, position, namesProber, heldByAll, heldByAny, pledging);
+    }
+  }
 
   private enum Role {
     FOLLOWER,
@@ -63,9 +97,18 @@ final class RaftModel {
       int support,
       int floor,
       Round round,
-      boolean hurt) {
+      boolean hurt,
+      PledgeModel pledges) {
+    Node with(PledgeModel newPledges) {
+      return new Node(term, voted, log, role, support, floor, round, hurt, newPledges);
+    }
+
+    boolean shuns(int other) {
+      return (pledges.shunned() & bit(other)) != 0;
+    }
+
     Node as(int newTerm, boolean hasVoted, Role newRole, int newSupport) {
-      return new Node(newTerm, hasVoted, log, newRole, newSupport, floor, round, hurt);
+      return new Node(newTerm, hasVoted, log, newRole, newSupport, floor, round, hurt, pledges);
     }
 
     Node following(int newTerm) {
@@ -82,7 +125,8 @@ final class RaftModel {
           support,
           caughtUp ? SERVING : newFloor,
           caughtUp ? NO_REPLIES : newRound,
-          hurt && !caughtUp);
+          hurt && !caughtUp,
+          pledges);
     }
 
     Node matching(int follower, int index) {
@@ -94,16 +138,41 @@ final class RaftModel {
       return (support >> (4 * follower)) & 15;
     }
 
+    /** A record's own hash gives so many states the same value that the search would crawl. */
+    @Override
+    @SuppressWarnings("EqualsHashCode") // The record's own equals is right.
+    public int hashCode() {
+      return mix(
+          term,
+          voted ? 1 : 0,
+          log.hashCode(),
+          role.hashCode(),
+          support,
+          floor,
+          hurt ? 1 : 0,
+          round.answered,
+          round.term,
+          round.position,
+          round.hashCode(),
+          pledges.shunned(),
+          pledges.position(),
+          pledges.hashCode());
+    }
+
     @Override
     public String toString() {
       String standing =
           floor == SERVING ? "" : " floor %x probed %x".formatted(floor, round.answered);
-      return "%s term %d log %x support %x%s"
-          .formatted(role, term, position(log), support, standing);
+      return "%s term %d log %x support %x%s shuns %x holds %x"
+          .formatted(
+              role, term, position(log), support, standing, pledges.shunned(), pledges.held());
     }
   }
 
-  /** Each bit of {@code electedTerms} is a term that has had a leader. */
+  /**
+   * Each bit of {@code electedTerms} is a term that has had a leader. {@code everPledged} has five
+   * bits for each node: whom it has ever shunned, as an old disk may still show.
+   */
   private record World(
       List<Node> nodes,
       List<Entry> committed,
@@ -111,12 +180,22 @@ final class RaftModel {
       int electedTerms,
       boolean settled,
       int losses,
-      int restarts) {
+      int restarts,
+      int shunnings,
+      int everPledged) {
     World with(int id, Node node) {
       Node[] changed = nodes.toArray(Node[]::new);
       changed[id] = node;
       return new World(
-          List.of(changed), committed, commitTerm, electedTerms, settled, losses, restarts);
+          List.of(changed),
+          committed,
+          commitTerm,
+          electedTerms,
+          settled,
+          losses,
+          restarts,
+          shunnings,
+          everPledged);
     }
   }
 
@@ -128,10 +207,11 @@ final class RaftModel {
 
   private static final int SERVING = 0;
   private static final int UNCONFIRMED = 255;
-  private static final Round NO_REPLIES = new Round(0, 0, 0, false);
+  private static final Round NO_REPLIES = new Round(0, 0, 0, 0, false, -1, 0, 0);
 
   private final Bounds bounds;
   private final Function<Answers, Optional<Floor>> rule;
+  private final PledgeRule pledgeRule;
   private final int firstVoters;
   private final int lastVoters;
   private final Map<List<Object>, Optional<Floor>> verdicts = new HashMap<>();
@@ -141,6 +221,11 @@ final class RaftModel {
   private World current;
 
   RaftModel(Bounds bounds, Function<Answers, Optional<Floor>> rule) {
+    this(bounds, rule, PledgeRule.SAFE);
+  }
+
+  RaftModel(Bounds bounds, Function<Answers, Optional<Floor>> rule, PledgeRule pledgeRule) {
+    this.pledgeRule = pledgeRule;
     this.bounds = bounds;
     this.rule = rule;
     this.firstVoters = bit(bounds.voters) - 1;
@@ -152,7 +237,16 @@ final class RaftModel {
         new ArrayList<>(
             Collections.nCopies(
                 bounds.voters,
-                new Node(1, true, List.of(), Role.FOLLOWER, 0, SERVING, NO_REPLIES, false)));
+                new Node(
+                    1,
+                    true,
+                    List.of(),
+                    Role.FOLLOWER,
+                    0,
+                    SERVING,
+                    NO_REPLIES,
+                    false,
+                    PledgeModel.NONE)));
     nodes.set(
         0,
         new Node(
@@ -163,8 +257,9 @@ final class RaftModel {
             0,
             SERVING,
             NO_REPLIES,
-            false));
-    World first = new World(nodes, List.of(), 0, bit(1), false, 0, 0);
+            false,
+            PledgeModel.NONE));
+    World first = new World(nodes, List.of(), 0, bit(1), false, 0, 0, 0, 0);
     if (bounds.moves) {
       // To save states, the move begins with the first entry everywhere and the newcomer confirmed.
       nodes.add(nodes.getLast());
@@ -208,6 +303,9 @@ final class RaftModel {
         if (other != id) {
           askForVote(world, id, other);
           probe(world, id, other);
+          shun(world, id, other);
+          tell(world, id, other);
+          takeBack(world, id, other);
         }
       }
     }
@@ -229,6 +327,8 @@ final class RaftModel {
     Node voter = world.nodes.get(voterId);
     Entry configuration = configuration(candidate);
     if (candidate.role != Role.CANDIDATE
+        || candidate.shuns(voterId)
+        || voter.shuns(id)
         || !names(configuration, voterId)
         || position(candidate.log) < voter.floor
         || voter.term > candidate.term
@@ -263,7 +363,9 @@ final class RaftModel {
             next.electedTerms | bit(leader.term),
             next.settled,
             next.losses,
-            next.restarts));
+            next.restarts,
+            next.shunnings,
+            next.everPledged));
   }
 
   /** Sends one entry. The leader's own sync is such a step too, and may come after a follower's. */
@@ -271,6 +373,8 @@ final class RaftModel {
     Node leader = world.nodes.get(id);
     Node follower = world.nodes.get(followerId);
     if (leader.role != Role.LEADER
+        || leader.shuns(followerId)
+        || follower.shuns(id)
         || follower.floor == UNCONFIRMED
         || follower.term > leader.term) {
       return;
@@ -306,7 +410,9 @@ final class RaftModel {
             world.electedTerms,
             world.settled,
             world.losses,
-            world.restarts);
+            world.restarts,
+            world.shunnings,
+            world.everPledged);
   }
 
   private static int commitIndex(Node leader) {
@@ -336,14 +442,83 @@ final class RaftModel {
     }
   }
 
-  /** The map drops the replaced node, and rounds under the old map are refused. */
+  /** Also stands for pledging again, after a restart or after beginning to take a pledge back. */
+  private void shun(World world, int id, int otherId) {
+    Node node = world.nodes.get(id);
+    int voters = voters(world);
+    if (node.floor == UNCONFIRMED
+        || (voters & bit(id)) == 0
+        || (voters & bit(otherId) & ~node.pledges.pledging()) == 0) {
+      return;
+    }
+    int promised = Math.max(position(node.log), node.floor);
+    World next =
+        world.with(id, node.with(node.pledges.pledgingToShun(bit(otherId), node.term, promised)));
+    if (node.shuns(otherId)) {
+      reach(next);
+    } else if (world.shunnings < bounds.shunning.times
+        && (bounds.shunning.by & bit(id)) != 0
+        && (bounds.shunning.of & bit(otherId)) != 0
+        && pledgeRule.mayShun(
+            names(voters), Set.copyOf(names(node.pledges.shunned() | bit(otherId))))) {
+      reach(
+          new World(
+              next.nodes,
+              next.committed,
+              next.commitTerm,
+              next.electedTerms,
+              next.settled,
+              next.losses,
+              next.restarts,
+              next.shunnings + 1,
+              next.everPledged | PledgeModel.placed(id, bit(otherId))));
+    }
+  }
+
+  private void tell(World world, int id, int holderId) {
+    Node node = world.nodes.get(id);
+    Node holder = world.nodes.get(holderId);
+    if (node.floor != UNCONFIRMED
+        && node.pledges.shunned() != 0
+        && (voters(world) & bit(holderId)) != 0) {
+      int synced = position(holder.log.subList(0, synced(holder, holderId)));
+      PledgeModel held = holder.pledges.holding(id, node.pledges, holder.term, synced, pledgeRule);
+      reach(
+          world
+              .with(holderId, holder.with(held))
+              .with(id, node.with(node.pledges.havingTold(bit(holderId)))));
+    }
+  }
+
+  private void takeBack(World world, int id, int otherId) {
+    Node node = world.nodes.get(id);
+    if (node.floor == UNCONFIRMED || !node.shuns(otherId)) {
+      return;
+    }
+    int voters = voters(world);
+    Set<String> untold = Set.copyOf(names(voters & ~bit(id) & ~node.pledges.told()));
+    if ((node.pledges.pledging() & bit(otherId)) != 0) {
+      reach(world.with(id, node.with(node.pledges.takingBack(bit(otherId)))));
+    } else if ((voters & bit(otherId)) == 0
+        || pledgeRule.mayTakeBack(names(voters), "n" + otherId, untold)) {
+      reach(world.with(id, node.with(node.pledges.withoutShunning(bit(otherId)))));
+    }
+  }
+
+  private int voters(World world) {
+    return world.settled ? lastVoters : firstVoters;
+  }
+
+  /** The map drops the replaced node. Rounds under the old map are refused, and pledges lapse. */
   private void settle(World world) {
     if (bounds.moves
         && !world.settled
         && world.committed.stream()
             .anyMatch(entry -> entry.voters == lastVoters && entry.oldVoters == 0)) {
       List<Node> nodes =
-          world.nodes.stream().map(node -> node.with(node.log, node.floor, NO_REPLIES)).toList();
+          world.nodes.stream()
+              .map(node -> node.with(node.log, node.floor, NO_REPLIES).with(node.pledges.lapsed()))
+              .toList();
       reach(
           new World(
               nodes,
@@ -352,39 +527,70 @@ final class RaftModel {
               world.electedTerms,
               true,
               world.losses,
-              world.restarts));
+              world.restarts,
+              world.shunnings,
+              world.everPledged));
     }
+  }
+
+  /** A leader may lose the entries of its term that it has sent but not synced. */
+  private static int synced(Node node, int id) {
+    int synced = node.log.size();
+    while (node.role == Role.LEADER
+        && synced > node.matched(id)
+        && node.log.get(synced - 1).term == node.term) {
+      synced--;
+    }
+    return synced;
   }
 
   private void crash(World world, int id) {
     Node node = world.nodes.get(id);
     if (world.restarts < bounds.restarts) {
-      // A leader loses the entries of its term that it had sent but not synced.
-      int synced = node.log.size();
-      while (node.role == Role.LEADER
-          && synced > node.matched(id)
-          && node.log.get(synced - 1).term == node.term) {
-        synced--;
-      }
-      restart(world, id, synced, node.term, node.hurt, 0, 1);
+      restart(world, id, synced(node, id), node.term, node.hurt, node.pledges, 0, 1);
     }
-    if (world.losses < bounds.losses && (node.hurt || world.nodes.stream().noneMatch(Node::hurt))) {
-      for (int kept = 0; kept <= node.log.size(); kept++) {
-        restart(world, id, kept, kept == 0 ? 0 : node.log.get(kept - 1).term, true, 1, 0);
+    if (world.losses < bounds.losses
+        && (bounds.shunning.losers & bit(id)) != 0
+        && (node.hurt || world.nodes.stream().noneMatch(Node::hurt))) {
+      for (PledgeModel pledges : PledgeModel.oldDisks(id, world.everPledged)) {
+        for (int kept = 0; kept <= node.log.size(); kept++) {
+          restart(
+              world, id, kept, kept == 0 ? 0 : node.log.get(kept - 1).term, true, pledges, 1, 0);
+        }
       }
     }
   }
 
   private void restart(
-      World world, int id, int kept, int term, boolean hurt, int losses, int restarts) {
+      World world,
+      int id,
+      int kept,
+      int term,
+      boolean hurt,
+      PledgeModel pledges,
+      int losses,
+      int restarts) {
     List<Entry> log = List.copyOf(world.nodes.get(id).log.subList(0, kept));
     World next =
-        world.with(id, new Node(term, true, log, Role.FOLLOWER, 0, UNCONFIRMED, NO_REPLIES, hurt));
+        world.with(
+            id,
+            new Node(
+                term,
+                true,
+                log,
+                Role.FOLLOWER,
+                0,
+                UNCONFIRMED,
+                NO_REPLIES,
+                hurt,
+                pledges.stored()));
     // A round's probes all travel on connections that were open when it began.
     for (int prober = 0; prober < next.nodes.size(); prober++) {
       Node node = next.nodes.get(prober);
-      if ((node.round.answered & bit(id)) == 0) {
-        next = next.with(prober, node.with(node.log, node.floor, NO_REPLIES));
+      if (node.round.answered != 0 && (node.round.answered & bit(id)) == 0) {
+        boolean mayGoOn = (node.round.heldByAll & bit(id)) != 0;
+        Round round = mayGoOn ? node.round.missing(bit(id)) : NO_REPLIES;
+        next = next.with(prober, node.with(node.log, node.floor, round));
       }
     }
     reach(
@@ -395,7 +601,9 @@ final class RaftModel {
             next.electedTerms,
             next.settled,
             next.losses + losses,
-            next.restarts + restarts));
+            next.restarts + restarts,
+            next.shunnings,
+            next.everPledged));
   }
 
   private void probe(World world, int id, int otherId) {
@@ -403,10 +611,14 @@ final class RaftModel {
     Node other = world.nodes.get(otherId);
     Round round = node.round;
     if (node.floor != SERVING
-        && (round.answered & bit(otherId)) == 0
+        && ((round.answered | round.missed) & bit(otherId)) == 0
         && (!world.settled || (lastVoters & bit(otherId)) != 0)) {
       boolean named =
           (firstVoters & bit(id)) == 0 && other.log.stream().anyMatch(entry -> names(entry, id));
+      int held = PledgeModel.of(id, other.pledges.held());
+      boolean votes = (voters(world) & bit(otherId)) != 0;
+      // Only what the prober holds can be kept, so the rest would just multiply states.
+      int pledging = PledgeModel.placed(otherId, other.pledges.pledging()) & node.pledges.held();
       reach(
           world.with(
               id,
@@ -415,9 +627,13 @@ final class RaftModel {
                   node.floor,
                   new Round(
                       round.answered | bit(otherId),
+                      round.missed,
                       Math.max(round.term, other.term),
                       Math.max(round.position, position(other.log)),
-                      round.namesProber || named))));
+                      round.namesProber || named,
+                      votes ? round.heldByAll & held : round.heldByAll,
+                      round.heldByAny | held,
+                      round.pledging | pledging))));
     }
   }
 
@@ -436,6 +652,9 @@ final class RaftModel {
               Node confirmed =
                   node.floor == UNCONFIRMED
                       ? node.as((int) floor.term(), floor.term() > 0, Role.FOLLOWER, 0)
+                          .with(
+                              node.pledges.confirmed(
+                                  node.round.pledging, node.round.heldByAny, pledgeRule))
                       : node;
               int position = (int) (floor.position().getTerm() * 16 + floor.position().getIndex());
               reach(
@@ -456,6 +675,7 @@ final class RaftModel {
     ProbeReply summary =
         reply(node.round.term, node.round.position)
             .addAllRecentVoters(names(node.round.namesProber ? bit(id) : 0))
+            .addAllPledged(names(node.round.heldByAll & node.round.heldByAny))
             .build();
     Map<String, ProbeReply> replies = new HashMap<>();
     names(node.round.answered).forEach(other -> replies.put(other, summary));
@@ -489,9 +709,11 @@ final class RaftModel {
   }
 
   private static ProbeReply.Builder reply(int term, int position) {
-    return ProbeReply.newBuilder()
-        .setTerm(term)
-        .setLast(Positions.of(position / 16, position % 16));
+    return ProbeReply.newBuilder().setTerm(term).setLast(decode(position));
+  }
+
+  static Position decode(int position) {
+    return Positions.of(position / 16, position % 16);
   }
 
   private static int position(List<Entry> log) {
@@ -510,12 +732,20 @@ final class RaftModel {
     return ((configuration.voters | configuration.oldVoters) & bit(id)) != 0;
   }
 
-  private static List<String> names(int nodes) {
+  static List<String> names(int nodes) {
     return BitSet.valueOf(new long[] {nodes}).stream().mapToObj(id -> "n" + id).toList();
   }
 
   private static boolean isMajority(int nodes, int voters) {
     return 2 * Integer.bitCount(nodes & voters) > Integer.bitCount(voters);
+  }
+
+  private static int mix(int... values) {
+    long hash = 0;
+    for (int value : values) {
+      hash = Long.rotateLeft((hash + value) * 0x9E3779B97F4A7C15L, 29);
+    }
+    return Long.hashCode(hash);
   }
 
   private static int bit(int id) {

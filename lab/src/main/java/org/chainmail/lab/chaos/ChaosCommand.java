@@ -67,7 +67,8 @@ public final class ChaosCommand implements Callable<Integer> {
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
-      description = "Draw only from some of: ${COMPLETION-CANDIDATES}. Default: all but the last.")
+      description =
+          "Draw only from some of: ${COMPLETION-CANDIDATES}. Default: all but the last two.")
   private List<Fault> faults = Fault.USUAL;
 
   @Option(names = "--out", paramLabel = "DIR", description = "Default: a temporary folder.")

@@ -30,7 +30,8 @@ public enum Fault {
   KILL_AUTHORITY,
   CRASH_DEVICES,
   RESTORE_DEVICE,
-  ZONE_LOSS;
+  ZONE_LOSS,
+  SECOND_RESTART;
 
   /** What a run draws from unless told otherwise. Adding to it would change every seed's run. */
   public static final List<Fault> USUAL = List.copyOf(EnumSet.range(KILL, RESTORE_DEVICE));

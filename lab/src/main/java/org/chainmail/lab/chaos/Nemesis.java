@@ -21,6 +21,7 @@ final class Nemesis {
   private static final List<Duration> SKEWS =
       List.of(Duration.ofSeconds(5), Duration.ofMinutes(10), Duration.ofHours(2));
 
+  private static final Duration LONG_SILENCE = Duration.ofSeconds(10);
   private static final int MOST_SHARDS = 8;
   private static final Duration FULL_DISK_LIMIT = Duration.ofSeconds(5);
 
@@ -61,6 +62,7 @@ final class Nemesis {
       case CRASH_DEVICES -> crashDevices(any(Rig.HOSTS));
       case RESTORE_DEVICE -> restoreDevice();
       case ZONE_LOSS -> loseZone(rig.zone(anyLeader().zone()));
+      case SECOND_RESTART -> restartBesideSilentNode();
     }
     hold();
   }
@@ -135,6 +137,33 @@ final class Nemesis {
           Disks.copy(rig.image(), disk);
           return "put back the copy made while it was frozen";
         });
+  }
+
+  /**
+   * One node is silent for long enough to be shunned. A second then restarts, perhaps on an old or
+   * empty disk, and every shard must be led again before the first is let back.
+   */
+  private void restartBesideSilentNode() throws IOException, InterruptedException {
+    Server second = settledVictim();
+    Server first = any(rig.others(second));
+    rig.copyDisk(second, rig.image());
+    switch (random.nextInt(3)) {
+      case 0 -> rig.kill(List.of(first));
+      case 1 -> rig.freeze(first);
+      default -> rig.unplug(first);
+    }
+    Thread.sleep(LONG_SILENCE);
+    rig.kill(List.of(second));
+    switch (random.nextInt(3)) {
+      case 0 -> rig.note("on " + second + ": " + wipe(second.dataDir()));
+      case 1 -> {
+        Disks.copy(rig.image(), second.dataDir());
+        rig.note("on " + second + ": put back the copy made before the silence");
+      }
+      default -> {}
+    }
+    rig.start(second);
+    rig.awaitServing(second);
   }
 
   private String wipe(Path disk) throws IOException {

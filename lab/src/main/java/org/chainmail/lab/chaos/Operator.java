@@ -17,6 +17,11 @@ record Operator(LocalCluster cluster) {
     return attempt(cluster::status).filter(ClusterStatus::getCreated);
   }
 
+  /** A node that is cut off has a view of its own, so it can matter who is asked. */
+  Optional<ClusterStatus> statusOf(Server node) {
+    return attempt(() -> cluster.statusOf(node));
+  }
+
   /** Empty if no node knows of one. Any number names a shard, by its remainder. */
   Optional<Server> leaderOf(int shard) {
     return status()

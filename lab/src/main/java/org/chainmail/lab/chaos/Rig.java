@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeStatus;
+import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.lab.chaos.devices.Recording;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.chaos.faults.ClockSkew;
@@ -185,6 +186,22 @@ final class Rig implements AutoCloseable {
           reviveCrashed();
           return operator.status().filter(ClusterStatus::getSettled).isPresent();
         });
+  }
+
+  /** Until, as this node sees it, every shard has a leader and its own replicas have caught up. */
+  void awaitServing(Server node) {
+    ward.await(
+        node + " to serve its shards",
+        () -> operator.statusOf(node).filter(status -> isServing(node, status)).isPresent());
+  }
+
+  private static boolean isServing(Server node, ClusterStatus status) {
+    return status.getReady()
+        && status.getShardsList().stream()
+            .flatMap(shard -> shard.getReplicasList().stream())
+            .filter(replica -> replica.getNode().equals(node.name()))
+            .map(ReplicaStatus::getState)
+            .allMatch(s -> s == ReplicaStatus.State.LEADER || s == ReplicaStatus.State.FOLLOWER);
   }
 
   /** Kills all at once, as nearly as signals allow. */

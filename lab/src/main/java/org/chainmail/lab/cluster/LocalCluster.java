@@ -202,6 +202,10 @@ public final class LocalCluster implements AutoCloseable {
     return admin().send(reachableNodes(), ClusterAdmin.STATUS, STATUS_LIMIT);
   }
 
+  public ClusterStatus statusOf(Server node) {
+    return admin().send(List.of(node.address()), ClusterAdmin.STATUS, STATUS_LIMIT);
+  }
+
   public ClusterStatus command(ClusterCommand command) {
     return admin().send(reachableNodes(), command, COMMAND_LIMIT);
   }

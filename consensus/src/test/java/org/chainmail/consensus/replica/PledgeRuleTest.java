@@ -1,0 +1,94 @@
+package org.chainmail.consensus.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import org.chainmail.consensus.peer.Pledge;
+import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.replica.RaftModel.Bounds;
+import org.chainmail.consensus.replica.RaftModel.Shunning;
+import org.junit.jupiter.api.Test;
+
+/** Each part of the rule is needed: without it, the model loses an entry or has two leaders. */
+class PledgeRuleTest {
+  private static final int ALL = -1;
+  private static final int LEADER = 0b001;
+  private static final int FOLLOWER = 0b010;
+  private static final int FOLLOWERS = 0b110;
+
+  @Test
+  void noExecutionOfThreeLosesAnEntryWhoeverShunsWhomAndWhicheverDisksFallBack() {
+    assertSafe(new Bounds(3, false, 2, 1, 0, new Shunning(1, ALL, ALL, ALL)));
+    assertSafe(new Bounds(3, false, 2, 2, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWERS)));
+  }
+
+  @Test
+  void noExecutionOfFiveLosesAnEntryWhenAFollowerShunsItsLeaderAndLosesItsDisk() {
+    assertSafe(new Bounds(5, false, 1, 1, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWER)));
+  }
+
+  @Test
+  void aHolderMustFirstHaveAllThatThePledgerTold() {
+    assertUnsafe(
+        1,
+        new PledgeRule() {
+          @Override
+          public Set<String> hold(
+              Collection<String> held, Pledge pledge, long term, Position synced) {
+            return Set.copyOf(pledge.getShunnedList());
+          }
+        });
+  }
+
+  @Test
+  void aPledgeCannotBeTakenBackWithoutItsHolder() {
+    assertUnsafe(
+        1,
+        new PledgeRule() {
+          @Override
+          public boolean mayTakeBack(List<String> voters, String shunned, Set<String> untold) {
+            return true;
+          }
+        });
+  }
+
+  @Test
+  void aHoldersOwnDiskCannotBeBelieved() {
+    assertUnsafe(
+        2,
+        new PledgeRule() {
+          @Override
+          public Set<String> heldAfterStart(
+              Collection<String> held, Collection<String> stillPledged) {
+            return Set.copyOf(held);
+          }
+        });
+  }
+
+  @Test
+  void aPledgersOwnDiskCannotBeBelieved() {
+    assertUnsafe(
+        2,
+        new PledgeRule() {
+          @Override
+          public Set<String> shunnedAfterStart(
+              Collection<String> own, Collection<String> heldByOthers) {
+            return Set.copyOf(own);
+          }
+        });
+  }
+
+  private static void assertSafe(Bounds bounds) {
+    RaftModel.Result result = new RaftModel(bounds, ReturnRule::floor).explore();
+    assertThat(result.violation()).isEmpty();
+    assertThat(result.states()).isGreaterThan(100_000);
+  }
+
+  private static void assertUnsafe(int losses, PledgeRule rule) {
+    Bounds bounds =
+        new Bounds(3, false, 2, losses, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWERS));
+    assertThat(new RaftModel(bounds, ReturnRule::floor, rule).explore().violation()).isPresent();
+  }
+}

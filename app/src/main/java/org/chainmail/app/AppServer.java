@@ -21,13 +21,14 @@ public final class AppServer implements AutoCloseable {
     this.server = server;
     this.marks = new ReadMarks(device);
     this.onScreen = new OnScreen(device.heads());
-    Updates updates = new Updates(device, onScreen);
-    People people = new People(device, updates::onNamesLearned);
-    Presenter presenter = new Presenter(device, people, marks);
+    People people = new People(device);
+    Updates updates = new Updates(device, people, onScreen);
+    Titles titles = new Titles(device.user(), people, updates::onChanged);
+    Presenter presenter = new Presenter(device, people, titles, marks);
     this.listening = device.listen(updates);
 
     server.route("GET updates", call -> updates.stream(call, presenter));
-    new DeviceRoutes(device, home).addTo(server);
+    new DeviceRoutes(device, home, updates::wake).addTo(server);
     new Drafts(device).addTo(server);
     Routes routes = new Routes(server, device);
     new ConversationRoutes(device, presenter, people, marks, updates, onScreen).addTo(routes);

@@ -8,6 +8,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
+import org.chainmail.client.Trouble;
 
 /** Waits for the client library, which would itself wait for as long as the device is offline. */
 final class Await {
@@ -21,8 +22,12 @@ final class Await {
 
   /** Says at once what would otherwise end in a timeout. */
   static void requireOnline(Device device) {
-    if (!device.isOnline()) {
-      throw Problem.unavailable("This needs a connection, and there is none just now.");
+    Trouble trouble = device.trouble().orElse(null);
+    if (trouble != null) {
+      throw Problem.unavailable(
+          trouble == Trouble.NO_CONNECTION
+              ? "This needs a connection, and there is none just now."
+              : trouble.describe(device));
     }
   }
 

@@ -23,7 +23,7 @@ final class Excerpts {
             ? text
             : text.substring(0, text.offsetByCodePoints(0, CODE_POINTS)) + "…";
     return new View.Excerpt(
-        message.index(), People.of(message.sender()), shortened, writtenAt(message));
+        message.index(), People.asCertified(message.sender()), shortened, writtenAt(message));
   }
 
   static String textOf(Message message) {

@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.chainmail.app.http.Problem;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -31,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Describes conversations to the page: a line for the list, or a page of the timeline. */
 final class Presenter {
   private static final int PAGE_ENTRIES = 512;
-  private static final int NAMES_IN_TITLE = 4;
   private static final int CROSSINGS_KEPT = 1_000_000;
 
   private final Device device;
   private final People people;
+  private final Titles titles;
   private final ReadMarks marks;
   private final LoadingCache<ConversationId, Annotator> annotators;
 
@@ -46,7 +45,8 @@ final class Presenter {
           .weigher((Hash _, List<Long> indexes) -> 1 + indexes.size())
           .build();
 
-  Presenter(Device device, People people, ReadMarks marks) {
+  Presenter(Device device, People people, Titles titles, ReadMarks marks) {
+    this.titles = titles;
     this.device = device;
     this.people = people;
     this.marks = marks;
@@ -71,8 +71,9 @@ final class Presenter {
     long refused = unsent.stream().filter(it -> it.outcome() instanceof Outcome.Refused).count();
     return new View.Summary(
         id.toString(),
-        title(summary),
-        isDirect(summary),
+        titles.of(summary),
+        summary.partner().isPresent(),
+        titles.replacement(summary).map(ConversationId::toString).orElse(null),
         summary.shown(),
         read,
         annotations.unreadAfter(read),
@@ -147,33 +148,6 @@ final class Presenter {
         _ -> Await.result(device.conversation(message.conversation()).crossedBy(message)));
   }
 
-  static boolean isDirect(Summary summary) {
-    return summary.title().isEmpty() && summary.members().size() == 2 && !isLocked(summary);
-  }
-
-  private static boolean isLocked(Summary summary) {
-    return summary.status().waitingFor().contains(Status.Wait.KEY);
-  }
-
-  private String title(Summary summary) {
-    String given = Legible.line(summary.title());
-    if (!given.isEmpty()) {
-      return given;
-    }
-    if (isLocked(summary)) {
-      return "Locked conversation";
-    }
-    List<UserId> others =
-        summary.members().keySet().stream()
-            .filter(user -> !user.equals(device.user()))
-            .sorted()
-            .limit(NAMES_IN_TITLE)
-            .toList();
-    return others.isEmpty()
-        ? "Untitled conversation"
-        : people.of(others).stream().map(View.Person::name).collect(Collectors.joining(", "));
-  }
-
   private View.Detail detail(Summary summary, List<Unsent> unsent, long revision) {
     List<UserId> users = summary.members().keySet().stream().sorted().toList();
     List<View.Member> members =
@@ -187,6 +161,7 @@ final class Presenter {
         Standings.of(summary.status(), people),
         unsent.stream().map(Presenter::outgoing).toList(),
         summary.status().waitingFor().stream().map(Status.Wait::name).sorted().toList(),
+        people.cautions(device.user(), summary),
         revision);
   }
 

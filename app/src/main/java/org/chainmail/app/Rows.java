@@ -62,7 +62,7 @@ final class Rows {
   }
 
   private String notice(MembershipChange change) {
-    return isolated(People.of(change.sender()))
+    return isolated(people.of(change.sender()))
         + " "
         + Transcript.describe(change, user -> isolated(people.of(user)));
   }
@@ -72,12 +72,12 @@ final class Rows {
     return "%c%s%c".formatted(0x2068, person.name(), 0x2069);
   }
 
-  private static View.Row bare(Item item, String kind, String text) {
+  private View.Row bare(Item item, String kind, String text) {
     return new View.Row(
         item.index(),
         item.hash().toString(),
         kind,
-        People.of(item.sender()),
+        people.of(item.sender()),
         text,
         0,
         View.Body.NONE);
@@ -96,7 +96,7 @@ final class Rows {
         message.index(),
         message.hash().toString(),
         "message",
-        People.of(message.sender()),
+        people.of(message.sender()),
         Legible.text(content.text()),
         Excerpts.writtenAt(message),
         body);

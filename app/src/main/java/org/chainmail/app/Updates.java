@@ -6,15 +6,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.chainmail.app.http.Call;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
+import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
+import org.chainmail.client.Trouble;
 import org.chainmail.client.content.Legible;
 import org.chainmail.protocol.ConversationId;
 import org.slf4j.Logger;
@@ -34,11 +37,13 @@ final class Updates implements DeviceListener {
   private static final int SUMMARIES_PER_LINE = 8;
 
   private final Device device;
+  private final People people;
   private final OnScreen onScreen;
   private final Set<Backlog<ConversationId>> pages = ConcurrentHashMap.newKeySet();
   private final Set<ConversationId> listed = ConcurrentHashMap.newKeySet();
 
-  Updates(Device device, OnScreen onScreen) {
+  Updates(Device device, People people, OnScreen onScreen) {
+    this.people = people;
     this.onScreen = onScreen;
     this.device = device;
   }
@@ -48,7 +53,7 @@ final class Updates implements DeviceListener {
     Backlog<ConversationId> changed = new Backlog<>();
     pages.add(changed);
     try {
-      Await.result(device.conversations()).stream().map(Summary::id).forEach(changed::add);
+      unlessStopped(device.conversations()).stream().map(Summary::id).forEach(changed::add);
       changed.wake();
       OutputStream out = call.stream();
       for (int most = Integer.MAX_VALUE; ; most = SUMMARIES_PER_LINE) {
@@ -56,19 +61,38 @@ final class Updates implements DeviceListener {
         listed.addAll(ids);
         List<View.Summary> summaries =
             ids.stream().flatMap(id -> summarize(presenter, id).stream()).toList();
-        out.write(
-            Call.toJson(
-                new View.Update(
-                    People.of(device.certificate()),
-                    device.isOnline(),
-                    device.connectionProblem().map(Legible::line).orElse(null),
-                    summaries)));
+        out.write(Call.toJson(update(summaries)));
         out.write('\n');
         out.flush();
       }
     } finally {
       pages.remove(changed);
     }
+  }
+
+  private View.Update update(List<View.Summary> summaries) {
+    Optional<Trouble> trouble = device.trouble();
+    return new View.Update(
+        people.of(device.certificate()),
+        trouble.isEmpty(),
+        trouble.map(View::word).orElse(null),
+        trouble
+            .map(
+                it ->
+                    it == Trouble.NO_CONNECTION
+                        ? device.connectionProblem().orElse("")
+                        : it.describe(device))
+            .map(Legible::line)
+            .orElse(null),
+        unlessStopped(device.notices()).stream()
+            .map(it -> new View.Notice(it.id(), View.word(it.kind()), it.text(), it.atMillis()))
+            .toList(),
+        summaries);
+  }
+
+  /** A device that has stopped answers nothing, and the page must still be told why. */
+  private static <T> List<T> unlessStopped(CompletableFuture<List<T>> answer) {
+    return Await.result(answer.exceptionally(_ -> List.of()));
   }
 
   /** One conversation that cannot be read must not cut the page off from all the others. */
@@ -81,8 +105,25 @@ final class Updates implements DeviceListener {
     }
   }
 
-  void onNamesLearned() {
+  /** Something has changed that is no one conversation's. */
+  void wake() {
+    pages.forEach(Backlog::wake);
+  }
+
+  @Override
+  public void onPeopleChanged() {
     listed.forEach(this::onChanged);
+    wake();
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    wake();
+  }
+
+  @Override
+  public void onStopped() {
+    wake();
   }
 
   @Override
@@ -111,7 +152,7 @@ final class Updates implements DeviceListener {
 
   @Override
   public void onConnection(boolean online) {
-    pages.forEach(Backlog::wake);
+    wake();
     if (online) {
       // A node's greeting says which conversations take no more messages.
       listed.forEach(this::onChanged);

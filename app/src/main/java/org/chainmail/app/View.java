@@ -2,6 +2,7 @@ package org.chainmail.app;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
+import java.util.Locale;
 import org.chainmail.client.content.Legible;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * them has been through {@link Legible}.
  */
 final class View {
-  record Person(String user, String name) {}
+  record Person(String user, String name, String department, String reach) {}
 
   record Member(Person person, boolean admin) {}
 
@@ -20,6 +21,7 @@ final class View {
       String id,
       String title,
       boolean direct,
+      @Nullable String replacedBy,
       long head,
       long read,
       int unread,
@@ -50,6 +52,7 @@ final class View {
       Standing standing,
       List<Outgoing> outgoing,
       List<String> waitingFor,
+      List<String> cautions,
       long revision) {}
 
   record FileLabel(String name, long size, String type) {}
@@ -81,20 +84,38 @@ final class View {
 
   record Reader(Person person, long index) {}
 
+  record Notice(String id, String kind, String text, long at) {}
+
   record Update(
-      Person me, boolean online, @Nullable String whyOffline, List<Summary> conversations) {}
+      Person me,
+      boolean online,
+      @Nullable String trouble,
+      @Nullable String whyOffline,
+      List<Notice> notices,
+      List<Summary> conversations) {}
 
   record Hit(String conversation, Excerpt excerpt) {}
 
   record SearchResults(List<Hit> hits, boolean complete) {}
 
-  record OwnDevice(String fingerprint, boolean current) {}
+  record OwnDevice(
+      String id,
+      String fingerprint,
+      boolean current,
+      String label,
+      long enrolledAt,
+      long lastUsedAt) {}
 
-  record OwnDevices(List<OwnDevice> devices, boolean locked) {}
+  record OwnDevices(List<OwnDevice> devices, boolean locked, @Nullable String problem) {}
 
   record Code(String text, List<String> qr) {}
 
   record Comparison(String verdict, long index, Code reply) {}
 
   private View() {}
+
+  /** Such as "no-device". */
+  static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
 }

@@ -4,12 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityMain;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -146,8 +144,6 @@ final class AuthorityCommands {
 
   @Command(name = "revoke", description = "Revoke a lost device, a server or a leaver, for good.")
   static final class Revoke extends AuthorityAction {
-    private static final int SHORTEST_ID = 8;
-
     @Parameters(paramLabel = "NAME", description = "The user or server.")
     UserId name;
 
@@ -178,7 +174,14 @@ final class AuthorityCommands {
       List<Certificate> revoked =
           scope.id == null
               ? authority.revokeLeaver(name)
-              : authority.revoke(name, find(scope.id, authority.certificates(name)));
+              : authority.revoke(
+                  name,
+                  Ids.only(
+                          authority.certificates(name),
+                          Certificate::id,
+                          scope.id,
+                          "chainmail authority list " + name)
+                      .id());
       revoked.forEach(certificate -> show("revoked ", certificate));
       if (scope.leaver && revoked.isEmpty()) {
         // A mistyped name must not look like a leaver who has been cut off.
@@ -187,23 +190,6 @@ final class AuthorityCommands {
                 .formatted(name));
       }
       return Exit.DONE;
-    }
-
-    private Hash find(String start, List<Certificate> held) {
-      if (start.length() < SHORTEST_ID) {
-        throw misuse("Give " + SHORTEST_ID + " or more digits of the certificate's id.");
-      }
-      List<Hash> matches =
-          held.stream()
-              .map(Certificate::id)
-              .filter(id -> id.toString().startsWith(start.toLowerCase(Locale.ROOT)))
-              .toList();
-      if (matches.size() != 1) {
-        throw new CommandFailure(
-            "%d unrevoked certificates of %s start with %s. See 'chainmail authority list %s'."
-                .formatted(matches.size(), name, start, name));
-      }
-      return matches.getFirst();
     }
   }
 

@@ -1,25 +1,33 @@
 package org.chainmail.cli;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.client.Trouble;
+import org.chainmail.client.people.Audience;
 import org.chainmail.lab.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that opens a device, does one thing and closes it. */
+@SuppressWarnings("NullAway.Init") // The device is set before a command runs.
 abstract class DeviceAction extends Action {
   static final String CONVERSATION = "A conversation's id, the start of its id, or its title.";
 
@@ -31,15 +39,30 @@ abstract class DeviceAction extends Action {
       description = "How long to wait for the relay. Default: 15.")
   Duration patience = Duration.ofSeconds(15);
 
-  private Supplier<Optional<String>> connectionProblem = Optional::empty;
+  private Device device;
 
   abstract int run(Device device) throws Exception;
 
   @Override
   public final Integer call() throws Exception {
     Preload.await();
-    try (Device device = home.open()) {
-      connectionProblem = device::connectionProblem;
+    try (Device opened = home.open()) {
+      device = opened;
+      Set<String> told = ConcurrentHashMap.newKeySet();
+      Consumer<Notice> once =
+          notice -> {
+            if (told.add(notice.id())) {
+              tell("NOTICE: " + notice.text() + " See 'chainmail devices', and its --dismiss.");
+            }
+          };
+      device.listen(
+          new DeviceListener() {
+            @Override
+            public void onNotice(Notice notice) {
+              once.accept(notice);
+            }
+          });
+      device.notices().get().forEach(once);
       return run(device);
     }
   }
@@ -58,16 +81,33 @@ abstract class DeviceAction extends Action {
   /** For work that needs the relay, and that leaves nothing behind if it is abandoned. */
   final <T> T await(CompletableFuture<T> work) throws InterruptedException, ExecutionException {
     if (!finishes(work, patience)) {
-      throw new CommandFailure(noAnswer() + " Check the network and the cluster, and try again.");
+      throw new CommandFailure(
+          lastingTrouble()
+              .orElse(noAnswer() + " Check the network and the cluster, and try again."));
     }
     return work.get();
   }
 
   final String noAnswer() {
-    return "The relay did not answer within %d s%s.".formatted(patience.toSeconds(), whyOffline());
+    return lastingTrouble()
+        .orElse(
+            "The relay did not answer within %d s%s."
+                .formatted(patience.toSeconds(), whyOffline()));
+  }
+
+  /** What no amount of waiting for the network will mend. */
+  private Optional<String> lastingTrouble() {
+    return device
+        .trouble()
+        .filter(trouble -> trouble != Trouble.NO_CONNECTION)
+        .map(trouble -> trouble.describe(device));
   }
 
   final void tellPending() {
+    if (lastingTrouble().isPresent()) {
+      tell(noAnswer() + " There is no receipt, so do not count on it having been saved.");
+      return;
+    }
     tell(
         """
         No receipt within %d s%s. It may already be saved, so typing it again could post it twice.
@@ -77,7 +117,7 @@ abstract class DeviceAction extends Action {
   }
 
   private String whyOffline() {
-    return connectionProblem.get().map(why -> " (" + why + ")").orElse("");
+    return device.connectionProblem().map(why -> " (" + why + ")").orElse("");
   }
 
   /** Whether the device caught up. It waits for as long as entries keep arriving. */
@@ -129,12 +169,24 @@ abstract class DeviceAction extends Action {
     return status.isPresent() && status.get().state().accuses() ? Exit.ALARM : exitStatus;
   }
 
+  /** Says who will not get what is written there. What was saved is saved whatever this finds. */
+  final void tellOfAudience(Conversation conversation) {
+    stored(conversation)
+        .filter(_ -> device.isOnline())
+        .map(device.colleagues()::audience)
+        .map(asked -> asked.thenApply(Audience::cautions).exceptionally(_ -> List.of()))
+        .map(
+            asked -> asked.completeOnTimeout(List.of(), patience.toMillis(), TimeUnit.MILLISECONDS))
+        .ifPresent(cautions -> cautions.join().forEach(this::tell));
+  }
+
   /** Waits for one change to a conversation, and reports it. */
   final int settle(Send change) throws InterruptedException {
     int status = report(change, change.await(patience));
     if (status == Exit.PENDING) {
       tellPending();
     }
+    tellOfAudience(change.conversation());
     return conclude(change.conversation(), status);
   }
 
@@ -152,7 +204,7 @@ abstract class DeviceAction extends Action {
       print(id, Wording.json(id, founding.id(), outcome));
     }
     switch (outcome) {
-      case Outcome.Saved _ -> {}
+      case Outcome.Saved _ -> tellOfAudience(founding.conversation());
       case Outcome.Pending _ -> tellPending();
       case Outcome.Refused(Refusal reason) ->
           tell("Nothing was created, because " + reason.explanation() + ".");

@@ -61,6 +61,7 @@ public final class Main {
           AuditCommand.class,
           ContinueCommand.class,
           AppCommand.class,
+          DevicesCommand.class,
           PassphraseCommand.class,
           ClusterCommands.class,
           AuthorityCommands.class,

@@ -1,15 +1,17 @@
 package org.chainmail.cli;
 
 import com.google.common.base.Joiner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import org.chainmail.client.Device;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
+import org.chainmail.client.Summary;
+import org.chainmail.client.people.Chats;
+import org.chainmail.client.people.Person;
 import org.chainmail.protocol.UserId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,6 +19,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "new", description = "Start a conversation, and print its id.")
 final class NewCommand extends DeviceAction {
+  /** A device that is far behind need not finish catching up to learn the titles in use. */
+  private static final Duration GLANCE = Duration.ofSeconds(2);
+
   @Parameters(paramLabel = "TITLE", description = "Only members can read it.")
   String title;
 
@@ -31,6 +36,12 @@ final class NewCommand extends DeviceAction {
     NewConversation wanted =
         allAdmins ? NewConversation.ofAdmins(title, members) : NewConversation.of(title, members);
     awaitConnection(device);
+    boolean _ = finishes(device.catchUp(), GLANCE);
+    for (Summary same : Chats.titledLike(device.user(), title, device.conversations().get())) {
+      tell(
+          "You are already in a conversation with that title, %s. Name either by its id from now on."
+              .formatted(Wording.shortId(same.id())));
+    }
     Send founding = await(device.found(wanted));
     Outcome outcome = founding.await(patience);
     if (outcome.equals(new Outcome.Refused(Refusal.UNKNOWN_USER))) {
@@ -40,9 +51,12 @@ final class NewCommand extends DeviceAction {
   }
 
   private String unenrolled(Device device, List<UserId> users) throws Exception {
-    Set<UserId> unknown = new TreeSet<>(users);
-    await(device.devicesOf(users)).forEach(certificate -> unknown.remove(certificate.subject()));
-    return "These users have no enrolled device: %s. Check the names, or enrol them first."
-        .formatted(Joiner.on(", ").join(unknown));
+    List<UserId> absent =
+        await(device.colleagues().lookUp(users)).stream()
+            .filter(person -> person.reach() != Person.Reach.DEVICE)
+            .map(Person::user)
+            .toList();
+    return "These users have no enrolled device: %s. Check the names, or invite them first."
+        .formatted(Joiner.on(", ").join(absent));
   }
 }

@@ -93,6 +93,7 @@ final class SendCommand extends DeviceAction {
     }
     if (lastSaved >= 0) {
       checkCrossing(conversation, mark);
+      tellOfAudience(conversation);
     }
     return conclude(conversation, status);
   }

@@ -66,6 +66,7 @@ final class StatusCommand extends DeviceAction {
     List<Summary> successors = new Successors(device, device.conversations().join()).of(summary);
     print(detail(summary, successors), json(summary));
     Wording.warnings(summary.status()).forEach(this::tell);
+    tellOfAudience(conversation);
     return exitStatus(List.of(summary), caughtUp);
   }
 

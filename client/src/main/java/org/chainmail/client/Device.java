@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.client.heads.Heads;
+import org.chainmail.client.people.Chats;
+import org.chainmail.client.people.Colleagues;
+import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
 
@@ -49,6 +53,9 @@ public interface Device extends AutoCloseable {
 
   boolean isOnline();
 
+  /** Empty while the device is online. */
+  Optional<Trouble> trouble();
+
   /** While the device is offline, why its last connection or attempt ended. */
   Optional<String> connectionProblem();
 
@@ -82,6 +89,11 @@ public interface Device extends AutoCloseable {
                         }));
   }
 
+  /** The user's one chat with a colleague, which is started if there is none. */
+  default CompletableFuture<Conversation> chatWith(UserId colleague) {
+    return Chats.open(this, colleague);
+  }
+
   /**
    * Completes as soon as the founding is queued, which needs one connection in the device's life.
    * Messages to the send's conversation then travel with it. Fails if every shard is closed.
@@ -98,6 +110,22 @@ public interface Device extends AutoCloseable {
 
   /** Checks evidence and exports offline, by this device's authority and known revocations. */
   CompletableFuture<Audit> audit();
+
+  /** Names, and who can be reached. */
+  Colleagues colleagues();
+
+  /** What the user has yet to be told, oldest first. */
+  CompletableFuture<List<Notice>> notices();
+
+  CompletableFuture<Void> dismissNotice(String id);
+
+  /**
+   * This user's devices, oldest first. It asks the authority, which the relay cannot answer for.
+   */
+  CompletableFuture<List<OwnDevice>> ownDevices();
+
+  /** Has the authority revoke one of this user's devices, for good. */
+  CompletableFuture<Void> revoke(Hash device);
 
   /** One certificate for each of up to {@code limit} users whose name holds the text. */
   CompletableFuture<List<Certificate>> searchUsers(String text, int limit);

@@ -34,6 +34,15 @@ public interface DeviceListener {
   /** Every authentic receipt that a relay node sends, whether or not it fits the chain. */
   default void onReceipt(Receipt receipt) {}
 
+  /** What {@link Device#colleagues} gives for somebody is different now. */
+  default void onPeopleChanged() {}
+
+  /** Such as of a new device in this user's name. It comes at each opening until dismissed. */
+  default void onNotice(Notice notice) {}
+
+  /** The device can do no more, and must be opened again. {@link Device#trouble} says why. */
+  default void onStopped() {}
+
   default void onConnection(boolean online) {}
 
   /** After each connection, once the device has verified all that the relay listed. */

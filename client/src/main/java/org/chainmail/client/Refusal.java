@@ -13,7 +13,7 @@ public enum Refusal {
   NOT_AN_ADMIN("only an admin may do that"),
   LAST_ADMIN("you are the only admin: make another member an admin first"),
   DEVICE_REVOKED("this device is revoked"),
-  UNKNOWN_USER("it names a user who has no enrolled device"),
+  UNKNOWN_USER("it names a user who has no enrolled device, and is not on the staff list"),
   TOO_MANY_MEMBERS("a conversation has " + Limits.MEMBERS + " members at most"),
   FORKED("the conversation is frozen, because its history was forked"),
   OUTBOX_FULL("too many sends are already waiting in this conversation"),

@@ -13,6 +13,8 @@ import org.chainmail.protocol.UserId;
  * A conversation at one moment.
  *
  * @param title empty until this device has a key
+ * @param partner the colleague, if this is a one-to-one chat: it has no title, and nobody else has
+ *     ever been in it. Either may have left
  * @param head the verified head, whose index is -1 before anything has arrived
  * @param shown the last index that reads return; it trails the head only while a key is on its way
  * @param oldest the first index on this device; anything earlier is fetched when it is read
@@ -21,6 +23,7 @@ public record Summary(
     ConversationId id,
     String title,
     Map<UserId, Access.Member> members,
+    Optional<UserId> partner,
     Head head,
     Optional<Receipt> receipt,
     long shown,

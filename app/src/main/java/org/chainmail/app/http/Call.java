@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.Optional;
 
 /** One request from the page, and its answer. */
 public final class Call {
@@ -40,13 +41,18 @@ public final class Call {
   }
 
   public String text(String parameter) {
+    return optionalText(parameter)
+        .orElseThrow(() -> Problem.badRequest("The request lacks \"" + parameter + "\"."));
+  }
+
+  public Optional<String> optionalText(String parameter) {
     String query = Objects.toString(exchange.getRequestURI().getRawQuery(), "");
-    for (String pair : Splitter.on('&').split(query)) {
-      if (pair.startsWith(parameter + "=")) {
-        return URLDecoder.decode(pair.substring(parameter.length() + 1), StandardCharsets.UTF_8);
-      }
-    }
-    throw Problem.badRequest("The request lacks \"" + parameter + "\".");
+    return Splitter.on('&')
+        .splitToStream(query)
+        .filter(pair -> pair.startsWith(parameter + "="))
+        .map(pair -> pair.substring(parameter.length() + 1))
+        .map(value -> URLDecoder.decode(value, StandardCharsets.UTF_8))
+        .findFirst();
   }
 
   public long number(String parameter) {

@@ -19,6 +19,11 @@ public final class Problem extends RuntimeException {
     return new Problem(404, sentence);
   }
 
+  /** The same request would be served if the user confirmed it. */
+  public static Problem needsConfirming(String sentence) {
+    return new Problem(428, sentence);
+  }
+
   public static Problem unavailable(String sentence) {
     return new Problem(503, sentence);
   }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.chainmail.client.ChainmailException;
@@ -52,6 +51,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
   private final Queue<Room> touched = new ArrayDeque<>(4);
   private final List<Runnable> awaitingCluster = new ArrayList<>(0);
   private final List<CompletableFuture<Void>> awaitingCatchUp = new ArrayList<>(0);
+  private final NewDevices newDevices;
   private final Wakeup poll;
   private @Nullable CompletableFuture<Void> farewell;
   private boolean catchingUp;
@@ -73,8 +73,14 @@ final class Engine implements Steps.Hooks, Uplink.Events {
     foreground = new Foreground(steps, requests, () -> touchRooms(_ -> true));
     time = new AuthorityClock(setup, steps, nodes, () -> touchRooms(_ -> true));
     revocations = new Revocations(trust, store, time::onSigned);
-    people = new People(requests, trust, revocations);
     listeners = new Listeners(steps, store);
+    newDevices =
+        new NewDevices(
+            signer.certificate(),
+            store,
+            setup.clock(),
+            notice -> listeners.tell(it -> it.onNotice(notice)));
+    people = new People(requests, trust, revocations, newDevices);
     exchange = new Exchange(this);
     poll = new Wakeup(steps, this::pollSharedStore);
   }
@@ -84,6 +90,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
     time.load();
     revocations.load();
     listeners.load(wallMillis());
+    newDevices.tell();
     boolean copied = store.claimIfCopied();
     store.withPendingSends().forEach(id -> room(id).outbox.adopt());
     if (copied) {
@@ -169,7 +176,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
     catchingUp = true;
     pacer.resetAll();
     requests.onConnected();
-    people.lookUp(Set.of(), _ -> {});
+    people.onConnected(user());
     touchRooms(_ -> true).forEach(room -> room.outbox.repeat());
     sync.onConnected();
     awaitingCluster.forEach(Runnable::run);
@@ -207,6 +214,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
       case REJECTED ->
           room(frame.getRejected().getConversation()).outbox.onRejected(frame.getRejected());
       case HEADS -> onHeads(frame.getHeads(), frame.getRequest());
+      case DIRECTORY -> people.certified(frame.getDirectory());
       case RETRY -> onRetry(frame.getRetry().getSlot());
       case RESYNC -> sync.onResync(frame.getResync().getSlotsList());
       case WELCOME -> sync.onClusterChanged();
@@ -252,6 +260,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
 
   @Override
   public void beforeCommit() {
+    people.advance();
     do {
       for (Room room = touched.poll(); room != null; room = touched.poll()) {
         if (!room.advance()) {
@@ -292,7 +301,8 @@ final class Engine implements Steps.Hooks, Uplink.Events {
 
   @Override
   public void onFailure() {
-    release("the device has stopped");
+    release(steps.ending().map(ChainmailException::getMessage).orElseThrow());
+    listeners.tell(DeviceListener::onStopped);
   }
 
   /** On the device's thread, outside any step. */

@@ -44,6 +44,7 @@ final class Line implements FrameHandler {
 
   private boolean readWholeFrame;
   private boolean closed;
+  private boolean revoked;
 
   Line(HostAndPort address, Steps steps, Events events) {
     this.address = address;
@@ -63,7 +64,9 @@ final class Line implements FrameHandler {
     var _ =
         dialling.exceptionally(
             failure -> {
-              report(String.valueOf(Throwables.getRootCause(failure).getMessage()));
+              Throwable cause = Throwables.getRootCause(failure);
+              noteIfRevoked(cause);
+              report(String.valueOf(cause.getMessage()));
               return null;
             });
   }
@@ -166,7 +169,17 @@ final class Line implements FrameHandler {
 
   @Override
   public void onClose(Disconnect why) {
+    noteIfRevoked(why);
     report(address + ": " + why.detail());
+  }
+
+  private void noteIfRevoked(Throwable why) {
+    revoked = why instanceof Disconnect it && it.reason() == Disconnect.Reason.REVOKED;
+  }
+
+  /** Whether the node ended it, saying that this device is revoked. */
+  boolean isRevoked() {
+    return revoked;
   }
 
   private void report(String why) {

@@ -1,5 +1,6 @@
 package org.chainmail.client.engine;
 
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -11,27 +12,42 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.Summary;
+import org.chainmail.client.Trouble;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.heads.Heads;
+import org.chainmail.client.people.Colleagues;
+import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.StoreFailure;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.wire.directory.OwnAccount;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +60,7 @@ public final class LocalDevice implements Device {
 
   private final Engine engine;
   private final Steps steps;
+  private final Supplier<Colleagues> colleagues = Suppliers.memoize(this::newColleagues);
   private final AtomicBoolean closing = new AtomicBoolean();
   private volatile boolean suspended = true;
 
@@ -64,6 +81,19 @@ public final class LocalDevice implements Device {
   @Override
   public boolean isOnline() {
     return connectionProblem().isEmpty();
+  }
+
+  @Override
+  public Optional<Trouble> trouble() {
+    Optional<ChainmailException> ending = steps.ending();
+    if (ending.isPresent()) {
+      boolean full =
+          ending.get().getCause() instanceof StoreFailure failure
+              && failure.kind() == StoreFailure.Kind.DISK_FULL;
+      return Optional.of(full ? Trouble.DISK_FULL : Trouble.STOPPED);
+    }
+    return connectionProblem()
+        .map(_ -> engine.uplink.isRevoked() ? Trouble.REVOKED : Trouble.NO_CONNECTION);
   }
 
   @Override
@@ -155,13 +185,80 @@ public final class LocalDevice implements Device {
   }
 
   @Override
-  public CompletableFuture<List<Certificate>> searchUsers(String text, int limit) {
+  public Colleagues colleagues() {
+    return colleagues.get();
+  }
+
+  private Colleagues newColleagues() {
+    LocalColleagues made =
+        new LocalColleagues(
+            user(),
+            engine.people,
+            engine.store,
+            this::askDirectory,
+            Steps::nowMillis,
+            () -> engine.listeners.tell(DeviceListener::onPeopleChanged));
+    steps.submit(made::load);
+    return made;
+  }
+
+  private <T> CompletableFuture<T> askDirectory(
+      DeviceFrame.Builder request, Function<Directory, T> read) {
     return Errands.run(
         engine,
         Requests.NO_SLOT,
-        People.search(text, limit),
+        request,
         RelayFrame.KindCase.DIRECTORY,
-        reply -> Optional.of(engine.people.certified(reply.getDirectory())));
+        reply -> {
+          try {
+            return Optional.of(read.apply(reply.getDirectory()));
+          } catch (MalformedException e) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Notice>> notices() {
+    return steps.call(() -> Notices.in(engine.store));
+  }
+
+  @Override
+  public CompletableFuture<Void> dismissNotice(String id) {
+    return steps.perform(() -> Notices.dismiss(engine.store, id));
+  }
+
+  @Override
+  public CompletableFuture<List<OwnDevice>> ownDevices() {
+    return account()
+        .thenCompose(OwnAccount::devices)
+        .thenApply(all -> all.stream().map(OwnDevice::of).toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> revoke(Hash device) {
+    return account().thenCompose(account -> account.revoke(device));
+  }
+
+  private CompletableFuture<OwnAccount> account() {
+    Setup setup = engine.setup;
+    return steps.promise(
+        result ->
+            engine.whenClusterKnown(
+                () ->
+                    steps.complete(
+                        result,
+                        new OwnAccount(
+                            engine.signer,
+                            setup.credentials().anchor(),
+                            engine.nodes.authority(),
+                            steps.loop(),
+                            setup.route()))));
+  }
+
+  @Override
+  public CompletableFuture<List<Certificate>> searchUsers(String text, int limit) {
+    return askDirectory(People.search(text, limit), engine.people::certified);
   }
 
   @Override

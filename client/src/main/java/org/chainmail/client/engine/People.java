@@ -1,17 +1,25 @@
 package org.chainmail.client.engine;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.chainmail.client.people.Person;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Card;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Lookup;
@@ -23,8 +31,16 @@ final class People {
   private final Requests requests;
   private final Trust trust;
   private final Revocations revocations;
+  private final NewDevices newDevices;
 
-  People(Requests requests, Trust trust, Revocations revocations) {
+  /** Those who were last found to be on the staff, without a device. */
+  private final Set<UserId> awaited = new HashSet<>(0);
+
+  private Consumer<UserId> onRevoked = _ -> {};
+  private long revocationsSeen;
+
+  People(Requests requests, Trust trust, Revocations revocations, NewDevices newDevices) {
+    this.newDevices = newDevices;
     this.requests = requests;
     this.trust = trust;
     this.revocations = revocations;
@@ -32,6 +48,39 @@ final class People {
 
   static DeviceFrame.Builder search(String text, int limit) {
     return DeviceFrame.newBuilder().setSearch(Search.newBuilder().setText(text).setLimit(limit));
+  }
+
+  /** Asks for no revocations. */
+  static DeviceFrame.Builder lookup(Collection<UserId> users, Lookup.Detail detail) {
+    Lookup.Builder lookup =
+        Lookup.newBuilder().setDetail(detail).setRevocationsFrom(Long.MAX_VALUE);
+    users.forEach(user -> lookup.addUsers(user.name()));
+    return DeviceFrame.newBuilder().setLookup(lookup);
+  }
+
+  /** Whether the last {@link #lookUp} of a user found them listed, but not enrolled. */
+  boolean isAwaited(UserId user) {
+    return awaited.contains(user);
+  }
+
+  void onRevoked(Consumer<UserId> listener) {
+    onRevoked = listener;
+  }
+
+  void onConnected(UserId self) {
+    lookUp(
+        Set.of(self),
+        found -> found.ifPresent(own -> newDevices.onListed(own, revocations.since(0))));
+  }
+
+  /** Acts on the revocations that have been learned since the last call. */
+  void advance() {
+    if (revocationsSeen < revocations.size()) {
+      List<Revocation> learned = revocations.since(revocationsSeen);
+      revocationsSeen = revocations.size();
+      newDevices.onRevoked(learned);
+      learned.forEach(revocation -> onRevoked.accept(revocation.subject()));
+    }
   }
 
   /** Brings the revocations up to date, and gives the users' devices, or nothing on a refusal. */
@@ -60,15 +109,63 @@ final class People {
     if (revocations.nextWanted() > Math.max(from, revocations.size())) {
       lookUp(Set.of(), _ -> {}); // The rest of a long list.
     }
+    awaited.removeAll(users);
+    directory.getCardsList().stream()
+        .flatMap(card -> listing(card).stream())
+        .filter(listing -> !listing.left() && users.contains(listing.user()))
+        .forEach(listing -> awaited.add(listing.user()));
     return Optional.of(
         certified(directory).stream().filter(device -> users.contains(device.subject())).toList());
   }
 
   List<Certificate> certified(Directory directory) {
-    return Bulk.stream(directory.getCertificatesList())
-        .map(this::device)
-        .flatMap(Optional::stream)
-        .toList();
+    List<Certificate> devices =
+        Bulk.stream(directory.getCertificatesList())
+            .map(this::device)
+            .flatMap(Optional::stream)
+            .toList();
+    devices.forEach(newDevices::onSeen);
+    return devices;
+  }
+
+  /** The users on the cards. That one has no device, or has a namesake, is the relay's word. */
+  List<AddressBook.Known> described(Directory directory) {
+    Map<String, Certificate> devices = new HashMap<>();
+    certified(directory).forEach(device -> devices.put(device.subject().name(), device));
+    List<AddressBook.Known> people = new ArrayList<>();
+    for (Card card : directory.getCardsList()) {
+      Optional<Certificate> device = Optional.ofNullable(devices.get(card.getUser()));
+      Optional<Listing> listing = listing(card);
+      Person.Reach reach =
+          device.isPresent()
+              ? Person.Reach.DEVICE
+              : listing.filter(Listing::left).isPresent()
+                  ? Person.Reach.LEFT
+                  : Person.Reach.NO_DEVICE;
+      Person person =
+          new Person(
+              new UserId(card.getUser()),
+              listing
+                  .map(Listing::name)
+                  .or(() -> device.map(it -> it.claims().displayName()))
+                  .orElse(""),
+              listing.map(Listing::department).orElse(""),
+              card.getHasNamesake(),
+              reach);
+      people.add(new AddressBook.Known(person, listing.map(Listing::serial).orElse(0L)));
+    }
+    return people;
+  }
+
+  private Optional<Listing> listing(Card card) {
+    try {
+      return Optional.of(card.getListing())
+          .filter(encoded -> !encoded.isEmpty())
+          .map(encoded -> Listing.decode(encoded.toByteArray()))
+          .filter(it -> it.user().name().equals(card.getUser()) && it.isAuthentic(trust));
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
   }
 
   /** Empty unless the bytes are the certificate of a device that is not known to be revoked. */

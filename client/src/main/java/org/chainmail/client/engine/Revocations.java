@@ -48,6 +48,10 @@ final class Revocations {
     return list.size();
   }
 
+  List<Revocation> since(long position) {
+    return List.copyOf(list.subList((int) position, list.size()));
+  }
+
   Set<Hash> certificates() {
     return Set.copyOf(certificates);
   }

@@ -70,7 +70,7 @@ final class Sealer {
     Set<UserId> wanted =
         closes || before.members().isEmpty() ? run.access().members().keySet() : check.concerned();
     List<Certificate> devices = wanted.isEmpty() ? List.of() : rekeyer.devicesOf(wanted);
-    if (devices == null || !passes(send, check.objection(devices))) {
+    if (devices == null || !passes(send, check.objection(devices, room.engine.people::isAwaited))) {
       run.entries.clear();
       return;
     }

@@ -3,6 +3,7 @@ package org.chainmail.client.engine;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.chainmail.client.Refusal;
 import org.chainmail.protocol.Access;
@@ -18,10 +19,10 @@ record SeatCheck(UserId self, Access before, Control control, Access after) {
     return stepsDown() ? after.members().keySet() : newcomers();
   }
 
-  @Nullable Refusal objection(List<Certificate> devices) {
+  @Nullable Refusal objection(List<Certificate> devices, Predicate<UserId> isOnStaffList) {
     Set<UserId> enrolled = devices.stream().map(Certificate::subject).collect(Collectors.toSet());
     // Whoever later enrolled under a mistyped name would read everything.
-    if (!enrolled.containsAll(newcomers())) {
+    if (!newcomers().stream().allMatch(isOnStaffList.or(enrolled::contains))) {
       return Refusal.UNKNOWN_USER;
     }
     Set<UserId> remaining = Sets.intersection(after.members().keySet(), enrolled);

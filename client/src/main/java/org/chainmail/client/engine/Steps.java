@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,11 @@ final class Steps {
 
   boolean hasEnded() {
     return ended != null;
+  }
+
+  /** Why the device has ended, if it has. From any thread. */
+  Optional<ChainmailException> ending() {
+    return Optional.ofNullable(ended);
   }
 
   /** From any thread. */

@@ -22,6 +22,7 @@ final class Summaries {
         room.id,
         view.keyring().title(),
         view.access().members(),
+        Partners.in(view, room.engine.user(), room.engine.store),
         view.head(),
         Optional.ofNullable(view.receipt()),
         view.shown(),

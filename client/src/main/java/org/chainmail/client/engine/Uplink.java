@@ -80,6 +80,7 @@ final class Uplink implements Line.Events {
   private boolean seamless;
   private long restUntilMillis = Steps.nowMillis();
   private volatile @Nullable String problem = "not connected yet";
+  private volatile boolean revoked;
 
   Uplink(Setup setup, Steps steps, Nodes nodes, Events events) {
     this.setup = setup;
@@ -96,6 +97,11 @@ final class Uplink implements Line.Events {
   /** Empty while online. Thread-safe. */
   Optional<String> problem() {
     return Optional.ofNullable(problem);
+  }
+
+  /** Whether a node has said so since the last connection. Thread-safe. */
+  boolean isRevoked() {
+    return revoked;
   }
 
   boolean isOnline() {
@@ -279,6 +285,7 @@ final class Uplink implements Line.Events {
     active = line;
     lastUsed = line.address;
     problem = null;
+    revoked = false;
     liveness.onConnected(now - line.dialledAtMillis, now);
     ping(now);
     events.onConnected();
@@ -287,6 +294,7 @@ final class Uplink implements Line.Events {
   @Override
   public void onClosed(Line line, String why) {
     LOG.debug("Connection ended: {}", why);
+    revoked |= line.isRevoked();
     dialling.remove(line);
     if (line.equals(active)) {
       if (Steps.nowMillis() - line.dialledAtMillis > STEADY_MILLIS) {

@@ -1,5 +1,6 @@
 package org.chainmail.client.store;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -11,9 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.chainmail.client.ChainmailException;
 import org.chainmail.protocol.MalformedException;
 import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
 
 /** One SQLite connection with its statements prepared once, and errors that name the file. */
 final class Database implements AutoCloseable {
@@ -21,6 +22,8 @@ final class Database implements AutoCloseable {
 
   /** Send ids are random, so a feed touches all of their index. */
   private static final int CACHE_KIB = 16 * 1024;
+
+  private static final long NEXT_TO_NO_BYTES = 64 * 1024;
 
   interface Row<T> {
     T read(ResultSet row) throws SQLException;
@@ -95,8 +98,23 @@ final class Database implements AutoCloseable {
     return statement;
   }
 
-  private ChainmailException failure(Exception cause) {
-    return new ChainmailException("cannot use " + file + ": " + cause.getMessage(), cause);
+  private StoreFailure failure(Exception cause) {
+    // The extended codes keep the plain one in their low byte.
+    int code = cause instanceof SQLException refused ? refused.getErrorCode() & 0xff : 0;
+    if (code == SQLiteErrorCode.SQLITE_CORRUPT.code || code == SQLiteErrorCode.SQLITE_NOTADB.code) {
+      return new StoreFailure(StoreFailure.Kind.DAMAGED, file + " is damaged", cause);
+    }
+    if (code == SQLiteErrorCode.SQLITE_FULL.code || (code != 0 && isDiskFull())) {
+      String why = "cannot write " + file + ", because its disk is full";
+      return new StoreFailure(StoreFailure.Kind.DISK_FULL, why, cause);
+    }
+    String why = "cannot use " + file + ": " + cause.getMessage();
+    return new StoreFailure(StoreFailure.Kind.OTHER, why, cause);
+  }
+
+  /** SQLite reports a failure to grow its index of the log, or to sync, as any other I/O error. */
+  private boolean isDiskFull() {
+    return Files.exists(file) && file.toFile().getUsableSpace() < NEXT_TO_NO_BYTES;
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import org.chainmail.client.Conversation;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
@@ -121,10 +120,7 @@ class MishapsTest extends LyingRelayTest {
   void aMessageThatNeedsANewKeyWaitsForACurrentListOfRevokedDevices() throws IOException {
     nurse.restart(
         it -> it.clock(() -> Instant.now().plus(RevocationHead.LIFETIME.multipliedBy(2))));
-    Conversation doctors = doctor.device().conversation(ward);
-    awaitSaved(
-        doctors.changeMembers(List.of(), List.of(new Control.Seat(nurse.device().user(), true))));
-    awaitSaved(doctors.leave());
+    awaitSaved(doctor.device().conversation(ward).leave());
     Tab priya = browse(nurse).open("Ward 7");
     assertThat(priya.find(".notice").last()).containsText("left");
 

@@ -22,6 +22,7 @@ import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.relay.Card;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.Search;
@@ -116,7 +117,7 @@ public final class Roster {
           staff
               .find(user)
               .map(member -> describe(member, request.getDetail()))
-              .orElse(Directory.getDefaultInstance());
+              .orElseGet(() -> unknown(user));
       bytes += found.getSerializedSize();
       if (bytes > Limits.FRAME_BYTES - 64) {
         throw new MalformedException("the answer would not fit in a frame: look up fewer users");
@@ -132,6 +133,10 @@ public final class Roster {
     Directory.Builder reply = Directory.newBuilder();
     staff.search(request, limit).forEach(it -> reply.mergeFrom(describe(it, Lookup.Detail.CARDS)));
     return reply.build();
+  }
+
+  private static Directory unknown(String user) {
+    return Directory.newBuilder().addCards(Card.newBuilder().setUser(user)).build();
   }
 
   private Directory describe(Staff.Member member, Lookup.Detail detail) {

@@ -1,0 +1,15 @@
+package org.chainmail.client;
+
+/**
+ * Something about this device or its user that the user must be told. It stays until dismissed.
+ *
+ * @param text whole sentences
+ */
+public record Notice(String id, Kind kind, String text, long atMillis) {
+  public enum Kind {
+    /** Another device was enrolled in the user's name. The id is that of its certificate. */
+    NEW_DEVICE,
+    /** The device's store was damaged, and has been set aside for a new one. */
+    REBUILT
+  }
+}

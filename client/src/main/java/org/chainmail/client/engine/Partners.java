@@ -1,0 +1,34 @@
+package org.chainmail.client.engine;
+
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.View;
+import org.chainmail.protocol.UserId;
+
+/** Tells a one-to-one chat from a group. */
+final class Partners {
+  private Partners() {}
+
+  /** The other user, if it has no title and nobody but the two has ever been a member. */
+  static Optional<UserId> in(View view, UserId self, DeviceStore store) {
+    Set<UserId> members = view.access().members().keySet();
+    // Without a key there is no knowing the title. Without the beginning, none who has left.
+    if (view.keyring().keys().isEmpty()
+        || !view.keyring().title().isEmpty()
+        || members.size() > 2
+        || (members.size() < 2 && view.origin().oldest() > 0)) {
+      return Optional.empty();
+    }
+    Set<UserId> everyone = new HashSet<>(members);
+    for (long index : store.rosterIndexes(view.id())) {
+      store
+          .entries(view.id(), index, index)
+          .forEach(stored -> everyone.addAll(Seats.usersAddedBy(Seats.controlOf(stored.entry()))));
+    }
+    return everyone.remove(self) && everyone.size() == 1
+        ? everyone.stream().findAny()
+        : Optional.empty();
+  }
+}

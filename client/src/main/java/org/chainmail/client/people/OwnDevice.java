@@ -1,0 +1,26 @@
+package org.chainmail.client.people;
+
+import org.chainmail.client.content.Legible;
+import org.chainmail.protocol.Hash;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.DeviceRecord;
+
+/**
+ * One of the user's unrevoked devices. A time is 0 if it is not known.
+ *
+ * @param lastUsedAtMillis to within an hour, by the relay's word
+ */
+public record OwnDevice(Hash id, String label, long enrolledAtMillis, long lastUsedAtMillis) {
+  public static OwnDevice of(DeviceRecord record) {
+    return new OwnDevice(
+        Protos.hash(record.getId()),
+        Legible.line(record.getLabel()),
+        record.getEnrolledMs(),
+        record.getLastUsedMs());
+  }
+
+  /** Enough of a device's id to tell it from the user's others. */
+  public static String fingerprint(Hash id) {
+    return id.toString().substring(0, 16);
+  }
+}

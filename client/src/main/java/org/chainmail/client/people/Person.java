@@ -1,0 +1,50 @@
+package org.chainmail.client.people;
+
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.chainmail.client.content.Legible;
+import org.chainmail.protocol.UserId;
+
+/**
+ * A user as colleagues know them. Show {@link #label}, since two people may have one name.
+ *
+ * @param name the login, until the name is known
+ */
+public record Person(
+    UserId user, String name, String department, boolean hasNamesake, Reach reach) {
+
+  public enum Reach {
+    DEVICE,
+    /** They can read what was sent to them once they enrol one, if they ever do. */
+    NO_DEVICE,
+    LEFT
+  }
+
+  public Person {
+    name = Legible.line(name).isEmpty() ? user.name() : Legible.line(name);
+    department = Legible.line(department);
+  }
+
+  /** The name, and in brackets whatever tells them from a namesake, or that they get nothing. */
+  public String label() {
+    return named(
+        switch (reach) {
+          case DEVICE -> "";
+          case NO_DEVICE -> "no device";
+          case LEFT -> "has left";
+        });
+  }
+
+  /** For a sentence that itself says what they can receive. */
+  public String distinctName() {
+    return named("");
+  }
+
+  private String named(String remark) {
+    String brackets =
+        (hasNamesake ? Stream.of(department, user.name(), remark) : Stream.of(remark))
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining(", "));
+    return brackets.isEmpty() ? name : name + " (" + brackets + ")";
+  }
+}

@@ -53,6 +53,11 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <!-- The source of a message that has been removed would otherwise break the build. -->
+          <incrementalCompilation>false</incrementalCompilation>
+          <cleanOutputDirectories>true</cleanOutputDirectories>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -1,7 +1,6 @@
 package org.chainmail.lab.bench;
 
 import com.google.common.primitives.ImmutableLongArray;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +12,6 @@ import org.chainmail.lab.bench.control.Fates.Standing;
 import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Latencies;
 import org.chainmail.lab.bench.control.Outcomes;
-import org.chainmail.lab.bench.control.Replacement;
 import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.workload.Workload;
 
@@ -32,7 +30,7 @@ final class SendBook {
 
   private final Workload workload;
   private final List<Outcomes> outcomes;
-  private final List<Replacement> replacements = new ArrayList<>();
+  private final Fates forAll;
   private final int[] workers;
   private final int[] positions;
   private final int[] slowestMicros;
@@ -47,9 +45,11 @@ final class SendBook {
     slowestMicros = new int[sends];
     Arrays.fill(workers, -1);
     Arrays.fill(slowestMicros, Latencies.NONE);
+    Fates.Builder changes = Fates.newBuilder();
     for (int worker = 0; worker < outcomes.size(); worker++) {
       Outcomes own = outcomes.get(worker);
-      replacements.addAll(own.getFates().getReplacementsList());
+      changes.addAllLandings(own.getFates().getLandingsList());
+      changes.addAllEpochs(own.getFates().getEpochsList());
       for (int i = 0; i < own.getNumberCount(); i++) {
         int number = own.getNumber(i);
         if (number >= sends || workers[number] >= 0) {
@@ -60,10 +60,11 @@ final class SendBook {
         positions[number] = i;
       }
     }
+    forAll = changes.build();
   }
 
   Fates fatesFor(int worker) {
-    Fates.Builder fates = Fates.newBuilder().addAllReplacements(replacements);
+    Fates.Builder fates = forAll.toBuilder();
     Outcomes asker = outcomes.get(worker);
     for (int i = 0; i < asker.getAddressedHereCount(); i++) {
       int number = asker.getAddressedHere(i);

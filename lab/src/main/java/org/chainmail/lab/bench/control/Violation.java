@@ -9,7 +9,7 @@ public enum Violation {
   DUPLICATES,
   ORDER_DISAGREEMENTS,
   FALSE_ALARMS,
-  /** A removed member's device holds the key of an epoch that opened after the removal. */
+  /** A non-member's device read a message, or holds a key, from after its user was removed. */
   READ_AFTER_REMOVAL,
   /** A message that was shown with other bytes than were sent, or could not be decrypted. */
   WRONG_CONTENT,

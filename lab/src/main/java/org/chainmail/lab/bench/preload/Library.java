@@ -115,6 +115,11 @@ public final class Library {
         : Math.min(workload.unread(), run.population().history(conversation));
   }
 
+  /** How many entries a conversation has at time 0. */
+  public long preloadedEntries(int conversation) {
+    return genesis.entries(conversation);
+  }
+
   int readMessages(int conversation) {
     return run.population().history(conversation) - unreadMessages(conversation);
   }

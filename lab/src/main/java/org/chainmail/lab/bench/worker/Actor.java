@@ -13,6 +13,7 @@ import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceHost;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Send;
@@ -190,6 +191,11 @@ final class Actor implements DeviceListener {
       }
       case HOSTILE_MEMBER -> {}
     }
+  }
+
+  @Override
+  public void onMembershipChange(MembershipChange change) {
+    stage.landings.noteShown(change, stage.clock.nowMicros());
   }
 
   @Override

@@ -10,13 +10,11 @@ import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.lab.workload.Workload;
 
-/** When this worker's devices are online, and its users members, by the schedule. */
+/** When this worker's devices are online, and which changes name each user, by the schedule. */
 final class Attendance {
   static final long FOREVER = Long.MAX_VALUE;
 
   private record Absence(long fromMicros, long untilMicros) {}
-
-  private record Seat(int conversation, int user) {}
 
   private final Population population;
   private final Map<Integer, Event.Join> joins = new HashMap<>();
@@ -29,7 +27,7 @@ final class Attendance {
     this.population = population;
   }
 
-  /** Takes events in order: those of this worker's devices, and changes that name its users. */
+  /** Takes events in order: those of this worker's devices, and every change of members. */
   void note(Event event) {
     switch (event) {
       case Event.Drop drop -> leave(drop.device(), drop.atMicros());
@@ -90,22 +88,6 @@ final class Attendance {
       }
     }
     return FOREVER;
-  }
-
-  /**
-   * When a user who counts as a member at a moment is next removed. Not after that moment if the
-   * change that was to add them is among the excused.
-   */
-  long memberUntil(int conversation, int user, long atMicros, BitSet excusedChanges) {
-    boolean admitted = true;
-    for (Event.Replace change : changes(conversation, user)) {
-      if (change.added() == user && change.atMicros() <= atMicros) {
-        admitted = !excusedChanges.get(change.number());
-      } else if (change.removed() == user && change.atMicros() >= atMicros) {
-        return admitted ? change.atMicros() : Long.MIN_VALUE;
-      }
-    }
-    return admitted ? FOREVER : Long.MIN_VALUE;
   }
 
   /** The changes that remove or add a user, in order. */

@@ -1,6 +1,8 @@
 package org.chainmail.lab.bench.worker;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
@@ -60,6 +62,7 @@ final class Fleet {
   private final List<Lane> lanes;
   private final List<Lane> lonerLanes;
   private final Map<Integer, Actor> actors = new LinkedHashMap<>();
+  private final ListMultimap<Integer, Actor> actorsByUser = ArrayListMultimap.create();
   private final Map<Integer, Lane> laneOfUser = new HashMap<>();
   private final List<Actor> online = new ArrayList<>();
   private final AtomicInteger connected = new AtomicInteger();
@@ -119,6 +122,7 @@ final class Fleet {
             : laneOf(stage.script.attendance().owner(device));
     Actor actor = new Actor(device, stage, lane, store);
     actors.put(device, actor);
+    actorsByUser.put(stage.script.attendance().owner(device), actor);
     return actor;
   }
 
@@ -139,6 +143,10 @@ final class Fleet {
 
   Actor actor(int device) {
     return Objects.requireNonNull(actors.get(device));
+  }
+
+  List<Actor> actorsOf(int user) {
+    return actorsByUser.get(user);
   }
 
   Collection<Actor> actors() {

@@ -1,7 +1,6 @@
 package org.chainmail.lab.bench.worker;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +14,10 @@ import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.workload.Workload;
 
-/** Turns a worker's ledger into samples and violations, once the fate of each send is known. */
+/**
+ * Turns a worker's ledger into samples and violations, once the fate of each send is known. The
+ * chain says who is owed a message and who must not read it. The schedule says who is timed.
+ */
 final class Judge {
   /** One return of a device, and how long it took to have all that was saved before it. */
   static final class CatchUp {
@@ -33,7 +35,7 @@ final class Judge {
   private final Attendance attendance;
   private final Fates fates;
   private final long stopMicros;
-  private final BitSet excusedChanges = new BitSet();
+  private final Memberships memberships;
 
   /** {@code fates} has one item for each message of the ledger. */
   Judge(Workload workload, Script script, Fates fates, long stopMicros) {
@@ -42,7 +44,7 @@ final class Judge {
     this.attendance = script.attendance();
     this.fates = fates;
     this.stopMicros = stopMicros;
-    fates.getReplacementsList().forEach(r -> excusedChanges.set(r.getNumber(), r.getExcused()));
+    this.memberships = new Memberships(script, fates.getLandingsList());
   }
 
   /** Records delivery samples, and each message's slowest. */
@@ -78,21 +80,38 @@ final class Judge {
   /** There is one only if the device was an online member from the send until it had it. */
   private int sample(int message, int slot) {
     Standing standing = fates.getStanding(message);
-    if (standing == Standing.SENDER_DROPPED || standing == Standing.NOT_A_MEMBER) {
+    if (standing == Standing.SENDER_DROPPED
+        || standing == Standing.NOT_A_MEMBER
+        || !isRecipient(message, slot)) {
       return Latencies.NONE;
     }
     long at = ledger.atMicros(message);
     int took = ledger.tookMicros(slot);
     long waitedUntil = took == Latencies.INFINITE ? Math.max(at, stopMicros) : at + took;
     long recipientUntil =
-        Math.min(attendance.onlineUntil(ledger.device(slot), at), memberUntil(message, slot));
+        Math.min(attendance.onlineUntil(ledger.device(slot), at), removedMicros(message, slot));
     return waitedUntil < recipientUntil ? took : Latencies.NONE;
   }
 
-  private long memberUntil(int message, int slot) {
-    int user = attendance.owner(ledger.device(slot));
-    return attendance.memberUntil(
-        ledger.conversation(message), user, ledger.atMicros(message), excusedChanges);
+  /** Whoever is added too late for a message may still be shown it, and has then waited for it. */
+  private boolean isRecipient(int message, int slot) {
+    return ledger.isScheduled(slot)
+        && (isMember(message, slot)
+            || (ledger.turn(slot) != 0
+                && memberships.isAdmittedAfter(
+                    seat(message, slot), indexOf(message), ledger.atMicros(message))));
+  }
+
+  private boolean isMember(int message, int slot) {
+    return memberships.isMemberAt(seat(message, slot), indexOf(message));
+  }
+
+  private long removedMicros(int message, int slot) {
+    return memberships.removedMicros(seat(message, slot), indexOf(message));
+  }
+
+  private Seat seat(int message, int slot) {
+    return new Seat(ledger.conversation(message), attendance.owner(ledger.device(slot)));
   }
 
   /** A device's word that it has caught up is checked against what it had been shown by then. */
@@ -121,7 +140,8 @@ final class Judge {
     int saved = fates.getSavedMicros(message);
     if (saved == Latencies.NONE
         || at + saved > catchUp.atMicros
-        || memberUntil(message, slot) <= stopMicros) {
+        || !isMember(message, slot)
+        || removedMicros(message, slot) != Attendance.FOREVER) {
       return 0;
     }
     int took = ledger.tookMicros(slot);
@@ -176,9 +196,33 @@ final class Judge {
 
   /** A joiner may start after messages that came while it was not yet online. */
   private boolean isOwed(int message, int slot) {
-    return memberUntil(message, slot) > stopMicros
+    return isMember(message, slot)
         && !ledger.wasLocked(ledger.device(slot), placeOf(message))
         && !attendance.isJoining(ledger.device(slot), ledger.atMicros(message));
+  }
+
+  /** Whoever is added may read all history, but not before someone has set out to add them. */
+  void checkReaders(Findings findings) {
+    for (int message = 0; message < ledger.messages(); message++) {
+      for (int slot = ledger.firstSlot(message); slot < ledger.firstSlot(message + 1); slot++) {
+        if (ledger.turn(slot) != 0
+            && !isMember(message, slot)
+            && !memberships.isAdmittedAfter(
+                seat(message, slot),
+                indexOf(message),
+                ledger.atMicros(message) + ledger.tookMicros(slot))) {
+          findings.add(
+              Violation.READ_AFTER_REMOVAL,
+              "device " + ledger.device(slot) + " of a non-member read " + describe(message));
+        }
+      }
+    }
+  }
+
+  /** A message that has not landed can only do so after all that has. */
+  private long indexOf(int message) {
+    long place = placeOf(message);
+    return place == Place.UNKNOWN ? Memberships.END : Place.index(place);
   }
 
   private long placeOf(int message) {

@@ -2,10 +2,12 @@ package org.chainmail.lab.bench.worker;
 
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.chainmail.lab.bench.control.Latencies;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.workload.Event;
@@ -25,6 +27,7 @@ final class Ledger {
   private final int[] kinds;
   private final int[] firstSlots;
   private final int[] devices;
+  private final BitSet unscheduled;
   private final long[] places;
 
   /** 0, or how many messages the device had been shown, then the microseconds that it took. */
@@ -42,9 +45,19 @@ final class Ledger {
     private final ImmutableIntArray.Builder kinds = ImmutableIntArray.builder();
     private final ImmutableIntArray.Builder firstSlots = ImmutableIntArray.builder().add(0);
     private final ImmutableIntArray.Builder devices = ImmutableIntArray.builder();
+    private final BitSet unscheduled = new BitSet();
     private int slots;
 
-    void add(Event.Send send, int[] sortedDevices) {
+    /**
+     * @param recipients the devices of those who are members by the schedule
+     * @param others those of users who may be members by the chain
+     */
+    void add(Event.Send send, int[] recipients, int[] others) {
+      int[] sortedDevices = Ints.concat(recipients, others);
+      Arrays.sort(sortedDevices);
+      for (int other : others) {
+        unscheduled.set(slots + Arrays.binarySearch(sortedDevices, other));
+      }
       numbers.add(send.number());
       times.add(send.atMicros());
       conversations.add(send.conversation());
@@ -62,6 +75,7 @@ final class Ledger {
     kinds = built.kinds.build().toArray();
     firstSlots = built.firstSlots.build().toArray();
     devices = built.devices.build().toArray();
+    unscheduled = built.unscheduled;
     places = new long[numbers.length];
     arrivals = new long[devices.length];
   }
@@ -99,20 +113,25 @@ final class Ledger {
     return locked.contains(new Locked(device, place));
   }
 
-  /** A device that is still a recipient and has not been shown the message, or -1. */
-  int awaitedBy(int message, Attendance attendance, long nowMicros) {
-    long at = times[message];
+  /**
+   * A device that is still online and has not been shown the message, and is expected to, or -1.
+   */
+  int awaitedBy(int message, Attendance attendance, Predicate<Seat> expected, long nowMicros) {
     for (int slot = firstSlots[message]; slot < firstSlots[message + 1]; slot++) {
       int device = devices[slot];
       if (turn(slot) == 0
-          && attendance.onlineUntil(device, at) > nowMicros
-          && attendance.memberUntil(
-                  conversations[message], attendance.owner(device), at, new BitSet())
-              > nowMicros) {
+          && isScheduled(slot)
+          && attendance.onlineUntil(device, times[message]) > nowMicros
+          && expected.test(new Seat(conversations[message], attendance.owner(device)))) {
         return device;
       }
     }
     return -1;
+  }
+
+  /** Whether the schedule counts the slot's device as a member's. */
+  boolean isScheduled(int slot) {
+    return !unscheduled.get(slot);
   }
 
   int messages() {

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.chainmail.lab.bench.control.Fates;
 import org.chainmail.lab.bench.control.Figures;
@@ -73,9 +74,12 @@ final class Performance {
   private boolean isDelivered() {
     Ledger ledger = stage.script.ledger();
     long now = stage.clock.nowMicros();
+    // An addition that this worker has not seen may yet land, so its user is waited for.
+    Memberships known = new Memberships(stage.script, stage.landings.known());
+    Predicate<Seat> expected = seat -> known.removedForGoodAt(seat).isEmpty();
     for (; deliveredBefore < ledger.messages(); deliveredBefore++) {
       if (ledger.atMicros(deliveredBefore) < stage.run.workload().endMicros()
-          && ledger.awaitedBy(deliveredBefore, stage.script.attendance(), now) >= 0) {
+          && ledger.awaitedBy(deliveredBefore, stage.script.attendance(), expected, now) >= 0) {
         return false;
       }
     }
@@ -111,11 +115,13 @@ final class Performance {
     judge.timeDeliveries(figures, tally);
     judge.timeCatchUps(catchUps(), figures);
     judge.checkOrder(stage.findings);
+    judge.checkReaders(stage.findings);
+    replacements.checkLandings(fates.getLandingsList());
     joins.writeTo(figures);
     players.values().forEach(player -> player.addLatenessTo(figures));
     figures.writeTo(tally);
     return tally
-        .setRemovalsChecked(replacements.checkRemoved(fates.getReplacementsList()))
+        .setRemovalsChecked(new Lockouts(stage, fleet, fates).check())
         .setHostileOffers(stage.hostileOffers.sum())
         .setUnsendable(stage.script.unsendable());
   }

@@ -1,37 +1,35 @@
 package org.chainmail.lab.bench.worker;
 
-import com.google.common.collect.Sets;
-import java.util.HashMap;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.chainmail.client.Conversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.store.View;
 import org.chainmail.lab.bench.control.Fates;
 import org.chainmail.lab.bench.control.Figures;
+import org.chainmail.lab.bench.control.Landing;
 import org.chainmail.lab.bench.control.Latencies;
-import org.chainmail.lab.bench.control.Replacement;
+import org.chainmail.lab.bench.control.OpenedEpoch;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.workload.Event;
-import org.chainmail.protocol.Control;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.jspecify.annotations.Nullable;
 
-/** Changes of members: makes this worker's, and checks that its removed users are locked out. */
+/** Makes this worker's changes of members, and checks that each landed no more than once. */
 final class Replacements {
-  private record Result(Outcome outcome, long atMicros, Set<Hash> laterEpochs) {}
+  private record Result(Outcome outcome, long atMicros) {}
 
   private final Stage stage;
   private final Fleet fleet;
   private final List<Event.Replace> own;
   private final Map<Event.Replace, Result> results = new ConcurrentHashMap<>();
+  private final Set<OpenedEpoch> epochs = ConcurrentHashMap.newKeySet();
 
   Replacements(Stage stage, Fleet fleet) {
     this.stage = stage;
@@ -40,31 +38,43 @@ final class Replacements {
   }
 
   void begin(Event.Replace change) {
-    List<UserId> removed = List.of(stage.cast.name(change.removed()));
-    List<Control.Seat> added = List.of(new Control.Seat(stage.cast.name(change.added()), true));
     fleet
         .actor(change.device())
         .with(
             device -> {
-              Conversation conversation =
-                  device.conversation(stage.library.id(change.conversation()));
               var _ =
-                  conversation
-                      .changeMembers(removed, added)
+                  device
+                      .conversation(stage.library.id(change.conversation()))
+                      .changeMembers(
+                          stage.landings.removedBy(change), stage.landings.addedBy(change))
                       .settled()
-                      .thenAccept(
-                          outcome ->
-                              results.put(
-                                  change,
-                                  new Result(
-                                      outcome, stage.clock.nowMicros(), openEpochs(change))));
+                      .thenAccept(outcome -> settle(change, outcome));
             });
   }
 
-  /** A removal closes all epochs, so any that is open once it is saved is a later one. */
-  private Set<Hash> openEpochs(Event.Replace change) {
+  void settle(Event.Replace change, Outcome outcome) {
+    long now = stage.clock.nowMicros();
+    if (outcome instanceof Outcome.Saved saved) {
+      stage.landings.noteSaved(change, saved.index(), now);
+    }
+    noteOpenEpochs(change);
+    results.put(change, new Result(outcome, now));
+  }
+
+  private void noteOpenEpochs(Event.Replace change) {
     View view = fleet.actor(change.device()).store.view(stage.library.id(change.conversation()));
-    return view == null ? Set.of() : view.access().openEpochs().keySet();
+    if (view != null) {
+      view.access()
+          .openEpochs()
+          .forEach(
+              (commitment, index) ->
+                  epochs.add(
+                      OpenedEpoch.newBuilder()
+                          .setConversation(change.conversation())
+                          .setIndex(index)
+                          .setCommitment(Protos.bytes(commitment))
+                          .build()));
+    }
   }
 
   boolean isFinished() {
@@ -74,21 +84,18 @@ final class Replacements {
   /** Call it once the devices are at rest. */
   void writeTo(Fates.Builder fates, Figures figures) {
     for (Event.Replace change : own) {
+      noteOpenEpochs(change);
       Result result = results.get(change);
-      boolean excused = isExcused(change, result);
-      Replacement.Builder replacement =
-          Replacement.newBuilder().setNumber(change.number()).setExcused(excused);
-      int took = Latencies.INFINITE;
-      if (result != null && result.outcome instanceof Outcome.Saved) {
-        took = Latencies.between(change.atMicros(), result.atMicros);
-        Sets.union(result.laterEpochs, openEpochs(change))
-            .forEach(epoch -> replacement.addLaterEpochs(Protos.bytes(epoch)));
-      }
-      fates.addReplacements(replacement);
-      if (!excused && stage.run.workload().isMeasured(change.atMicros())) {
-        figures.get(Figures.MEMBERSHIP).record(took);
+      if (!isExcused(change, result) && stage.run.workload().isMeasured(change.atMicros())) {
+        figures
+            .get(Figures.MEMBERSHIP)
+            .record(
+                result != null && result.outcome instanceof Outcome.Saved
+                    ? Latencies.between(change.atMicros(), result.atMicros)
+                    : Latencies.INFINITE);
       }
     }
+    fates.addAllLandings(stage.landings.known()).addAllEpochs(epochs);
   }
 
   private boolean isExcused(Event.Replace change, @Nullable Result result) {
@@ -102,37 +109,39 @@ final class Replacements {
     return attendance.onlineUntil(change.device(), change.atMicros()) < waitedUntil;
   }
 
-  /** Returns how many removals could be checked. Call it once the devices are at rest. */
-  int checkRemoved(List<Replacement> all) {
-    Map<Integer, Replacement> byNumber = new HashMap<>();
-    all.forEach(replacement -> byNumber.put(replacement.getNumber(), replacement));
-    int checked = 0;
-    for (Event.Replace change : stage.script.removals()) {
-      Replacement replacement = Objects.requireNonNull(byNumber.get(change.number()));
-      // Whoever is added again may read all history, so only a user's last change is checked.
-      Event.Replace last =
-          stage.script.attendance().changes(change.conversation(), change.removed()).getLast();
-      if (last.equals(change)
-          && !replacement.getExcused()
-          && replacement.getLaterEpochsCount() > 0) {
-        checked++;
-        List<Hash> later = Protos.hashes(replacement.getLaterEpochsList());
-        stage
-            .run
-            .population()
-            .devicesOf(change.removed())
-            .forEach(device -> check(device, change, later));
+  /**
+   * Landings excuse devices from messages, so they are checked too: an index holds one change, and
+   * a change stands at one index, or at none if it was refused. Its sender's worker judges each.
+   */
+  void checkLandings(List<Landing> landings) {
+    List<Event.Replace> changes = stage.script.changes();
+    SetMultimap<Integer, Long> indexes = HashMultimap.create();
+    SetMultimap<List<Long>, Integer> standingAt = HashMultimap.create();
+    for (Landing landing : landings) {
+      long conversation = changes.get(landing.getChange()).conversation();
+      indexes.put(landing.getChange(), landing.getIndex());
+      standingAt.put(List.of(conversation, landing.getIndex()), landing.getChange());
+    }
+    Multiset<Integer> allowed = HashMultiset.create();
+    changes.stream()
+        .filter(change -> !wasRefused(change))
+        .forEach(change -> allowed.add(stage.landings.firstLike(change)));
+    for (Event.Replace change : own) {
+      int number = stage.landings.firstLike(change);
+      Set<Long> found = indexes.get(number);
+      long conversation = change.conversation();
+      if (found.size() > allowed.count(number)
+          || found.stream().anyMatch(at -> standingAt.get(List.of(conversation, at)).size() > 1)) {
+        stage.findings.add(
+            Violation.ORDER_DISAGREEMENTS,
+            "change %d of conversation %d cannot be at %s, where it was seen"
+                .formatted(change.number(), conversation, found));
       }
     }
-    return checked;
   }
 
-  private void check(int device, Event.Replace change, List<Hash> laterEpochs) {
-    ConversationId id = stage.library.id(change.conversation());
-    View view = fleet.actor(device).store.view(id);
-    if (view != null && laterEpochs.stream().anyMatch(view.keyring()::has)) {
-      stage.findings.add(
-          Violation.READ_AFTER_REMOVAL, "device " + device + " holds a later key of " + id);
-    }
+  private boolean wasRefused(Event.Replace change) {
+    Result result = results.get(change);
+    return result != null && result.outcome instanceof Outcome.Refused;
   }
 }

@@ -1,10 +1,15 @@
 package org.chainmail.lab.bench.worker;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.chainmail.lab.bench.control.Run;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Population;
@@ -14,14 +19,14 @@ import org.chainmail.lab.workload.Schedule;
  * The part of the schedule that concerns one worker.
  *
  * @param own what its devices do, in order
- * @param removals the changes that remove one of its users
+ * @param changes every worker's changes of members, by number
  * @param used the conversations in which its devices send or receive
  */
 record Script(
     List<Event> own,
     Ledger ledger,
     Attendance attendance,
-    List<Event.Replace> removals,
+    List<Event.Replace> changes,
     BitSet used,
     int unsendable) {
 
@@ -38,7 +43,11 @@ record Script(
     private final Attendance attendance;
     private final Ledger.Builder ledger = new Ledger.Builder();
     private final List<Event> own = new ArrayList<>();
-    private final List<Event.Replace> removals = new ArrayList<>();
+    private final List<Event.Replace> changes = new ArrayList<>();
+
+    /** By conversation, the users here whom a change has named, so that only its chain can tell. */
+    private final SetMultimap<Integer, Integer> unsure = LinkedHashMultimap.create();
+
     private final BitSet used = new BitSet();
     private final BitSet devicesHere = new BitSet();
 
@@ -63,7 +72,7 @@ record Script(
     Script read() {
       Schedule schedule = run.schedule();
       schedule.forEachRemaining(this::take);
-      return new Script(own, new Ledger(ledger), attendance, removals, used, schedule.unsendable());
+      return new Script(own, new Ledger(ledger), attendance, changes, used, schedule.unsendable());
     }
 
     private void take(Event event) {
@@ -81,9 +90,10 @@ record Script(
         case Event.Replace change -> {
           attendance.note(change);
           used.set(change.conversation());
-          if (run.isHere(change.removed())) {
-            removals.add(change);
-          }
+          changes.add(change);
+          IntStream.of(change.removed(), change.added())
+              .filter(run::isHere)
+              .forEach(user -> unsure.put(change.conversation(), user));
         }
         case Event.Drop _, Event.Return _, Event.Join _ -> {
           if (isOwn) {
@@ -94,20 +104,30 @@ record Script(
     }
 
     private void address(Event.Send send, boolean isOwn) {
+      int[] timed = devicesOf(send.members(), send.device());
+      int[] others = {};
+      if (unsure.containsKey(send.conversation())) {
+        Set<Integer> users = new HashSet<>(unsure.get(send.conversation()));
+        Arrays.stream(send.members()).forEach(users::remove);
+        others = devicesOf(Ints.toArray(users), send.device());
+      }
+      if (timed.length > 0 || others.length > 0 || isOwn) {
+        ledger.add(send, timed, others);
+        used.set(send.conversation());
+      }
+    }
+
+    private int[] devicesOf(int[] users, int except) {
       int count = 0;
-      for (int user : send.members()) {
+      for (int user : users) {
         for (int device : devicesOf[user]) {
-          if (device != send.device()) {
+          if (device != except) {
             recipients = Ints.ensureCapacity(recipients, count + 1, count);
             recipients[count++] = device;
           }
         }
       }
-      if (count > 0 || isOwn) {
-        Arrays.sort(recipients, 0, count);
-        ledger.add(send, Arrays.copyOf(recipients, count));
-        used.set(send.conversation());
-      }
+      return Arrays.copyOf(recipients, count);
     }
   }
 }

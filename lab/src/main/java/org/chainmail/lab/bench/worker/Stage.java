@@ -19,6 +19,7 @@ final class Stage {
   final Library library;
   final RunClock clock;
   final SendLog sends;
+  final Landings landings;
   final Findings findings = new Findings();
 
   final LongAdder hostileOffers = new LongAdder();
@@ -32,6 +33,7 @@ final class Stage {
     this.library = library;
     this.clock = clock;
     this.sends = new SendLog(run.workload(), script);
+    this.landings = new Landings(script.changes(), cast, library, findings);
   }
 
   /** A bug in the generator or the library, after which no figure would mean anything. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.chainmail.client.Device;
 import org.chainmail.client.Summary;
 import org.chainmail.lab.workload.Event;
@@ -31,14 +32,19 @@ final class Stragglers {
       lines.add(what + ": " + stateOf(send.device(), send.conversation()));
     }
     Ledger ledger = stage.script.ledger();
+    Memberships known = new Memberships(stage.script, stage.landings.known());
     for (int message = 0; message < ledger.messages() && lines.size() < 2 * EXAMPLES; message++) {
-      int device = ledger.awaitedBy(message, stage.script.attendance(), stage.stopMicros());
+      long index = Place.index(ledger.place(message));
+      Predicate<Seat> owed =
+          seat ->
+              known.isMemberAt(seat, index)
+                  && known.removedMicros(seat, index) == Attendance.FOREVER;
+      int device = ledger.awaitedBy(message, stage.script.attendance(), owed, stage.stopMicros());
       if (device >= 0
           && ledger.place(message) != Place.UNKNOWN
           && stage.run.workload().isMeasured(ledger.atMicros(message))) {
         String what =
-            "send %d, at index %d, was not shown"
-                .formatted(ledger.number(message), Place.index(ledger.place(message)));
+            "send %d, at index %d, was not shown".formatted(ledger.number(message), index);
         lines.add(what + ": " + stateOf(device, ledger.conversation(message)));
       }
     }

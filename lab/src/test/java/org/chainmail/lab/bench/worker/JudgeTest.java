@@ -2,6 +2,7 @@ package org.chainmail.lab.bench.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -9,8 +10,8 @@ import java.util.Map;
 import org.chainmail.lab.bench.control.Fates;
 import org.chainmail.lab.bench.control.Fates.Standing;
 import org.chainmail.lab.bench.control.Figures;
+import org.chainmail.lab.bench.control.Landing;
 import org.chainmail.lab.bench.control.Latencies;
-import org.chainmail.lab.bench.control.Replacement;
 import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.workload.Event;
@@ -33,24 +34,46 @@ class JudgeTest {
   private final Map<Integer, Integer> turns = new HashMap<>();
   private final Figures figures = new Figures();
   private final Tally.Builder tally = Tally.newBuilder();
+  private final List<Event.Replace> changes = new ArrayList<>();
   private Ledger ledger;
 
   private static long place(int index) {
     return Place.of(index, Hash.digest(new byte[] {(byte) index}));
   }
 
-  /** Send number n is saved at index n + 1, 20 ms after its moment. */
+  /** Send number n is saved at index 10 (n + 1), 20 ms after its moment. Device d is user d's. */
   private void send(long atMicros, Standing standing, int... devices) {
+    send(atMicros, standing, devices, new int[0]);
+  }
+
+  private void send(long atMicros, Standing standing, int[] devices, int[] unscheduled) {
     int number = fates.getPlaceCount();
     addressed.add(
         new Event.Send(
             atMicros, 0, number, 0, CONVERSATION, devices, 1, false, Event.Send.NO_RACE, 0),
-        devices);
-    fates.addStanding(standing).addSavedMicros(20_000).addPlace(place(number + 1));
+        devices,
+        unscheduled);
+    fates.addStanding(standing).addSavedMicros(20_000).addPlace(place(10 * (number + 1)));
+  }
+
+  /** A send at whose moment the schedule does not count the device's user as a member. */
+  private void sendPast(long atMicros, int device) {
+    send(atMicros, Standing.TIMED, new int[0], new int[] {device});
+  }
+
+  private int replace(long atMicros, int removed, int added) {
+    changes.add(new Event.Replace(atMicros, 0, changes.size(), CONVERSATION, removed, added));
+    attendance.note(changes.getLast());
+    return changes.size() - 1;
+  }
+
+  private void land(int change, long index, long knownMicros) {
+    fates.addLandings(
+        Landing.newBuilder().setChange(change).setIndex(index).setKnownMicros(knownMicros));
   }
 
   private Violation show(int number, int device, long atMicros) {
-    return show(number, device, atMicros, place(number + 1));
+    return show(number, device, atMicros, place(10 * (number + 1)));
   }
 
   private Violation show(int number, int device, long atMicros, long place) {
@@ -59,11 +82,13 @@ class JudgeTest {
   }
 
   private Judge judge() {
-    Script script = new Script(List.of(), ledger, attendance, List.of(), new BitSet(), 0);
+    ledger = ledger == null ? new Ledger(addressed) : ledger;
+    Script script = new Script(List.of(), ledger, attendance, changes, new BitSet(), 0);
     Judge judge = new Judge(workload, script, fates.build(), STOP);
     Findings findings = new Findings();
     judge.timeDeliveries(figures, tally);
     judge.checkOrder(findings);
+    judge.checkReaders(findings);
     findings.writeTo(tally);
     return judge;
   }
@@ -85,9 +110,8 @@ class JudgeTest {
     attendance.note(new Event.Return(T + 10, 1));
     attendance.note(new Event.Drop(T + 500, 2));
     attendance.note(new Event.Drop(T + 1500, 3));
-    attendance.note(new Event.Replace(T + 10, 0, 0, CONVERSATION, 4, 9));
-    attendance.note(new Event.Replace(T - 6_000_000, 0, 1, CONVERSATION, 8, 5));
-    fates.addReplacements(Replacement.newBuilder().setNumber(1).setExcused(true));
+    replace(T - 6_000_000, 8, 5); // It never lands.
+    land(replace(T + 10, 4, 9), 11, T + 900);
     send(T, Standing.TIMED, 1, 2, 3, 4, 5);
     send(T, Standing.SENDER_DROPPED, 3);
     show(0, 1, T + 1000);
@@ -119,7 +143,7 @@ class JudgeTest {
   @Test
   void placeThatDiffersFromTheSendersIsCaught() {
     send(T, Standing.TIMED, 1);
-    show(0, 1, T, Place.of(1, Hash.ZERO));
+    show(0, 1, T, Place.of(10, Hash.ZERO));
     judge();
     assertThat(tally.getViolationsMap()).containsOnlyKeys("order_disagreements");
   }
@@ -141,6 +165,107 @@ class JudgeTest {
     show(1, 1, T);
     judge();
     assertThat(tally.getViolationsMap()).containsOnlyKeys("lost");
+  }
+
+  @Test
+  void messageFromBeforeALateAdditionIsNotOwed() {
+    land(replace(T - 6_000_000, 8, 1), 15, T + 30_000);
+    send(T, Standing.TIMED, 1);
+    send(T, Standing.TIMED, 1);
+    show(1, 1, T + 50_000);
+
+    judge();
+
+    assertThat(tally.getViolationsMap()).isEmpty();
+    assertThat(tally.getSlowestMicrosList()).containsExactly(Latencies.NONE, 50_000);
+  }
+
+  @Test
+  void waitForALateAdditionIsTimed() {
+    land(replace(T - 6_000_000, 8, 1), 15, T + 900_000);
+    send(T, Standing.TIMED, 1);
+    show(0, 1, T + 950_000);
+
+    judge();
+
+    assertThat(tally.getViolationsMap()).isEmpty();
+    assertThat(tally.getSlowestMicrosList()).containsExactly(950_000);
+  }
+
+  @Test
+  void messageIsOwedFromTheAdditionsIndexOnButTimedOnlyByTheSchedule() {
+    land(replace(T - 1_000_000, 8, 1), 5, T - 900_000);
+    sendPast(T, 1);
+    sendPast(T, 1);
+    show(1, 1, T + 1000);
+
+    judge();
+
+    assertThat(tally.getViolationsMap()).isEqualTo(Map.of("lost", 1L));
+    assertThat(figures.get(Figures.DELIVERY).count()).isZero();
+  }
+
+  @Test
+  void messageIsOwedUntilTheRemovalsIndex() {
+    land(replace(T - 1_000_000, 1, 8), 25, T + 30_000);
+    sendPast(T, 1);
+    sendPast(T, 1);
+    sendPast(T, 1);
+    show(1, 1, T + 1000);
+
+    judge();
+
+    assertThat(tally.getViolationsMap()).isEqualTo(Map.of("lost", 1L));
+  }
+
+  @Test
+  void removalThatNeverLandsExcusesNothing() {
+    replace(T + 10, 1, 8);
+    send(T, Standing.TIMED, 1);
+
+    judge();
+
+    assertThat(tally.getSlowestMicrosList()).containsExactly(Latencies.INFINITE);
+  }
+
+  @Test
+  void changesCountInTheOrderOfTheChain() {
+    int removal = replace(T - 9_000_000, 1, 8);
+    land(replace(T - 8_000_000, 9, 1), 5, T - 7_900_000);
+    land(removal, 15, T + 30_000);
+    send(T, Standing.TIMED, 1);
+    send(T, Standing.TIMED, 1);
+    show(0, 1, T + 1000);
+
+    judge();
+
+    assertThat(tally.getViolationsMap()).isEmpty();
+    assertThat(tally.getSlowestMicrosList()).containsExactly(1000, Latencies.NONE);
+  }
+
+  @Test
+  void readingPastTheRemovalsIndexIsALeakUntilSomeoneAddsTheUserAgain() {
+    land(replace(T - 1_000_000, 1, 8), 5, T - 900_000);
+    land(replace(T + 5_000_000, 9, 1), 25, T + 5_020_000);
+    sendPast(T, 1);
+    sendPast(T, 1);
+    show(0, 1, T + 1000);
+    show(1, 1, T + 5_100_000);
+
+    judge();
+
+    assertThat(tally.getViolationsMap()).isEqualTo(Map.of("read_after_removal", 1L));
+  }
+
+  @Test
+  void readingWithoutEverBeingAddedIsALeak() {
+    replace(T - 6_000_000, 8, 1);
+    send(T, Standing.TIMED, 1);
+    show(0, 1, T + 1000);
+
+    judge();
+
+    assertThat(tally.getViolationsMap()).isEqualTo(Map.of("read_after_removal", 1L));
   }
 
   @Test

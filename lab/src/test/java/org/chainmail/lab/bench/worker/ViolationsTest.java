@@ -14,13 +14,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.chainmail.client.Alarm;
+import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.store.View;
-import org.chainmail.lab.bench.control.Replacement;
+import org.chainmail.lab.bench.control.Fates;
+import org.chainmail.lab.bench.control.Landing;
+import org.chainmail.lab.bench.control.OpenedEpoch;
 import org.chainmail.lab.bench.control.Run;
 import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.bench.preload.Stamp;
@@ -31,6 +35,7 @@ import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Statement;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.Issuer;
@@ -62,6 +67,7 @@ class ViolationsTest {
           .filter(s -> !s.creates())
           .findFirst()
           .orElseThrow();
+  private final Event.Replace change = stage.script.changes().getFirst();
   private final ConversationId conversation = stage.library.id(send.conversation());
   private final Stamp stamp = Stamp.of(send);
   private final Actor recipient =
@@ -145,32 +151,88 @@ class ViolationsTest {
     assertThat(violations()).isEqualTo(Map.of("failed_devices", 1L));
   }
 
-  @Test
-  void laterKeyOnARemovedMembersDeviceIsCaught() {
-    EpochKey later = EpochKey.generate(new SplittableRandom(1));
-    List<Replacement> saved =
-        stage.script.removals().stream()
-            .map(
-                change ->
-                    Replacement.newBuilder()
-                        .setNumber(change.number())
-                        .addLaterEpochs(Protos.bytes(later.commitment()))
-                        .build())
-            .toList();
-    Replacements replacements = new Replacements(stage, fleet);
+  private static Landing landing(Event.Replace change, long index) {
+    return Landing.newBuilder().setChange(change.number()).setIndex(index).build();
+  }
+
+  /** Gives a user the key of an epoch of the first change's conversation, and checks. */
+  private void checkKey(int user, long epochIndex, Landing... landings) {
+    EpochKey key = EpochKey.generate(new SplittableRandom(epochIndex));
+    View view = stage.library.chain(change.conversation()).orElseThrow().newest();
     fleet.suspend();
-    assertThat(replacements.checkRemoved(saved)).isPositive();
+    fleet.actorsOf(user).getFirst().store.put(view.with(view.keyring().with(key)));
+    Fates fates =
+        Fates.newBuilder()
+            .addAllLandings(List.of(landings))
+            .addEpochs(
+                OpenedEpoch.newBuilder()
+                    .setConversation(change.conversation())
+                    .setIndex(epochIndex)
+                    .setCommitment(Protos.bytes(key.commitment())))
+            .build();
+    new Lockouts(stage, fleet, fates).check();
+  }
+
+  @Test
+  void keyFromAfterTheRemovalsIndexIsALeak() {
+    checkKey(change.removed(), 99, landing(change, 100));
+    checkKey(change.removed(), 101); // The removal never landed.
     assertThat(violations()).isEmpty();
 
-    Event.Replace last = stage.script.removals().getLast();
-    View view = stage.library.chain(last.conversation()).orElseThrow().newest();
-    fleet
-        .actor(run.population().firstDevice(last.removed()))
-        .store
-        .put(view.with(view.keyring().with(later)));
-    replacements.checkRemoved(saved);
-
+    checkKey(change.removed(), 101, landing(change, 100));
     assertThat(violations()).isEqualTo(Map.of("read_after_removal", 1L));
+  }
+
+  @Test
+  void anyKeyOfAUserWhoWasNeverAddedIsALeak() {
+    checkKey(change.added(), 0, landing(change, 100));
+    assertThat(violations()).isEmpty();
+
+    checkKey(change.added(), 0);
+    assertThat(violations()).isEqualTo(Map.of("read_after_removal", 1L));
+  }
+
+  private void showChange(long index, List<UserId> removed) {
+    recipient.onMembershipChange(
+        new MembershipChange(
+            stage.library.id(change.conversation()),
+            index,
+            Hash.ZERO,
+            stage.cast.certificate(send.device()),
+            removed,
+            stage.landings.addedBy(change)));
+  }
+
+  @Test
+  void changeThatIsShownAtTwoIndexesIsADisagreement() {
+    Replacements replacements = new Replacements(stage, fleet);
+    showChange(100, stage.landings.removedBy(change));
+    showChange(100, stage.landings.removedBy(change));
+    replacements.checkLandings(stage.landings.known());
+    assertThat(violations()).isEmpty();
+
+    showChange(101, stage.landings.removedBy(change));
+    replacements.checkLandings(stage.landings.known());
+    assertThat(violations()).isEqualTo(Map.of("order_disagreements", 1L));
+  }
+
+  @Test
+  void refusedChangeThatLandedIsADisagreement() {
+    Replacements replacements = new Replacements(stage, fleet);
+    fleet.suspend();
+    replacements.settle(change, new Outcome.Refused(Refusal.EXPIRED));
+
+    replacements.checkLandings(List.of(landing(change, 100)));
+
+    assertThat(violations()).isEqualTo(Map.of("order_disagreements", 1L));
+  }
+
+  @Test
+  void changeThatNobodyMadeExcusesNobody() {
+    showChange(100, List.of(stage.cast.name(change.added())));
+
+    assertThat(violations()).isEqualTo(Map.of("wrong_content", 1L));
+    assertThat(stage.landings.known()).isEmpty();
   }
 
   @Test

@@ -75,7 +75,12 @@ final class Coordinator {
       relays.start(this::nowMicros);
       witnesses.start(this::nowMicros);
       faults.accept(this::nowMicros);
-      console.say("running for " + workload.endMicros() / 1_000_000 + " s");
+      console.say(
+          String.format(
+              Locale.ROOT,
+              "running for %d s from Unix time %.1f",
+              workload.wholeSeconds(),
+              (System.currentTimeMillis() - nowMicros() / 1e3) / 1e3));
       crew.await(this::isOver, () -> console.update(() -> describeRun(relays)));
       crew.tell(_ -> Order.newBuilder().setStop(true));
       relays.stop(this::nowMicros);

@@ -28,7 +28,8 @@ final class Memberships {
   Memberships(Script script, Collection<Landing> landings) {
     attendance = script.attendance();
     landings.stream()
-        .sorted(Comparator.comparingLong(Landing::getIndex).thenComparingLong(Landing::getKnownMicros))
+        .sorted(
+            Comparator.comparingLong(Landing::getIndex).thenComparingLong(Landing::getKnownMicros))
         .forEach(
             landing -> {
               Event.Replace change = script.changes().get(landing.getChange());

@@ -119,19 +119,23 @@ final class Plan implements Contention {
     for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && hasRoom(tail); left--) {
       admit(tail, waiting.pollFirstEntry().getValue());
     }
-    for (Run run : slowTurns.take(clockNanos)) {
+    for (Run run : slowTurns.start(clockNanos)) {
       dropLoosePlaces();
       if (!places.containsKey(run.device()) && place(tail, run, Hold.SLOW_TURN)) {
         waiting.remove(run.device());
       }
     }
     appendSigned(tail);
+    if (slowTurns.isUnderWay()
+        && places.values().stream().noneMatch(p -> p.hold == Hold.SLOW_TURN)) {
+      slowTurns.onEnded(clockNanos);
+    }
   }
 
   @Override
   public boolean isIdle() {
     // An idle plan is cached and gets no ticks, so it would never let go of a run that it held.
-    return places.isEmpty() && waiting.isEmpty() && slowTurns.isEmpty();
+    return places.isEmpty() && waiting.isEmpty() && slowTurns.isIdle();
   }
 
   private void advanceClock(long nowNanos) {
@@ -160,7 +164,7 @@ final class Plan implements Contention {
       firmUpLoosePlaces();
       dropLoosePlaces();
     } else {
-      slowTurns.await(run, punctuality.of(run), clockNanos);
+      slowTurns.await(run, punctuality.of(run));
     }
     if (place(tail, run, firm ? Hold.FIRM : Hold.LOOSE)) {
       return;
@@ -180,8 +184,14 @@ final class Plan implements Contention {
       return false;
     }
     Racer racer = punctuality.of(run);
-    long allowance = racer.transferNanos() + (hold == Hold.FIRM ? 0 : racer.answerNanos());
-    long deadline = clockNanos + punctuality.patienceNanos() + allowance;
+    long patience = punctuality.patienceNanos();
+    long deadline =
+        clockNanos
+            + switch (hold) {
+              case FIRM -> patience + racer.transferNanos();
+              case SLOW_TURN -> SlowTurns.allowNanos(racer, patience);
+              case LOOSE -> patience + racer.expectedNanos();
+            };
     Place place = new Place(run, planned.head(), fits, hold, deadline);
     places.put(run.device(), place);
     if (!place.isSigned()) {
@@ -210,6 +220,9 @@ final class Plan implements Contention {
       Place next = places.pollFirstEntry().getValue();
       tail.append(next.run, next.fits);
       onAppended(next.run);
+      if (next.hold == Hold.SLOW_TURN) {
+        punctuality.of(next.run).onKeptTurn();
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import java.util.HashMap;
 import java.util.Map;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
 
 /**
  * How long a conversation waits for the answer to an offer. Everybody behind an offer waits with
@@ -15,10 +16,13 @@ final class Punctuality {
   /** Nobody notices a wait this short, so a quicker crowd does not make it stricter. */
   private static final long ORDINARY_NANOS = MILLISECONDS.toNanos(25);
 
-  private static final long SLACK_NANOS = MILLISECONDS.toNanos(15);
+  static final long SLACK_NANOS = MILLISECONDS.toNanos(15);
 
   /** The slowest tenth have no say, nor have this many in a large group, however few race. */
   private static final int FEW = 8;
+
+  /** No minority can make others wait longer than a slow turn does. */
+  private static final long MINORITY_NANOS = SlowTurns.USUAL_LIMIT_NANOS * 4 / 5;
 
   private static final long FORGET_NANOS = MINUTES.toNanos(5);
 
@@ -27,19 +31,32 @@ final class Punctuality {
   private int runsUntilRecount;
 
   Racer of(Run run) {
-    return racers.computeIfAbsent(run.device(), _ -> new Racer());
+    return racers.computeIfAbsent(
+        run.device(), _ -> new Racer(run.entries().getFirst().sender().subject()));
   }
 
   void onRun(Run run, int members, long nowNanos) {
     of(run).onRun(run, nowNanos);
     if (--runsUntilRecount < 0) {
       racers.values().removeIf(racer -> nowNanos - racer.seenAtNanos() > FORGET_NANOS);
-      long[] answers = racers.values().stream().mapToLong(Racer::answerNanos).sorted().toArray();
-      int unheard = Math.max(Math.min(FEW, members / 4), answers.length / 10);
-      int slowestHeard = answers.length - 1 - unheard;
-      typicalNanos = Math.max(ORDINARY_NANOS, slowestHeard < 0 ? 0 : answers[slowestHeard]);
-      runsUntilRecount = answers.length / 8;
+      typicalNanos = Math.max(ORDINARY_NANOS, typicalAnswerNanos(members));
+      runsUntilRecount = racers.size() / 8;
     }
+  }
+
+  /** A user has one say, however many devices they bring. */
+  private long typicalAnswerNanos(int members) {
+    Map<UserId, Long> byUser = new HashMap<>();
+    racers.values().forEach(racer -> byUser.merge(racer.user, racer.answerNanos(), Math::max));
+    long[] answers = byUser.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    int few = Math.min(FEW, members / 4);
+    long ofNearlyAll = slowestBut(Math.max(few, answers.length / 10), answers);
+    long ofMost = slowestBut(Math.max(few, answers.length / 2), answers);
+    return Math.max(ofMost, Math.min(ofNearlyAll, MINORITY_NANOS));
+  }
+
+  private static long slowestBut(int unheard, long[] sorted) {
+    return unheard < sorted.length ? sorted[sorted.length - 1 - unheard] : 0;
   }
 
   boolean isReliable(Run run, long nowNanos) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /** What one conversation knows of how one device answers its offers. */
@@ -16,7 +17,7 @@ final class Racer {
   /** Whoever fails in a slow turn ends it for those behind, so the likeliest to do so go last. */
   static final Comparator<Racer> SLOW_TURN_ORDER =
       Comparator.<Racer>comparingInt(racer -> racer.spoiledTurns)
-          .thenComparingInt(racer -> racer.slowTurns);
+          .thenComparingLong(Racer::expectedNanos);
 
   /** A stall can happen to anybody. Each miss past these costs four times the last. */
   private static final int FREE_MISSES = 1;
@@ -31,7 +32,8 @@ final class Racer {
 
   private record Offer(List<Hash> headers, Head head, long atNanos, long deadlineNanos) {}
 
-  private final Overtime overtime = new Overtime();
+  private final TransferAllowance transferAllowance = new TransferAllowance();
+  final UserId user;
   private @Nullable Offer offer;
   private long answerNanos;
   private long transferNanos;
@@ -41,8 +43,12 @@ final class Racer {
   private int misses;
   private long missedAtNanos;
   private int keptSinceMiss;
-  private int slowTurns;
+  private boolean keptTurn;
   private int spoiledTurns;
+
+  Racer(UserId user) {
+    this.user = user;
+  }
 
   /** Whether a run crossed the latest offer on the way, so that the answer is still to come. */
   boolean crossedOffer(Run run, long nowNanos) {
@@ -54,16 +60,19 @@ final class Racer {
 
   /** Times a run against the last offer. A first try has only the sender's claim. */
   void onRun(Run run, long nowNanos) {
-    answered = offer != null && run.previous().equals(offer.head);
+    answered =
+        offer != null
+            && run.previous().equals(offer.head)
+            && run.headerDigests().equals(offer.headers);
     ignoredOffer = offer != null && !answered;
     if (offer == null) {
       answerNanos = run.claimedRoundTripNanos();
     } else if (answered) {
       long tookNanos = nowNanos - offer.atNanos;
-      overtime.onUsed(Math.min(tookNanos, transferNanos), nowNanos);
-      answerNanos = tookNanos - overtime.allowNanos(run, nowNanos);
+      transferAllowance.onUsed(Math.min(tookNanos, transferNanos), nowNanos);
+      answerNanos = tookNanos - transferAllowance.allowNanos(run, nowNanos);
     }
-    transferNanos = overtime.allowNanos(run, nowNanos);
+    transferNanos = transferAllowance.allowNanos(run, nowNanos);
     answerNanos = Math.clamp(answerNanos, 0, LONGEST_ANSWER_NANOS);
     offer = null;
     seenAtNanos = nowNanos;
@@ -76,9 +85,10 @@ final class Racer {
   void onMiss(boolean inSlowTurn, long nowNanos) {
     misses = Math.min(misses(nowNanos) + 1, MOST_MISSES);
     missedAtNanos = nowNanos;
-    overtime.onUsed(transferNanos, nowNanos);
+    transferAllowance.onUsed(transferNanos, nowNanos);
     keptSinceMiss = 0;
     spoiledTurns += inSlowTurn ? 1 : 0;
+    keptTurn = false;
   }
 
   void onAppended() {
@@ -95,9 +105,15 @@ final class Racer {
         && (excess <= 0 || (answered && nowNanos - missedAtNanos >= penalty));
   }
 
-  /** Whether its last run was the answer to an offer, which makes its answer time a fact. */
-  boolean answered() {
-    return answered;
+  /**
+   * Whether it has shown that it signs: its last run answered an offer, or it kept its last turn.
+   */
+  boolean deservesTurn() {
+    return answered || keptTurn;
+  }
+
+  long expectedNanos() {
+    return answerNanos + transferNanos;
   }
 
   long answerNanos() {
@@ -113,8 +129,8 @@ final class Racer {
     return seenAtNanos;
   }
 
-  void onSlowTurn() {
-    slowTurns++;
+  void onKeptTurn() {
+    keptTurn = true;
   }
 
   private int misses(long nowNanos) {

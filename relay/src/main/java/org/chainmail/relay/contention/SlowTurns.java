@@ -1,48 +1,48 @@
 package org.chainmail.relay.contention;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.chainmail.protocol.Hash;
 
 /**
  * A slow device can only get into a conversation that stands still for its round trip. One that is
- * never quiet does so now and then, for all its slow devices at once: many cost no more than one.
+ * never quiet does so in turns, for all its slow devices at once: many cost no more than one. After
+ * each turn it runs freely for longer than the turn took, so most messages meet none.
  */
 final class SlowTurns {
-  /** One part in this many is well under the hundredth that would move the others' p99. */
-  static final int SHARE = 150;
+  /** The longest that a conversation stands still as a matter of course. */
+  static final long USUAL_LIMIT_NANOS = MILLISECONDS.toNanos(500);
 
-  /** The longest turn that still comes round before a send expires, at two minutes. */
-  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(700);
+  /** Longer turns take one part in this many, well under the hundredth that would move a p99. */
+  static final int RARE_SHARE = 150;
 
-  /** A burst is usually over by then, and no turn is needed. */
-  private static final long LEAST_WAIT_NANOS = SECONDS.toNanos(1);
+  /** The longest rare turn that still comes round before a send expires, at two minutes. */
+  private static final long RARE_LIMIT_NANOS = MILLISECONDS.toNanos(700);
 
   private static final long GONE_NANOS = 2 * Racer.LONGEST_ANSWER_NANOS;
 
-  private record Waiter(Run run, Racer racer, long sinceNanos) {
-    long lengthNanos() {
-      return Math.min(racer.answerNanos() + racer.transferNanos(), LONGEST_NANOS);
+  private record Waiter(Run run, Racer racer) {
+    boolean isRare() {
+      return racer.expectedNanos() > USUAL_LIMIT_NANOS;
     }
   }
 
   private final Map<Hash, Waiter> waiters = new LinkedHashMap<>();
-  private long lastTurnNanos = -SHARE * LONGEST_NANOS;
-  private long nextLookNanos;
+  private OptionalLong startedNanos = OptionalLong.empty();
+  private long nextTurnNanos;
+  private long nextRareTurnNanos;
 
   /** Takes the newest run of a device that others will not wait for. */
-  void await(Run run, Racer racer, long nowNanos) {
-    Waiter known = waiters.get(run.device());
-    if (racer.answerNanos() + racer.transferNanos() > LONGEST_NANOS) {
+  void await(Run run, Racer racer) {
+    if (racer.expectedNanos() > RARE_LIMIT_NANOS) {
       leave(run);
-    } else if (known != null || racer.answered()) {
-      waiters.put(
-          run.device(), new Waiter(run, racer, known == null ? nowNanos : known.sinceNanos));
+    } else if (racer.deservesTurn() || waiters.containsKey(run.device())) {
+      waiters.put(run.device(), new Waiter(run, racer));
     }
   }
 
@@ -50,27 +50,47 @@ final class SlowTurns {
     waiters.remove(run.device());
   }
 
-  boolean isEmpty() {
-    return waiters.isEmpty();
+  boolean isIdle() {
+    return waiters.isEmpty() && !isUnderWay();
+  }
+
+  boolean isUnderWay() {
+    return startedNanos.isPresent();
   }
 
   /** The runs of the turn that starts now, if one does. */
-  List<Run> take(long nowNanos) {
-    if (waiters.isEmpty() || nowNanos < nextLookNanos) {
+  List<Run> start(long nowNanos) {
+    if (waiters.isEmpty() || isUnderWay() || nowNanos < nextTurnNanos) {
       return List.of();
     }
-    nextLookNanos = nowNanos + LEAST_WAIT_NANOS / 10;
     waiters.values().removeIf(waiter -> nowNanos - waiter.racer.seenAtNanos() > GONE_NANOS);
-    long length = waiters.values().stream().mapToLong(Waiter::lengthNanos).max().orElse(0);
-    if (nowNanos - lastTurnNanos < Math.max(SHARE * length, LEAST_WAIT_NANOS)
-        || waiters.values().stream().allMatch(w -> nowNanos - w.sinceNanos < LEAST_WAIT_NANOS)) {
-      return List.of();
+    boolean rareIsDue = nowNanos >= nextRareTurnNanos;
+    List<Waiter> turn =
+        waiters.values().stream()
+            .filter(waiter -> rareIsDue || !waiter.isRare())
+            .sorted(Comparator.comparing(Waiter::racer, Racer.SLOW_TURN_ORDER))
+            .toList();
+    for (Waiter waiter : turn) {
+      startedNanos = OptionalLong.of(nowNanos);
+      leave(waiter.run); // It is back if it answers, and that proves that it is still there.
+      if (waiter.isRare()) {
+        long rest = RARE_SHARE * waiter.racer.expectedNanos();
+        nextRareTurnNanos = Math.max(nextRareTurnNanos, nowNanos + rest);
+      }
     }
-    lastTurnNanos = nowNanos;
-    waiters.values().forEach(waiter -> waiter.racer.onSlowTurn());
-    return waiters.values().stream()
-        .sorted(Comparator.comparing(Waiter::racer, Racer.SLOW_TURN_ORDER))
-        .map(Waiter::run)
-        .toList();
+    return turn.stream().map(Waiter::run).toList();
+  }
+
+  /** Nobody holds a place from the turn any longer. */
+  void onEnded(long nowNanos) {
+    nextTurnNanos = nowNanos + (nowNanos - startedNanos.orElseThrow()) * 3 / 2;
+    startedNanos = OptionalLong.empty();
+  }
+
+  /** How long a turn waits for a device, given the conversation's patience with anybody. */
+  static long allowNanos(Racer racer, long patienceNanos) {
+    long expected = racer.expectedNanos();
+    long limit = expected > USUAL_LIMIT_NANOS ? RARE_LIMIT_NANOS : USUAL_LIMIT_NANOS;
+    return Math.min(expected + patienceNanos, limit + Punctuality.SLACK_NANOS);
   }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. */
 class ContentionTest {
-  private static final Map<Double, Double> UNDISTURBED = new HashMap<>();
+  private static final Map<Double, List<Member>> UNDISTURBED = new HashMap<>();
 
   @ParameterizedTest
   @EnumSource
@@ -77,7 +77,7 @@ class ContentionTest {
     distant.send();
     ward.runFor(0.5);
     distant.habits = new Habits(300, 0, false);
-    ward.runFor(0.8);
+    ward.runFor(0.1);
     assertThat(ward.isIdle()).isFalse();
     ward.runFor(2);
     assertThat(ward.isIdle()).isTrue();
@@ -98,16 +98,15 @@ class ContentionTest {
 
   @ParameterizedTest
   @CsvSource({"400, true", "690, true", "1100, true", "60, true", "400, false"})
-  void insistentMembersDoNotKeepADistantDeviceOutUntilItsSendExpires(
-      double roundTripMs, boolean signs) {
+  void insistentMembersDoNotKeepADistantDeviceOut(double roundTripMs, boolean signs) {
     var ward = new SimulatedWard(Policy.OFFERS, 7);
-    ward.chatter(ward.members.subList(6, 400), 60, 125);
+    ward.chatter(ward.members.subList(6, 400), 60, 10);
     ward.members.subList(1, 6).forEach(m -> m.insist(new Habits(roundTripMs, 0, signs)));
     ward.runFor(5);
     Member distant = ward.members.getFirst();
     distant.habits = new Habits(400, 0, true);
     distant.send();
-    ward.runFor(115);
+    ward.runFor(3);
     assertThat(distant.waitsMs).hasSize(1);
   }
 
@@ -152,22 +151,63 @@ class ContentionTest {
 
   @ParameterizedTest
   @CsvSource({
-    "20, 1, 20, false", "20, 5, 20, false", "500, 1, 20, false", "500, 5, 20, false",
-    "20, 1, 400, true", "20, 5, 400, true", "500, 1, 400, true", "500, 5, 400, true",
-    "20, 5, 60, true", "500, 5, 60, true", "20, 5, 38, true", "500, 5, 38, true",
-    "20, 5, 1100, true", "20, 5, 150, true"
+    "20, 1, 20, false",
+    "20, 5, 20, false",
+    "500, 1, 20, false",
+    "500, 5, 20, false",
+    "20, 5, 38, true",
+    "500, 5, 38, true",
+    "20, 5, 1100, true"
   })
-  void hostileMembersRaiseTheOthersWaitByLessThanHalf(
+  void hostileMembersWhoGetNoTurnRaiseTheOthersWaitByLessThanHalf(
       double perSecond, int hostile, double roundTripMs, boolean signs) {
-    double undisturbed =
-        UNDISTURBED.computeIfAbsent(perSecond, rate -> p99Beside(rate, 0, Habits.CLEAN));
-    assertThat(p99Beside(perSecond, hostile, new Habits(roundTripMs, 0, signs)))
-        .isLessThan(1.5 * undisturbed);
+    assertThat(quantileMs(beside(perSecond, hostile, new Habits(roundTripMs, 0, signs)), 0.99))
+        .isLessThan(1.5 * quantileMs(undisturbed(perSecond), 0.99));
   }
 
-  private static double p99Beside(double perSecond, int hostile, Habits habits) {
+  @ParameterizedTest
+  @CsvSource({
+    "20, 1, 400",
+    "20, 5, 400",
+    "500, 1, 400",
+    "500, 5, 400",
+    "20, 5, 60",
+    "500, 5, 60",
+    "20, 5, 150",
+    "100, 5, 490",
+    "100, 5, 690",
+    "100, 30, 1100"
+  })
+  void membersWhoFeignDistanceCostTheOthersOneTurnAndMostOfThemNothing(
+      double perSecond, int hostile, double roundTripMs) {
+    List<Member> honest = beside(perSecond, hostile, new Habits(roundTripMs, 0, true));
+
+    assertThat(quantileMs(honest, 0.99)).isLessThan(600);
+    assertThat(quantileMs(honest, 0.5)).isLessThan(1.5 * quantileMs(undisturbed(perSecond), 0.99));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"65, 1000", "400, 3000"})
+  void noLinkClassStarvesInABusyWard(double roundTripMs, double limitMs) {
+    var ward = new SimulatedWard(Policy.OFFERS, 14);
+    List<Member> slow = ward.members.subList(0, 8);
+    slow.forEach(member -> member.habits = new Habits(roundTripMs, 0, true));
+    ward.chatter(ward.members, 100, 30);
+    ward.runFor(35);
+
+    assertThat(slow).allMatch(member -> member.entry == null && !member.waitsMs.isEmpty());
+    assertThat(quantileMs(slow, 1)).isLessThan(limitMs);
+    assertThat(quantileMs(ward.members.subList(8, 400), 1)).isLessThan(600);
+  }
+
+  private static List<Member> undisturbed(double perSecond) {
+    return UNDISTURBED.computeIfAbsent(perSecond, rate -> beside(rate, 0, Habits.CLEAN));
+  }
+
+  /** The honest members, after a minute beside some others. */
+  private static List<Member> beside(double perSecond, int hostile, Habits habits) {
     var ward = new SimulatedWard(Policy.OFFERS, 5);
-    List<Member> honest = ward.members.subList(5, 400);
+    List<Member> honest = ward.members.subList(Math.max(5, hostile), 400);
     ward.chatter(honest, perSecond, 60);
     ward.runFor(2);
     for (Member member : ward.members.subList(0, hostile)) {
@@ -175,12 +215,13 @@ class ContentionTest {
       ward.runFor(0.7);
     }
     ward.runFor(60);
-    return quantileMs(honest, 0.99);
+    return honest;
   }
 
   @ParameterizedTest
-  @CsvSource({"800, true", "300, true", "20, false"})
-  void aMemberWhoSendsOnlyHugeRunsCannotKeepTheWardWaiting(double roundTripMs, boolean signs) {
+  @CsvSource({"800, true, 100", "300, true, 600", "20, false, 100"})
+  void aMemberWhoSendsOnlyHugeRunsCannotKeepTheWardWaiting(
+      double roundTripMs, boolean signs, double limitMs) {
     var ward = new SimulatedWard(Policy.OFFERS, 12);
     List<Member> honest = ward.members.subList(1, 400);
     ward.chatter(honest, 20, 300);
@@ -190,7 +231,7 @@ class ContentionTest {
     ward.runFor(60);
     honest.forEach(member -> member.waitsMs.clear());
     ward.runFor(240);
-    assertThat(quantileMs(honest, 0.98)).isLessThan(100);
+    assertThat(quantileMs(honest, 0.98)).isLessThan(limitMs);
   }
 
   @Test

@@ -26,6 +26,8 @@ record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> stopNode)
       case PRESENCE -> shards.onPresence(node, message.getPresence());
       case DISK_SPACE -> shards.onDiskSpace(node, shard, message.getDiskSpace());
       case FOLLOW -> shards.onFollow(node, shard, message.getFollow());
+      case PROBE -> shards.onProbe(node, shard, message.getProbe());
+      case ECHO -> gateway.onEcho(shard, message.getEcho());
       case REPLY -> gateway.onReply(message.getReply());
       case FOLLOWING -> gateway.onFollowing(node, shard, message.getFollowing());
       case PUSHES -> gateway.onPushes(node, shard, message.getPushes());

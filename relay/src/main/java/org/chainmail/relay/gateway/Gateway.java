@@ -19,6 +19,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
 import org.chainmail.relay.peer.Following;
+import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Pushes;
 import org.chainmail.relay.peer.Reply;
 import org.chainmail.wire.directory.DirectoryMirror;
@@ -29,7 +30,6 @@ import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.Disconnect;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Gate;
-import org.chainmail.wire.transport.ServerFrame;
 
 /** The side of a node that devices connect to. It holds nothing that they cannot repeat. */
 public final class Gateway implements Gate {
@@ -65,7 +65,7 @@ public final class Gateway implements Gate {
     this.cluster = cluster;
     this.mirror = mirror;
     this.maxConnections = maxConnections;
-    sessions = new Sessions(cluster, loops, mostUnsentBytes);
+    sessions = new Sessions(cluster, loops, this::subscription, mostUnsentBytes);
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
     requests = new Requests(cluster, screening, mirror.directory(), this::subscription, meters);
     pushed = meters.counter("chainmail.pushes");
@@ -218,7 +218,11 @@ public final class Gateway implements Gate {
   }
 
   public void onReply(Reply reply) {
-    sessions.reply(reply.getSession(), new ServerFrame(reply.getFrame()));
+    sessions.reply(reply);
+  }
+
+  public void onEcho(int shard, Probe probe) {
+    sessions.onEcho(shard, probe);
   }
 
   public void onMapChange() {

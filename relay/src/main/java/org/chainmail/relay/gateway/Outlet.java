@@ -17,12 +17,8 @@ import org.chainmail.wire.transport.ServerFrame;
  * socket write hardly depends on its size, so all that waits for a connection leaves in one.
  */
 final class Outlet {
-  private static final long OVERLOAD_DELAY_NANOS = 40_000_000;
-
-  /** Longer than a pause of the collector, which turning senders away would not cure. */
-  private static final long OVERLOAD_PERSISTS_NANOS = 300_000_000;
-
   private final EventLoop loop;
+  private final Turnstiles turnstiles;
   private final Set<Session> sessions = new HashSet<>();
   private final Runnable drain = this::drain;
   private final List<Session> unflushed = new ArrayList<>();
@@ -31,14 +27,16 @@ final class Outlet {
   private WaitingFrames<Session> waiting = new WaitingFrames<>();
   private WaitingFrames<Session> spare = new WaitingFrames<>();
   private boolean awake;
-  private long wokenAtNanos;
 
-  private long lastPromptNanos = System.nanoTime();
-  private long lastLateNanos = lastPromptNanos;
-
-  Outlet(EventLoop loop, long mostUnsentBytes) {
+  Outlet(EventLoop loop, Turnstiles turnstiles, long mostUnsentBytes) {
     this.loop = loop;
-    var _ = loop.scheduleWithFixedDelay(() -> trimTo(mostUnsentBytes), 1, 1, TimeUnit.SECONDS);
+    this.turnstiles = turnstiles;
+    Runnable tick =
+        () -> {
+          trimTo(mostUnsentBytes);
+          turnstiles.onTick();
+        };
+    var _ = loop.scheduleWithFixedDelay(tick, 1, 1, TimeUnit.SECONDS);
   }
 
   /** Takes effect after {@link #wake}. */
@@ -52,33 +50,23 @@ final class Outlet {
         return;
       }
       awake = true;
-      wokenAtNanos = System.nanoTime();
     }
     execute(drain);
   }
 
   private void drain() {
     WaitingFrames<Session> frames;
-    long since;
     synchronized (this) {
       frames = waiting;
       waiting = spare;
       spare = frames;
       awake = false;
-      since = wokenAtNanos;
     }
     boolean complete = frames.drainTo(this::write);
     unflushed.forEach(Session::flush);
     unflushed.clear();
     if (!complete) {
       List.copyOf(sessions).forEach(Session::onSkipped);
-    }
-    long now = System.nanoTime();
-    if (now - since < OVERLOAD_DELAY_NANOS || since - lastLateNanos > OVERLOAD_DELAY_NANOS) {
-      lastPromptNanos = now;
-    }
-    if (now - since >= OVERLOAD_DELAY_NANOS) {
-      lastLateNanos = now;
     }
   }
 
@@ -107,10 +95,9 @@ final class Outlet {
     }
   }
 
-  /** Whether deliveries are falling behind, so that appends should wait. On the loop only. */
-  boolean isOverloaded(long nowNanos) {
-    return lastLateNanos - lastPromptNanos > OVERLOAD_PERSISTS_NANOS
-        && nowNanos - lastLateNanos < OVERLOAD_PERSISTS_NANOS;
+  /** On the loop only. */
+  Turnstiles turnstiles() {
+    return turnstiles;
   }
 
   /** On the loop only. */
@@ -123,7 +110,8 @@ final class Outlet {
     execute(() -> List.copyOf(sessions).forEach(action));
   }
 
-  private void execute(Runnable task) {
+  /** Runs on the loop, after the frames that are already waiting. */
+  void execute(Runnable task) {
     try {
       loop.execute(task);
     } catch (RejectedExecutionException e) {

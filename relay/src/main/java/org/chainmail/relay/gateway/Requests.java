@@ -11,7 +11,6 @@ import org.chainmail.consensus.Cluster;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
-import org.chainmail.relay.peer.Forwarded;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.directory.Roster;
@@ -40,7 +39,7 @@ final class Requests {
     this.screening = screening;
     this.roster = roster;
     this.subscriptions = subscriptions;
-    turnedAway = meters.counter("chainmail.appends.turned.away");
+    turnedAway = meters.counter("chainmail.requests.turned.away");
   }
 
   /** On the session's event loop. */
@@ -55,9 +54,6 @@ final class Requests {
             session,
             frame,
             Failures.of(Failure.Reason.FORBIDDEN, "this needs " + role + " certificate"));
-      } else if (frame.hasAppend() && session.outlet().isOverloaded(System.nanoTime())) {
-        turnedAway.increment();
-        fail(session, frame, Failures.forNow(Failure.Reason.BUSY, "the node is overloaded"));
       } else {
         serve(session, frame);
       }
@@ -96,7 +92,7 @@ final class Requests {
                       session,
                       frame,
                       RelayFrame.newBuilder().setClusterReply(Protos.bytes(reply))));
-      default -> forward(session, frame, screening.slotOf(frame, session.peer()));
+      default -> forward(session, frame, screening.slotOf(frame));
     }
   }
 
@@ -125,17 +121,14 @@ final class Requests {
       fail(session, frame, Failures.of(Failure.Reason.NOT_FOUND, "there is no slot " + slot));
       return;
     }
-    session.noteAsked(slot);
-    Forwarded request =
-        Forwarded.newBuilder()
-            .setSession(session.id())
-            .setCertificate(Protos.bytes(session.peer().encode()))
-            .setFrame(frame)
-            .build();
-    // Appends and syncs wait for the Retry that the slot's next leader brings.
-    if (!subscriptions.apply(slot).forward(request) && !frame.hasAppend() && !frame.hasSync()) {
-      String detail = "shard " + slot + " has no leader that this node can reach";
-      fail(session, frame, Failures.forNow(Failure.Reason.UNAVAILABLE, detail));
+    Forwarding request = new Forwarding(session, frame, subscriptions.apply(slot), screening);
+    Turnstile<Session> turnstile = session.outlet().turnstiles().of(slot, request.traffic());
+    // Others may be waiting behind the answer to an offer, and its deadline is short.
+    if (frame.hasAppend() && session.takeOffer(frame.getAppend().getConversation())) {
+      turnstile.pass(request);
+    } else if (!turnstile.enter(session, request)) {
+      turnedAway.increment();
+      request.fail(Failures.forNow(Failure.Reason.BUSY, "too many requests wait at this node"));
     }
   }
 

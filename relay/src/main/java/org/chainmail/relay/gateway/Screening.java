@@ -40,10 +40,13 @@ final class Screening {
     this.isRevoked = isRevoked;
   }
 
-  /** Gives the slot that a device's request is for, or throws {@link MalformedException}. */
-  int slotOf(DeviceFrame frame, Certificate device) {
+  /**
+   * Gives the slot that a device's request is for, or throws {@link MalformedException}. An append
+   * has yet to pass {@link #requireSound}.
+   */
+  int slotOf(DeviceFrame frame) {
     return switch (frame.getKindCase()) {
-      case APPEND -> append(frame.getAppend(), device);
+      case APPEND -> slot(frame.getAppend().getConversation());
       case READ -> slot(frame.getRead().getConversation());
       case FETCH_KEYS ->
           slot(frame.getFetchKeys().getConversation(), frame.getFetchKeys().getEpochsList());
@@ -90,7 +93,7 @@ final class Screening {
     return slots.iterator().next();
   }
 
-  private int append(Append run, Certificate device) {
+  void requireSound(Append run, Certificate device) {
     requireAtMost(run.getEntriesCount(), Limits.RUN_ENTRIES, "the number of entries in a run");
     List<Entry> entries = entries(run);
     long bodyBytes = 0;
@@ -104,7 +107,6 @@ final class Screening {
     for (Supplier<Boolean> check : signatureChecks(run, entries)) {
       requireSigned(check.get());
     }
-    return entries.getFirst().header().conversation().slot();
   }
 
   private static List<Entry> entries(Append run) {

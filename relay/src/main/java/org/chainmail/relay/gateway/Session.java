@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
@@ -7,6 +8,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -32,6 +35,7 @@ final class Session implements FrameHandler {
   private static final Parser<DeviceFrame> KNOWN_FIELDS =
       DiscardUnknownFieldsParser.wrap(DeviceFrame.parser());
 
+  private static final int MOST_OFFERS = 1024;
   private static final long NEVER = Long.MIN_VALUE;
 
   private final long id;
@@ -43,6 +47,7 @@ final class Session implements FrameHandler {
   private final Allowance allowance;
   private long[] askedAtNanos = {};
   private CompletableFuture<Void> inOrder = CompletableFuture.completedFuture(null);
+  private @Nullable Set<ByteString> offered;
   private boolean unflushed;
   private boolean skipped;
   private boolean throttled;
@@ -161,6 +166,22 @@ final class Session implements FrameHandler {
         onLeaderBack(slot, true, NEVER + 1);
       }
     }
+  }
+
+  boolean isOpen() {
+    return connection.isOpen();
+  }
+
+  void noteOffer(ByteString conversation) {
+    if (offered == null || offered.size() >= MOST_OFFERS) {
+      offered = new HashSet<>(2);
+    }
+    offered.add(conversation);
+  }
+
+  /** Whether it was made an offer in the conversation since it last appended there. */
+  boolean takeOffer(ByteString conversation) {
+    return offered != null && offered.remove(conversation);
   }
 
   void noteAsked(int slot) {

@@ -5,8 +5,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,22 +14,25 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
+import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Push;
 import org.chainmail.relay.peer.Pushes;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.relay.peer.Reply;
 import org.chainmail.wire.transport.ServerFrame;
 
 /** The connections of this gateway. Tells every node which users they belong to. Thread-safe. */
 final class Sessions {
   private final Cluster cluster;
-  private final Map<EventLoop, Outlet> outlets = new HashMap<>();
+  private final Map<EventLoop, Outlet> outlets = new LinkedHashMap<>();
   private final Map<Long, Session> byId = new ConcurrentHashMap<>();
   private final Map<String, List<Session>> byUser = new ConcurrentHashMap<>();
   private final Set<String> linked = new HashSet<>();
@@ -37,10 +40,16 @@ final class Sessions {
   /** Starts at random, so that a reply from before a restart reaches nobody. */
   private final AtomicLong ids = new AtomicLong(new SecureRandom().nextLong());
 
-  Sessions(Cluster cluster, EventLoopGroup loops, long mostUnsentBytes) {
+  Sessions(
+      Cluster cluster,
+      EventLoopGroup loops,
+      IntFunction<Subscription> subscriptions,
+      long mostUnsentBytes) {
     this.cluster = cluster;
     long share = mostUnsentBytes / Iterables.size(loops);
-    loops.forEach(loop -> outlets.put((EventLoop) loop, new Outlet((EventLoop) loop, share)));
+    for (EventLoop loop : Iterables.filter(loops, EventLoop.class)) {
+      outlets.put(loop, new Outlet(loop, new Turnstiles(outlets.size(), subscriptions), share));
+    }
   }
 
   long nextId() {
@@ -123,21 +132,38 @@ final class Sessions {
     return frames;
   }
 
-  void reply(long id, ServerFrame frame) {
-    Session session = byId.get(id);
-    if (session != null) {
-      session.outlet().add(session, frame, false);
-      session.outlet().wake();
+  void reply(Reply reply) {
+    Session session = byId.get(reply.getSession());
+    if (session == null) {
+      return;
+    }
+    if (!reply.getOffered().isEmpty()) {
+      session.outlet().execute(() -> session.noteOffer(reply.getOffered()));
+    }
+    session.outlet().add(session, new ServerFrame(reply.getFrame()), false);
+    session.outlet().wake();
+  }
+
+  /** It waits behind the loop's deliveries, so a loop that falls behind takes on less. */
+  void onEcho(int shard, Probe probe) {
+    Outlet outlet = Iterables.get(outlets.values(), probe.getLoop(), null);
+    if (outlet != null) {
+      outlet.execute(
+          () -> outlet.turnstiles().of(shard, probe.getTraffic()).onEcho(probe.getNumber()));
+    }
+  }
+
+  void onNewLeader(int shard) {
+    for (Outlet outlet : outlets.values()) {
+      outlet.execute(() -> outlet.turnstiles().onNewLeader(shard));
     }
   }
 
   void tellOfNewDevice(Certificate device) {
+    Directory.Builder news = Directory.newBuilder().addCertificates(Protos.bytes(device.encode()));
+    RelayFrame frame = RelayFrame.newBuilder().setDirectory(news).build();
     for (Session session : of(device.subject().name())) {
-      Directory.Builder news =
-          Directory.newBuilder().addCertificates(Protos.bytes(device.encode()));
-      reply(
-          session.id(),
-          new ServerFrame(RelayFrame.newBuilder().setDirectory(news).build().toByteString()));
+      session.outlet().execute(() -> session.send(frame));
     }
   }
 

@@ -7,11 +7,13 @@ import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.Forwarded;
 import org.chainmail.relay.peer.PeerMessage;
+import org.chainmail.relay.peer.Probe;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This gateway's way to one shard: who leads it, and how far its pushes have come. The gateway
- * keeps no requests, so when the leader changes it tells its devices to repeat theirs. Thread-safe.
+ * keeps no request that it has forwarded, so when the leader changes it tells its devices to repeat
+ * theirs. Thread-safe.
  */
 final class Subscription {
   private static final long ASK_AGAIN_NANOS = 100_000_000;
@@ -39,6 +41,10 @@ final class Subscription {
     this.sessions = sessions;
   }
 
+  int number() {
+    return shard;
+  }
+
   boolean isFollowing() {
     return leader != null;
   }
@@ -50,6 +56,13 @@ final class Subscription {
       send(node, PeerMessage.newBuilder().setForwarded(request));
     }
     return node != null;
+  }
+
+  void probe(Probe probe) {
+    String node = leader;
+    if (node != null) {
+      send(node, PeerMessage.newBuilder().setProbe(probe));
+    }
   }
 
   synchronized void onTick(long nowNanos) {
@@ -77,6 +90,7 @@ final class Subscription {
     }
     leader = node;
     advance(following.getPosition());
+    sessions.onNewLeader(shard);
     long askedSince = lostAtNanos - UNANSWERED_NANOS;
     sessions.forEach(session -> session.onLeaderBack(shard, following.getComplete(), askedSince));
   }

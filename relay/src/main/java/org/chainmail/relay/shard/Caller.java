@@ -30,6 +30,7 @@ record Caller(Cluster cluster, String gateway, long session, Certificate device,
   void answer(RelayFrame frame) {
     RelayFrame numbered = frame.toBuilder().setRequest(request).build();
     Reply.Builder reply = Reply.newBuilder().setSession(session).setFrame(numbered.toByteString());
+    reply.setOffered(frame.getOffer().getConversation());
     cluster.send(gateway, PeerMessage.newBuilder().setReply(reply).build().toByteArray());
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.chainmail.protocol.Access;
@@ -30,6 +31,7 @@ import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Run;
 import org.chainmail.relay.space.Account;
 import org.chainmail.relay.space.SpaceCheck;
+import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.StorageException;
 import org.chainmail.wire.Failures;
@@ -104,6 +106,18 @@ final class Leadership {
       }
     } catch (Refusal | RejectedExecutionException e) {
       fail(caller, frame, e);
+    }
+  }
+
+  /** Runs behind the requests of one kind that wait now. */
+  void afterServing(Traffic traffic, Runnable then) {
+    try {
+      CompletableFuture<?> served =
+          traffic == Traffic.APPENDS ? sequencer.commit(List.of()) : fresh(() -> DONE);
+      var _ = served.whenComplete((_, _) -> then.run());
+    } catch (Refusal e) {
+      // Late, because an echo at once would pass for speed.
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(then);
     }
   }
 

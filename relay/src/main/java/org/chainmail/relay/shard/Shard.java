@@ -17,6 +17,7 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.space.Account;
 import org.chainmail.relay.space.SpaceRefusals;
 import org.chainmail.relay.space.SpareSpace;
+import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
 import org.chainmail.relay.store.Rewriter;
@@ -83,6 +84,14 @@ final class Shard implements ShardMachine {
     // Not behind the readers' queue: every send through this gateway waits for it.
     Thread.startVirtualThread(() -> withStore(replay));
     return true;
+  }
+
+  /** Does nothing unless this replica leads. */
+  void afterServing(Traffic traffic, Runnable then) {
+    Leadership current = leadership;
+    if (current != null) {
+      current.afterServing(traffic, then);
+    }
   }
 
   void unfollow(String gateway) {

@@ -26,6 +26,7 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
+import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -103,6 +104,14 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     Shard shard = shards.get(number);
     if (shard == null || !shard.serve(caller, frame)) {
       disclaim(gateway, number);
+    }
+  }
+
+  public void onProbe(String gateway, int number, Probe probe) {
+    byte[] echo = PeerMessage.newBuilder().setShard(number).setEcho(probe).build().toByteArray();
+    Shard shard = shards.get(number);
+    if (shard != null) {
+      shard.afterServing(probe.getTraffic(), () -> services.cluster().send(gateway, echo));
     }
   }
 

@@ -1,0 +1,124 @@
+package org.chainmail.relay.gateway;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Lets requests on to a shard as fast as it serves them. The rest wait here, before anything has
+ * been spent on them, and their senders take turns. Turning them away would bring them back again
+ * and again, and that work would grow with the backlog. Not thread-safe.
+ *
+ * @param <S> a sender
+ */
+final class Turnstile<S> {
+  /** Twice what the client library has open in a shard. */
+  static final int MOST_WAITING_OF_ONE = 512;
+
+  private static final long MOST_BYTES_OF_ONE = 4 << 20;
+  private static final int OVERHEAD_BYTES = 512;
+
+  interface Request {
+    /** In the units of {@link Allowance}. */
+    long work();
+
+    int bytes();
+
+    /** Equal for a request and its repeats. */
+    Object identity();
+
+    /** Gives false if it did not leave after all. */
+    boolean pass();
+  }
+
+  /** The memory that several turnstiles share. */
+  static final class Budget {
+    private long freeBytes;
+
+    Budget(long bytes) {
+      freeBytes = bytes;
+    }
+  }
+
+  private static final class Waiting {
+    final SequencedMap<Object, Request> requests = new LinkedHashMap<>(2);
+    long bytes;
+  }
+
+  private final Budget budget;
+  private final LongConsumer sendProbe;
+  private final LongSupplier clock;
+  private final Window window;
+  private final SequencedMap<S, Waiting> turns = new LinkedHashMap<>();
+
+  Turnstile(Budget budget, LongConsumer sendProbe, LongSupplier nanoClock) {
+    this.budget = budget;
+    this.sendProbe = sendProbe;
+    this.clock = nanoClock;
+    window = new Window(nanoClock.getAsLong());
+  }
+
+  /** Passes the request now or later. Gives false if there is no room for it to wait. */
+  boolean enter(S sender, Request request) {
+    if (turns.isEmpty() && window.hasRoom()) {
+      pass(request);
+      return true;
+    }
+    Waiting waiting = turns.getOrDefault(sender, new Waiting());
+    if (waiting.requests.size() >= MOST_WAITING_OF_ONE
+        || waiting.bytes >= MOST_BYTES_OF_ONE
+        || budget.freeBytes <= 0) {
+      return false;
+    }
+    Request earlier = waiting.requests.put(request.identity(), request);
+    charge(waiting, weight(request) - (earlier == null ? 0 : weight(earlier)));
+    turns.put(sender, waiting);
+    return true;
+  }
+
+  /** Ahead of those who wait, though it counts against them. */
+  void pass(Request request) {
+    if (request.pass()) {
+      window.onSent(request.work(), clock.getAsLong()).ifPresent(sendProbe);
+    }
+  }
+
+  void onEcho(long probe) {
+    window.onEcho(probe, clock.getAsLong());
+    passWaiting();
+  }
+
+  void onTick() {
+    window.onTick(clock.getAsLong());
+    passWaiting();
+  }
+
+  void onNewLeader() {
+    window.forget();
+    passWaiting();
+  }
+
+  private void passWaiting() {
+    while (!turns.isEmpty() && window.hasRoom()) {
+      Map.Entry<S, Waiting> turn = turns.pollFirstEntry();
+      Waiting waiting = turn.getValue();
+      Request request = waiting.requests.pollFirstEntry().getValue();
+      charge(waiting, -weight(request));
+      if (!waiting.requests.isEmpty()) {
+        turns.putLast(turn.getKey(), waiting);
+      }
+      pass(request);
+    }
+  }
+
+  private void charge(Waiting waiting, long bytes) {
+    waiting.bytes += bytes;
+    budget.freeBytes -= bytes;
+  }
+
+  private static long weight(Request request) {
+    return request.bytes() + OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,112 @@
+package org.chainmail.relay.gateway;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
+
+/**
+ * How much work may be on its way to a shard's leader. Every so often a probe follows the requests
+ * through all their queues and comes back, and the window shrinks when probes come back late. So
+ * the leader is kept busy, and its queues stay short, whichever of them is the slowest.
+ */
+final class Window {
+  /** What a window returns to while it is not in full use. */
+  static final int USUAL = 64;
+
+  private static final int LEAST = 8;
+  private static final int MOST = 4096;
+
+  /** Added in each round trip, which brings competing windows to the same size. */
+  private static final int STEP = 4;
+
+  /** How much longer than the quickest a probe may take. */
+  private static final long QUEUEING_NANOS = 80_000_000;
+
+  private static final long QUICKEST_KEPT_NANOS = 10_000_000_000L;
+
+  /** Or a lasting overload would come to pass for the length of the path. */
+  private static final long LONGEST_PATH_NANOS = 400_000_000;
+
+  private static final long LOST_PROBE_NANOS = 5_000_000_000L;
+
+  private record Probe(long through, long sentNanos) {}
+
+  private final Deque<Probe> probes = new ArrayDeque<>();
+  private int size = USUAL;
+  private boolean filled;
+
+  // Positions in all the work that was ever sent.
+  private long sent;
+  private long probed;
+  private long done;
+  private long resizeAfter;
+
+  private long quickestNanos = LONGEST_PATH_NANOS;
+  private long quickestBeforeNanos = LONGEST_PATH_NANOS;
+  private long quickestSinceNanos;
+
+  Window(long nowNanos) {
+    quickestSinceNanos = nowNanos;
+  }
+
+  boolean hasRoom() {
+    return sent - done < size;
+  }
+
+  /** Gives the number of the probe that is to follow this work, if one is. */
+  OptionalLong onSent(long work, long nowNanos) {
+    sent += work;
+    filled |= !hasRoom();
+    return sent - probed >= size / 4 ? probe(nowNanos) : OptionalLong.empty();
+  }
+
+  private OptionalLong probe(long nowNanos) {
+    probed = sent;
+    probes.add(new Probe(sent, nowNanos));
+    return OptionalLong.of(sent);
+  }
+
+  void onEcho(long number, long nowNanos) {
+    while (!probes.isEmpty() && probes.element().through <= number) {
+      Probe probe = probes.remove();
+      done = probe.through;
+      if (done == number) {
+        onRoundTrip(nowNanos - probe.sentNanos, nowNanos);
+      }
+    }
+    if (probes.isEmpty() && !hasRoom()) {
+      forget(); // It shrank below what no probe follows, and no echo is left to open it.
+    }
+  }
+
+  void onTick(long nowNanos) {
+    if (!probes.isEmpty() && nowNanos - probes.element().sentNanos > LOST_PROBE_NANOS) {
+      onEcho(probes.element().through, nowNanos);
+    }
+  }
+
+  /** What was sent will never be answered. */
+  void forget() {
+    probes.clear();
+    probed = sent;
+    done = sent;
+  }
+
+  private void onRoundTrip(long tookNanos, long nowNanos) {
+    if (nowNanos - quickestSinceNanos > QUICKEST_KEPT_NANOS) {
+      quickestSinceNanos = nowNanos;
+      quickestBeforeNanos = quickestNanos;
+      quickestNanos = LONGEST_PATH_NANOS;
+    }
+    quickestNanos = Math.min(quickestNanos, tookNanos);
+    if (done <= resizeAfter) {
+      return; // It left before the last change, and says nothing of that.
+    }
+    long targetNanos = Math.min(quickestNanos, quickestBeforeNanos) + QUEUEING_NANOS;
+    double factor = Math.clamp((double) targetNanos / Math.max(tookNanos, 1), 0.5, 1.5);
+    int most = filled ? MOST : Math.max(USUAL, size - size / 8);
+    size = Math.clamp((long) (size * factor) + STEP, LEAST, most);
+    resizeAfter = sent;
+    filled = !hasRoom();
+  }
+}

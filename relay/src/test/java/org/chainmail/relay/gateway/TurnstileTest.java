@@ -1,0 +1,157 @@
+package org.chainmail.relay.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Gateways before one simulated shard, in steps of a millisecond. */
+class TurnstileTest {
+  private record Echo(long atMillis, Runnable arrive) {}
+
+  /** What the shard has been sent. A probe costs it nothing. */
+  private record Job(int cost, Runnable finish) {}
+
+  private final Deque<Job> shard = new ArrayDeque<>();
+  private final Deque<Echo> echoes = new ArrayDeque<>();
+  private final List<Object> served = new ArrayList<>();
+  private final List<Turnstile<String>> gateways = new ArrayList<>();
+  private long nowMillis;
+  private long pathMillis = 10;
+  private final int servedEachMilli = 10;
+
+  @Test
+  void aSurgeKeepsTheShardBusyAndItsQueueShortAndAllOfItIsServed() {
+    IntStream.range(0, 40).forEach(_ -> newGateway());
+    int offered = 0;
+    for (int millis = 0; millis < 5000; millis++) {
+      for (int i = 0; i < 2 * servedEachMilli; i++, offered++) {
+        assertThat(enter(gateways.get(offered % 40), "device " + offered, offered)).isTrue();
+      }
+      run(1);
+    }
+    assertThat(served).hasSize(5000 * servedEachMilli);
+    assertThat(shard).hasSizeLessThan(200 * servedEachMilli);
+    run(5100);
+    assertThat(served).hasSize(offered).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLongPathIsFilled() {
+    pathMillis = 160;
+    Turnstile<String> gateway = newGateway();
+    for (int second = 0; second < 6; second++) {
+      int first = second * 12_000;
+      IntStream.range(first, first + 12_000).forEach(i -> enter(gateway, "device " + i, i));
+      run(1000);
+    }
+    served.clear();
+    run(1000);
+    assertThat(served).hasSize(1000 * servedEachMilli);
+  }
+
+  @Test
+  void aRepeatTakesThePlaceOfWhatStillWaits() {
+    Turnstile<String> gateway = fullGateway();
+    IntStream.range(0, 100).forEach(_ -> enter(gateway, "slow", "give dose"));
+    run(1000);
+    assertThat(served).containsOnlyOnce("give dose");
+  }
+
+  @Test
+  void aBacklogIsBoundedAndOthersDoNotWaitBehindIt() {
+    Turnstile<String> gateway = fullGateway();
+    for (int i = 0; i < Turnstile.MOST_WAITING_OF_ONE; i++) {
+      assertThat(enter(gateway, "feed", "result " + i)).isTrue();
+    }
+    assertThat(enter(gateway, "feed", "one too many")).isFalse();
+    assertThat(enter(gateway, "doctor", "stop dose")).isTrue();
+    run(1000);
+    assertThat(served.indexOf("stop dose")).isBetween(0, served.indexOf("result 1"));
+  }
+
+  @Test
+  void whatWaitsGoesToTheNextLeader() {
+    Turnstile<String> gateway = fullGateway();
+    enter(gateway, "doctor", "stop dose");
+    shard.clear();
+    gateway.onNewLeader();
+    run(10);
+    assertThat(served).containsExactly("stop dose");
+  }
+
+  @Test
+  void lostProbesDoNotShutItForGood() {
+    Turnstile<String> gateway = fullGateway();
+    enter(gateway, "doctor", "stop dose");
+    shard.clear();
+    run(20_000);
+    assertThat(served).containsExactly("stop dose");
+  }
+
+  private Turnstile<String> fullGateway() {
+    Turnstile<String> gateway = newGateway();
+    IntStream.range(0, Window.USUAL).forEach(i -> enter(gateway, "crowd", i));
+    return gateway;
+  }
+
+  private Turnstile<String> newGateway() {
+    int index = gateways.size();
+    gateways.add(
+        new Turnstile<>(
+            new Turnstile.Budget(64 << 20),
+            probe -> shard.add(new Job(0, () -> echo(() -> gateways.get(index).onEcho(probe)))),
+            () -> nowMillis * 1_000_000));
+    return gateways.getLast();
+  }
+
+  private void echo(Runnable arrive) {
+    echoes.add(new Echo(nowMillis + pathMillis, arrive));
+  }
+
+  private boolean enter(Turnstile<String> gateway, String sender, Object content) {
+    return gateway.enter(
+        sender,
+        new Turnstile.Request() {
+          @Override
+          public long work() {
+            return 1;
+          }
+
+          @Override
+          public int bytes() {
+            return 500;
+          }
+
+          @Override
+          public Object identity() {
+            return content;
+          }
+
+          @Override
+          public boolean pass() {
+            return shard.add(new Job(1, () -> served.add(content)));
+          }
+        });
+  }
+
+  private void run(int millis) {
+    for (int i = 0; i < millis; i++) {
+      nowMillis++;
+      while (!echoes.isEmpty() && echoes.element().atMillis <= nowMillis) {
+        echoes.remove().arrive.run();
+      }
+      for (int left = servedEachMilli; !shard.isEmpty() && shard.element().cost <= left; ) {
+        left -= shard.element().cost;
+        shard.remove().finish.run();
+      }
+      if (nowMillis % 1000 == 0) {
+        gateways.forEach(Turnstile::onTick);
+      }
+    }
+  }
+}

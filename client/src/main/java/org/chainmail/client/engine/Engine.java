@@ -53,6 +53,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
   private final List<CompletableFuture<Void>> awaitingCatchUp = new ArrayList<>(0);
   private final NewDevices newDevices;
   private final Wakeup poll;
+  private final Wakeup pacing;
   private @Nullable CompletableFuture<Void> farewell;
   private boolean catchingUp;
   private boolean hasCaughtUp;
@@ -68,8 +69,9 @@ final class Engine implements Steps.Hooks, Uplink.Events {
     uplink = new Uplink(setup, steps, nodes, this);
     requests = new Requests(steps, uplink);
     lostErasures = new LostErasures(store, requests);
-    sync = new SlotSync(steps, uplink, requests, nodes);
-    pacer = new Pacer(steps, this::room);
+    sync = new SlotSync(steps, uplink, requests, nodes, this::headsTold);
+    pacing = new Wakeup(steps, this::onPacerDue);
+    pacer = new Pacer(this::room, pacing::at);
     foreground = new Foreground(steps, requests, () -> touchRooms(_ -> true));
     time = new AuthorityClock(setup, steps, nodes, () -> touchRooms(_ -> true));
     revocations = new Revocations(trust, store, time::onSigned);
@@ -174,7 +176,6 @@ final class Engine implements Steps.Hooks, Uplink.Events {
   @Override
   public void onConnected() {
     catchingUp = true;
-    pacer.resetAll();
     requests.onConnected();
     people.onConnected(user());
     touchRooms(_ -> true).forEach(room -> room.outbox.repeat());
@@ -229,6 +230,16 @@ final class Engine implements Steps.Hooks, Uplink.Events {
     return room(Protos.conversation(id));
   }
 
+  private void onPacerDue() {
+    pacer.onTimer(Steps.nowMillis());
+  }
+
+  private Map<ConversationId, Long> headsTold() {
+    Map<ConversationId, Long> told = new HashMap<>(store.headIndexes());
+    told.replaceAll(listeners::toldThrough);
+    return told;
+  }
+
   private void onHeads(Heads heads, int request) {
     for (ConversationHead head : heads.getHeadsList()) {
       ConversationId id = Protos.conversation(head.getConversation());
@@ -245,14 +256,10 @@ final class Engine implements Steps.Hooks, Uplink.Events {
       }
     }
     sync.onHeads(heads, request);
-    pacer.reset(heads.getSlot());
     touchRooms(id -> id.slot() == heads.getSlot());
   }
 
   private void onRetry(int slot) {
-    if (sync.isSynced(slot)) {
-      pacer.reset(slot); // Otherwise this may only be an overloaded shard putting off a sync.
-    }
     requests.onRetry(slot);
     sync.onRetry(slot);
     touchRooms(id -> id.slot() == slot).forEach(room -> room.outbox.repeat());
@@ -315,6 +322,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
 
   private void release(String why) {
     poll.cancel();
+    pacing.cancel();
     rooms.values().forEach(room -> room.wakeup().cancel());
     uplink.suspend(why);
     exchange.suspend();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A run on its way: signed for the head, signed again for each offer, and repeated on silence. */
 final class Flight {
-  private static final long TIMEOUT_MILLIS = 1000;
+  private static final long SOUNDING = Long.MAX_VALUE;
   private static final long REJECTED_MILLIS = 50;
   private static final long LONGEST_WAIT_MILLIS = 5000;
 
@@ -39,24 +39,39 @@ final class Flight {
     if (!engine.uplink.isOnline()) {
       return;
     }
-    if (Steps.nowMillis() >= dueMillis) {
-      if (unanswered) {
-        unanswered = false;
-        engine.pacer.onTrouble(room.id.slot());
-        if (setbacks > 1) {
-          engine.uplink.liveness().doubt();
-        }
-      }
-      if (!engine.pacer.admits(room.id)) {
+    long now = Steps.nowMillis();
+    if (now >= dueMillis && unanswered) {
+      sound();
+    } else if (now >= dueMillis) {
+      if (!engine.pacer.admits(room.id, now)) {
         return;
       }
-      engine.pacer.onSent(room.id);
       Head head = room.view().head();
       // An offer that is still ahead of the chain may still stand.
       transmit(signedAfter.index() > head.index() ? signedAfter : head);
       setbacks++;
     }
-    room.wakeup().at(dueMillis);
+    if (dueMillis != SOUNDING) {
+      room.wakeup().at(dueMillis);
+    }
+  }
+
+  /** The run is repeated only once the node is known to have had it for a while. */
+  private void sound() {
+    dueMillis = SOUNDING;
+    int sounded = transmissions;
+    room.engine.requests.soundings.afterDraining(
+        () -> {
+          if (dueMillis == SOUNDING && transmissions == sounded) {
+            unanswered = false;
+            dueMillis = Steps.nowMillis() + patienceMillis(setbacks - 1);
+            room.touch();
+          }
+        });
+  }
+
+  private static long patienceMillis(int setbacks) {
+    return Backoff.jittered(Requests.SERVING_MILLIS << Math.clamp(setbacks, 0, 3));
   }
 
   /** Whether a delivery after this head is, byte for byte, what the device last signed. */
@@ -119,9 +134,12 @@ final class Flight {
       room.markChanged();
     }
     switch (failure.getReason()) {
-      case BUSY, UNAVAILABLE -> room.engine.pacer.onTrouble(room.id.slot());
-      case OVER_BUDGET, DISK_FULL -> {}
-      default -> room.fetcher.refresh();
+      case BUSY, UNAVAILABLE -> {} // It keeps its place, so that no more follow it.
+      case OVER_BUDGET, DISK_FULL -> room.engine.pacer.onEnded(room.id, Steps.nowMillis());
+      default -> {
+        room.engine.pacer.onEnded(room.id, Steps.nowMillis());
+        room.fetcher.refresh();
+      }
     }
   }
 
@@ -143,10 +161,10 @@ final class Flight {
     transmissions++;
     unanswered = true;
     sentAtMillis = Steps.nowMillis();
-    long timeout = Math.min(TIMEOUT_MILLIS << Math.min(setbacks, 3), LONGEST_WAIT_MILLIS);
+    room.engine.pacer.onSent(room.id, sentAtMillis);
     long travel =
         4 * uplink.liveness().roundTripMillis()
             + Liveness.slowestMillis(signed.getSerializedSize());
-    dueMillis = sentAtMillis + Backoff.jittered(timeout) + travel;
+    dueMillis = sentAtMillis + patienceMillis(setbacks) + travel;
   }
 }

@@ -30,7 +30,7 @@ final class Listeners {
   void load(long nowMillis) {
     startedAtMillis = nowMillis;
     if (store.isShared()) {
-      store.conversations().forEach(id -> toldThrough.put(id, store.headIndex(id)));
+      toldThrough.putAll(store.headIndexes());
     }
   }
 

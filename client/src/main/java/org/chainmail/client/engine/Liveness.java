@@ -2,10 +2,16 @@ package org.chainmail.client.engine;
 
 /**
  * Tells a dead node from a slow link. While the device waits for something, a short silence earns a
- * ping, and a ping that goes unanswered makes the node suspect. Reads no clock.
+ * ping, as does a silence that is long for this device. A ping that goes unanswered makes the node
+ * suspect. Reads no clock.
  */
 final class Liveness {
   private static final long IDLE_MILLIS = 5000;
+  private static final long SHORTEST_IDLE_MILLIS = 1000;
+
+  /** If pushes come at random, one silence in 20 is this many times their mean gap. */
+  private static final int ODD_SILENCE = 3;
+
   private static final long WAITING_MILLIS = 200;
 
   /** Longer than the stall of a Wi-Fi link that roams. */
@@ -22,6 +28,9 @@ final class Liveness {
   private long roundTripMillis = 20;
   private boolean measured;
   private long quietSinceMillis;
+  private long pushedAtMillis;
+  private long pushGapMillis = IDLE_MILLIS;
+  private boolean pushed;
   private long bytesSinceHeard;
   private boolean waiting;
   private int pingsInThisWait;
@@ -56,6 +65,11 @@ final class Liveness {
   }
 
   void onPush(long nowMillis) {
+    if (pushed) {
+      pushGapMillis += (Math.min(nowMillis - pushedAtMillis, IDLE_MILLIS) - pushGapMillis) / 8;
+    }
+    pushed = true;
+    pushedAtMillis = nowMillis;
     if (!doubting) {
       onHeard(nowMillis);
     }
@@ -130,13 +144,19 @@ final class Liveness {
     if (isPingUnanswered()) {
       long patience = (ANSWER_MILLIS << doublings(nowMillis)) + 2 * roundTripMillis();
       return pingedAtMillis
-          + (waiting && !doubting ? patience : 2 * patience)
+          + ((waiting || idleMillis() < IDLE_MILLIS) && !doubting ? patience : 2 * patience)
           + slowestMillis(bytesSinceHeard)
           + graceMillis;
     }
     // A node that keeps answering pings is only busy, and more of them would not help it.
     long whileWaiting = (WAITING_MILLIS + roundTripMillis()) << Math.min(pingsInThisWait, 3);
-    return quietSinceMillis + (waiting ? whileWaiting : IDLE_MILLIS);
+    return quietSinceMillis + (waiting ? whileWaiting : idleMillis());
+  }
+
+  /** The more a device would miss, the sooner it asks. That adds one ping to 20 pushes or so. */
+  private long idleMillis() {
+    long odd = Math.max(ODD_SILENCE * pushGapMillis, quietSinceMillis - pushedAtMillis);
+    return Math.clamp(odd, SHORTEST_IDLE_MILLIS, IDLE_MILLIS);
   }
 
   private int doublings(long nowMillis) {

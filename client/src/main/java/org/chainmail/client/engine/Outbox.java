@@ -218,7 +218,7 @@ final class Outbox {
   private void conclude(Flight ended) {
     flight = null;
     ended.onAnswer();
-    room.engine.pacer.onLanded(room.id.slot());
+    room.engine.pacer.onEnded(room.id, Steps.nowMillis());
     Run run = ended.run;
     if (!run.victims.isEmpty() && voidLandedAfter(run.baseIndex())) {
       ledger().onVoided(run.victims);
@@ -253,7 +253,10 @@ final class Outbox {
     }
     if (!founding && !room.isMember()) {
       refuseOutsider();
-    } else if (flight == null && drives && room.maySeal() && room.engine.pacer.admits(room.id)) {
+    } else if (flight == null
+        && drives
+        && room.maySeal()
+        && room.engine.pacer.admits(room.id, Steps.nowMillis())) {
       membershipCheck = 0;
       launch(sealer().seal(sends));
     }

@@ -6,102 +6,82 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.chainmail.protocol.ConversationId;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Slows a device's runs to a shard that is overloaded. Without it, every conversation with a send
- * waiting would repeat on its own timer, and the load would grow with the backlog. Until a shard
- * says that it is busy or leaves a run unanswered, nothing here delays anything.
+ * Bounds the runs that a device has on their way to one shard. Each one that lands makes room for
+ * the next, so a backlog leaves as fast as the shard takes it and no faster. It waits in the outbox
+ * meanwhile, where nothing is repeated and a conversation's messages gather into one run.
  */
 final class Pacer {
-  private static final long FIRST_GAP_MILLIS = 40;
-  private static final long LONGEST_GAP_MILLIS = 2000;
-  private static final long NEGLIGIBLE_GAP_MILLIS = 4;
+  static final int RUNS = 256;
 
-  /** Runs that left together fail together, and that is one piece of news. */
-  private static final long SAME_TROUBLE_MILLIS = 100;
+  /** A run may be dropped without a word. Every repeat renews its place. */
+  static final long SENT_MILLIS = 15_000;
 
-  private static final class Pace {
-    /** Conversations whose turn is to come, in order. */
-    final SequencedSet<ConversationId> waiting = new LinkedHashSet<>();
+  /** A conversation whose turn has come may have nothing to send after all. */
+  static final long CALLED_MILLIS = 100;
 
-    long gapMillis = FIRST_GAP_MILLIS;
-    long troubleAtMillis = Steps.nowMillis();
-    long sentAtMillis = troubleAtMillis;
-    @Nullable ConversationId turn;
+  private static final class Places {
+    final Map<ConversationId, Long> heldUntilMillis = new HashMap<>(2);
+    final SequencedSet<ConversationId> waiting = new LinkedHashSet<>(0);
   }
 
   private final Consumer<ConversationId> wake;
-  private final Wakeup wakeup;
-  private final Map<Integer, Pace> bySlot = new HashMap<>();
+  private final LongConsumer setTimer;
+  private final Map<Integer, Places> bySlot = new HashMap<>();
 
-  Pacer(Steps steps, Consumer<ConversationId> wake) {
+  /** {@code setTimer} is given the times at which {@link #onTimer} is due. */
+  Pacer(Consumer<ConversationId> wake, LongConsumer setTimer) {
     this.wake = wake;
-    this.wakeup = new Wakeup(steps, () -> bySlot.values().forEach(this::callNext));
+    this.setTimer = setTimer;
   }
 
   /** If not, the conversation is woken when its turn comes. */
-  boolean admits(ConversationId id) {
-    Pace pace = bySlot.isEmpty() ? null : bySlot.get(id.slot());
-    if (pace == null || id.equals(pace.turn)) {
+  boolean admits(ConversationId id, long nowMillis) {
+    Places places = bySlot.get(id.slot());
+    if (places == null
+        || places.heldUntilMillis.size() < RUNS
+        || places.heldUntilMillis.containsKey(id)) {
       return true;
     }
-    pace.waiting.add(id);
-    callNext(pace);
-    return id.equals(pace.turn);
+    places.waiting.add(id);
+    setTimer.accept(nowMillis + CALLED_MILLIS);
+    return false;
   }
 
-  void onSent(ConversationId id) {
-    Pace pace = bySlot.isEmpty() ? null : bySlot.get(id.slot());
-    if (pace != null && id.equals(pace.turn)) {
-      pace.turn = null;
+  void onSent(ConversationId id, long nowMillis) {
+    Places places = bySlot.computeIfAbsent(id.slot(), _ -> new Places());
+    places.heldUntilMillis.put(id, nowMillis + SENT_MILLIS);
+  }
+
+  /** The run has landed, or the shard will not take it. */
+  void onEnded(ConversationId id, long nowMillis) {
+    Places places = bySlot.get(id.slot());
+    if (places != null) {
+      places.heldUntilMillis.remove(id);
+      callNext(id.slot(), places, nowMillis);
     }
   }
 
-  void onTrouble(int slot) {
-    Pace pace = bySlot.computeIfAbsent(slot, _ -> new Pace());
-    long now = Steps.nowMillis();
-    if (now - pace.troubleAtMillis >= SAME_TROUBLE_MILLIS) {
-      pace.troubleAtMillis = now;
-      pace.gapMillis = Math.min(2 * pace.gapMillis, LONGEST_GAP_MILLIS);
+  void onTimer(long nowMillis) {
+    for (Map.Entry<Integer, Places> slot : List.copyOf(bySlot.entrySet())) {
+      slot.getValue().heldUntilMillis.values().removeIf(until -> until <= nowMillis);
+      callNext(slot.getKey(), slot.getValue(), nowMillis);
     }
   }
 
-  void onLanded(int slot) {
-    Pace pace = bySlot.isEmpty() ? null : bySlot.get(slot);
-    if (pace == null) {
-      return;
+  private void callNext(int slot, Places places, long nowMillis) {
+    while (places.heldUntilMillis.size() < RUNS && !places.waiting.isEmpty()) {
+      ConversationId next = places.waiting.removeFirst();
+      places.heldUntilMillis.put(next, nowMillis + CALLED_MILLIS);
+      wake.accept(next);
     }
-    pace.gapMillis = pace.gapMillis * 4 / 5;
-    if (pace.gapMillis <= NEGLIGIBLE_GAP_MILLIS) {
-      reset(slot);
-    } else {
-      callNext(pace);
-    }
-  }
-
-  /** The shard has a new leader or the device a new node, so what was learned is stale. */
-  void reset(int slot) {
-    Pace pace = bySlot.remove(slot);
-    if (pace != null) {
-      pace.waiting.forEach(wake);
-    }
-  }
-
-  void resetAll() {
-    List.copyOf(bySlot.keySet()).forEach(this::reset);
-  }
-
-  private void callNext(Pace pace) {
-    long now = Steps.nowMillis();
-    if (!pace.waiting.isEmpty() && now >= pace.sentAtMillis + pace.gapMillis) {
-      pace.sentAtMillis = now;
-      pace.turn = pace.waiting.removeFirst();
-      wake.accept(pace.turn);
-    }
-    if (!pace.waiting.isEmpty()) {
-      wakeup.at(pace.sentAtMillis + pace.gapMillis);
+    if (!places.waiting.isEmpty()) {
+      setTimer.accept(nowMillis + CALLED_MILLIS);
+    } else if (places.heldUntilMillis.isEmpty()) {
+      bySlot.remove(slot);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.Ping;
 import org.chainmail.wire.relay.RelayFrame;
 
 /**
@@ -19,7 +20,10 @@ final class Requests {
   /** For what the connected node answers by itself. */
   static final int NO_SLOT = -1;
 
-  private static final long TIMEOUT_MILLIS = 2000;
+  /** How long a shard may take over a request that its node is known to have. */
+  static final long SERVING_MILLIS = 500;
+
+  private static final long TIMEOUT_MILLIS = 1500;
   private static final long UNAVAILABLE_MILLIS = 200;
   private static final long LONGEST_PAUSE_MILLIS = 30_000;
 
@@ -31,6 +35,7 @@ final class Requests {
     private final DeviceFrame.Builder frame;
     private final Consumer<RelayFrame> onReply;
     private int tries;
+    private boolean unanswered;
     private long dueMillis;
 
     private Request(int slot, DeviceFrame.Builder frame, Consumer<RelayFrame> onReply) {
@@ -53,6 +58,7 @@ final class Requests {
     }
   }
 
+  final Soundings soundings = new Soundings(this::ping);
   private final Uplink uplink;
   private final Wakeup wakeup;
   private final Map<Integer, Request> open = new LinkedHashMap<>();
@@ -108,6 +114,7 @@ final class Requests {
     }
     Failure.Reason reason = frame.getFailure().getReason();
     if (reason == Failure.Reason.UNAVAILABLE || reason == Failure.Reason.BUSY) {
+      request.unanswered = false;
       long pause = UNAVAILABLE_MILLIS << Math.min(request.tries - 1, 4);
       repeatIn(request, Math.max(pause, retryAfterMillis(frame.getFailure())));
       if (reason == Failure.Reason.UNAVAILABLE) {
@@ -140,6 +147,7 @@ final class Requests {
   private void transmit(Request request) {
     if (uplink.isOnline()) {
       uplink.send(request.frame);
+      request.unanswered = true;
       long timeout = TIMEOUT_MILLIS + 4 * uplink.liveness().roundTripMillis();
       repeatIn(request, timeout << Math.min(request.tries++, 3));
     }
@@ -153,14 +161,40 @@ final class Requests {
   private void repeatOverdue() {
     long now = Steps.nowMillis();
     for (Request request : List.copyOf(open.values())) {
+      if (request.dueMillis == Long.MAX_VALUE) {
+        continue; // It waits for a sounding.
+      }
       if (now < request.dueMillis) {
         wakeup.at(request.dueMillis);
       } else if (uplink.isOnline()) {
-        uplink.liveness().doubt();
-        transmit(request);
-        leaveWindow(request); // A shard that is down must not hold up the others.
+        onOverdue(request);
       }
     }
+  }
+
+  private void onOverdue(Request request) {
+    if (request.frame.hasPing()) {
+      uplink.liveness().doubt();
+      transmit(request);
+    } else if (request.unanswered) {
+      int tries = request.tries;
+      request.dueMillis = Long.MAX_VALUE;
+      soundings.afterDraining(
+          () -> {
+            if (request.unanswered && request.tries == tries) {
+              request.unanswered = false;
+              repeatIn(request, SERVING_MILLIS << Math.min(tries - 1, 3));
+            }
+          });
+    } else {
+      transmit(request);
+      leaveWindow(request); // A shard that is down must not hold up the others.
+    }
+  }
+
+  private void ping(Runnable onAnswer) {
+    DeviceFrame.Builder ping = DeviceFrame.newBuilder().setPing(Ping.getDefaultInstance());
+    ask(NO_SLOT, ping, _ -> onAnswer.run());
   }
 
   private void leaveWindow(Request request) {

@@ -5,10 +5,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.HeadDigests;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Heads;
+import org.chainmail.wire.relay.HeldHeads;
 import org.chainmail.wire.relay.Sync;
 
 /** Knows for which slots the device has the relay's list of heads, and asks for the rest. */
@@ -31,6 +36,7 @@ final class SlotSync {
   private final Uplink uplink;
   private final Requests requests;
   private final Nodes nodes;
+  private final Supplier<Map<ConversationId, Long>> heads;
   private final Wakeup wakeup;
 
   /** A safety net: the relay says when a sync is lost, and one that is only slow is costly. */
@@ -41,7 +47,14 @@ final class SlotSync {
   private int retries;
   private long graceUntilMillis = Steps.nowMillis();
 
-  SlotSync(Steps steps, Uplink uplink, Requests requests, Nodes nodes) {
+  /** {@code heads} gives the index through which each conversation needs no more word. */
+  SlotSync(
+      Steps steps,
+      Uplink uplink,
+      Requests requests,
+      Nodes nodes,
+      Supplier<Map<ConversationId, Long>> heads) {
+    this.heads = heads;
     this.uplink = uplink;
     this.requests = requests;
     this.nodes = nodes;
@@ -145,6 +158,22 @@ final class SlotSync {
     if (slots.size() < knownSlots) {
       sync.addAllSlots(slots);
     }
-    requests.tell(DeviceFrame.newBuilder().setSync(sync));
+    requests.tell(DeviceFrame.newBuilder().setSync(sync.addAllHeld(held(Set.copyOf(slots)))));
+  }
+
+  private List<HeldHeads> held(Set<Integer> slots) {
+    return heads.get().entrySet().stream()
+        .filter(head -> head.getValue() >= 0 && slots.contains(head.getKey().slot()))
+        .collect(Collectors.groupingBy(head -> head.getKey().slot()))
+        .entrySet()
+        .stream()
+        .map(slot -> describe(slot.getKey(), slot.getValue()))
+        .toList();
+  }
+
+  private static HeldHeads describe(int slot, List<Map.Entry<ConversationId, Long>> heads) {
+    HeadDigests digests = new HeadDigests(HeadDigests.rangesFor(heads.size()));
+    heads.forEach(head -> digests.add(head.getKey(), head.getValue()));
+    return HeldHeads.newBuilder().setSlot(slot).addAllDigests(digests.digests()).build();
   }
 }

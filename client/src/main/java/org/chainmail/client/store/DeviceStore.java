@@ -1,7 +1,9 @@
 package org.chainmail.client.store;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.chainmail.client.SendId;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Link;
@@ -36,8 +38,13 @@ public interface DeviceStore extends AutoCloseable {
 
   List<ConversationId> conversations();
 
-  /** The index of a view's head, or -1. Asked for every conversation at each connection. */
+  /** The index of a view's head, or -1. */
   long headIndex(ConversationId conversation);
+
+  /** That of every conversation. Asked at each connection. */
+  default Map<ConversationId, Long> headIndexes() {
+    return conversations().stream().collect(Collectors.toMap(id -> id, this::headIndex));
+  }
 
   @Nullable View view(ConversationId conversation);
 

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
@@ -96,6 +97,11 @@ public final class SqliteStore implements DeviceStore {
   @Override
   public long headIndex(ConversationId id) {
     return views.headIndex(id);
+  }
+
+  @Override
+  public Map<ConversationId, Long> headIndexes() {
+    return views.headIndexes();
   }
 
   @Override

@@ -69,6 +69,11 @@ final class ViewTable {
         .orElse(-1L);
   }
 
+  Map<ConversationId, Long> headIndexes() {
+    return ImmutableMap.copyOf(
+        db.all("SELECT id, head FROM views", row -> Map.entry(id(row), row.getLong(2))));
+  }
+
   /** The short name under which a conversation's entries are stored. */
   long number(ConversationId id) {
     db.run("INSERT OR IGNORE INTO views VALUES (NULL, ?, -1, 0, 0)", id.encode());

@@ -51,6 +51,18 @@ class LivenessTest {
   }
 
   @Test
+  void deviceThatHearsMuchNoticesSoonerAndCalmsDownWhenThatEnds() {
+    Liveness liveness = connected(20);
+    for (long at = -10_000; at <= 0; at += 250) {
+      liveness.onPush(at);
+    }
+    assertThat(suspectAfter(liveness)).isLessThan(1500);
+
+    liveness.onHeard(10_000);
+    assertThat(liveness.deadlineMillis(10_000)).isEqualTo(15_000);
+  }
+
+  @Test
   void uploadIsGivenTimeToLeave() {
     Liveness liveness = connected(20);
     liveness.setWaiting(true, 0);

@@ -2,6 +2,9 @@ package org.chainmail.relay.gateway;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -12,11 +15,13 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.Failures;
+import org.chainmail.wire.HeadDigests;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Done;
 import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.HeldHeads;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Sync;
 import org.jspecify.annotations.Nullable;
@@ -97,14 +102,21 @@ final class Requests {
   }
 
   private void sync(Session session, DeviceFrame frame) {
-    // Without the list, which would otherwise travel once for each slot in it.
-    DeviceFrame bare = frame.toBuilder().setSync(frame.getSync().toBuilder().clearSlots()).build();
+    Sync sync = frame.getSync();
     MalformedException.requireAtMost(
-        bare.getSync().getFrom().size(), Hash.BYTES, "the size of a page's start");
-    int[] slots = slotsOf(frame.getSync()).toArray();
+        sync.getFrom().size(), Hash.BYTES, "the size of a page's start");
+    int[] slots = slotsOf(sync).toArray();
+    Map<Integer, HeldHeads> held = new HashMap<>();
+    for (HeldHeads heads : sync.getHeldList()) {
+      MalformedException.requireAtMost(
+          heads.getDigestsCount(), HeadDigests.MOST_RANGES, "the number of digests");
+      held.put(heads.getSlot(), heads);
+    }
     session.charge(slots.length, 0);
     for (int slot : slots) {
-      forward(session, bare, slot);
+      Sync.Builder part = Sync.newBuilder().setLimit(sync.getLimit()).setFrom(sync.getFrom());
+      Optional.ofNullable(held.get(slot)).ifPresent(part::addHeld);
+      forward(session, frame.toBuilder().setSync(part).build(), slot);
     }
   }
 

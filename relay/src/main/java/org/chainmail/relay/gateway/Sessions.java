@@ -23,10 +23,10 @@ import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Push;
 import org.chainmail.relay.peer.Pushes;
+import org.chainmail.relay.peer.Reply;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayFrame;
-import org.chainmail.relay.peer.Reply;
 import org.chainmail.wire.transport.ServerFrame;
 
 /** The connections of this gateway. Tells every node which users they belong to. Thread-safe. */

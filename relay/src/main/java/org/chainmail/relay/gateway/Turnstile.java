@@ -119,6 +119,6 @@ final class Turnstile<S> {
   }
 
   private static long weight(Request request) {
-    return request.bytes() + OVERHEAD_BYTES;
+    return (long) request.bytes() + OVERHEAD_BYTES;
   }
 }

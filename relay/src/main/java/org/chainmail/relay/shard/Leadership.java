@@ -29,9 +29,9 @@ import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Account;
 import org.chainmail.relay.space.SpaceCheck;
-import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.StorageException;
 import org.chainmail.wire.Failures;
@@ -125,7 +125,7 @@ final class Leadership {
     UserId user = caller.user();
     return switch (frame.getKindCase()) {
       case READ -> fresh(caller.ifRoom(() -> reads.read(user, frame.getRead())));
-      case SYNC -> fresh(() -> reads.heads(user, shard, frame.getSync()));
+      case SYNC -> fresh(() -> HeadList.page(store, user, shard, frame.getSync()));
       case FETCH_KEYS ->
           stored(caller.ifRoom(() -> reads.keys(caller.device(), frame.getFetchKeys())));
       case FETCH_CHECKPOINT ->

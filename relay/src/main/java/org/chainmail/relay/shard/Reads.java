@@ -16,11 +16,9 @@ import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.store.ChainStore;
-import org.chainmail.relay.store.Summary;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Checkpoint;
 import org.chainmail.wire.relay.Chunk;
-import org.chainmail.wire.relay.ConversationHead;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.FetchCheckpoint;
@@ -28,7 +26,6 @@ import org.chainmail.wire.relay.FetchKeys;
 import org.chainmail.wire.relay.FetchLineage;
 import org.chainmail.wire.relay.GetChunk;
 import org.chainmail.wire.relay.GetMarks;
-import org.chainmail.wire.relay.Heads;
 import org.chainmail.wire.relay.Keys;
 import org.chainmail.wire.relay.Marks;
 import org.chainmail.wire.relay.Proofs;
@@ -36,13 +33,11 @@ import org.chainmail.wire.relay.Prove;
 import org.chainmail.wire.relay.ProvenEntry;
 import org.chainmail.wire.relay.Read;
 import org.chainmail.wire.relay.RelayFrame;
-import org.chainmail.wire.relay.Sync;
 
 /** Answers from committed state, each limited to what its caller may read. */
 final class Reads {
   private static final int READ_ENTRIES = Limits.BASE_REACH;
   private static final int READ_BYTES = 1 << 20;
-  private static final int PAGE_HEADS = 16_384;
   private static final int PROOF_BYTES = Limits.FRAME_BYTES - 2 * Limits.BODY_BYTES;
 
   /** No more would fit: a proved entry is larger than this. */
@@ -89,31 +84,6 @@ final class Reads {
     View view = view(user, request.getConversation());
     long limit = Integer.toUnsignedLong(request.getLimit());
     return delivery(view.state, Protos.index(request.getIndex()), limit, view.through);
-  }
-
-  RelayFrame heads(UserId user, int slot, Sync request) {
-    int limit =
-        request.getLimit() == 0
-            ? Integer.MAX_VALUE - 1
-            : Math.clamp(request.getLimit(), 1, PAGE_HEADS);
-    Hash from = request.getFrom().isEmpty() ? Hash.ZERO : Protos.hash(request.getFrom());
-    List<ChainStore.Membership> page = store.conversationsOf(user, from, limit + 1);
-    Heads.Builder heads = Heads.newBuilder().setSlot(slot);
-    if (page.size() > limit) {
-      heads.setNext(Protos.bytes(page.removeLast().conversation().founding()));
-    }
-    for (ChainStore.Membership membership : page) {
-      Summary summary = store.summary(membership.conversation());
-      long head = summary.length() - 1;
-      if (head >= 0) { // Else it is being founded just now, and will be pushed.
-        heads.addHeads(
-            ConversationHead.newBuilder()
-                .setConversation(Protos.bytes(membership.conversation()))
-                .setIndex(Math.min(head, membership.through()))
-                .setKeysWanted(summary.keysWanted() && membership.through() > head));
-      }
-    }
-    return RelayFrame.newBuilder().setHeads(heads).build();
   }
 
   RelayFrame keys(Certificate device, FetchKeys request) {

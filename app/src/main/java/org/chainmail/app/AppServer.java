@@ -13,26 +13,31 @@ import org.chainmail.client.Subscription;
  */
 public final class AppServer implements AutoCloseable {
   private final LoopbackServer server;
-  private final ReadMarks marks;
+  private final MarkTraffic marks;
   private final OnScreen onScreen;
   private final Subscription listening;
 
   private AppServer(Device device, Path home, LoopbackServer server) {
     this.server = server;
-    this.marks = new ReadMarks(device);
     this.onScreen = new OnScreen(device.heads());
     People people = new People(device);
     Updates updates = new Updates(device, people, onScreen);
     Titles titles = new Titles(device.user(), people, updates::onChanged);
-    Presenter presenter = new Presenter(device, people, titles, marks);
+    Readings readings = new Readings(device);
+    this.marks = new MarkTraffic(device, readings, updates::onChanged);
+    Uploads uploads = new Uploads(device, updates::onChanged);
+    Presenter presenter =
+        new Presenter(device, people, titles, readings, marks, new Outboxes(device, uploads));
     this.listening = device.listen(updates);
 
     server.route("GET updates", call -> updates.stream(call, presenter));
     new DeviceRoutes(device, home, updates::wake).addTo(server);
+    new SearchRoutes(device, presenter, titles).addTo(server);
     new Drafts(device).addTo(server);
     Routes routes = new Routes(server, device);
-    new ConversationRoutes(device, presenter, people, marks, updates, onScreen).addTo(routes);
-    new SendRoutes(device).addTo(routes);
+    new ConversationRoutes(device, presenter, onScreen).addTo(routes);
+    new ReadRoutes(readings, marks, people).addTo(routes);
+    new SendRoutes(device, readings, marks, uploads).addTo(routes);
     new CheckRoutes(device, updates).addTo(routes);
     server.start();
   }

@@ -2,13 +2,13 @@ package org.chainmail.app;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.chainmail.app.http.Problem;
 import org.chainmail.client.Device;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
 import org.chainmail.client.Trouble;
+import org.chainmail.client.content.Pages;
 
 /** Waits for the client library, which would itself wait for as long as the device is offline. */
 final class Await {
@@ -17,7 +17,7 @@ final class Await {
   private Await() {}
 
   static <T> T result(CompletableFuture<T> future) {
-    return future.copy().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+    return Pages.await(future);
   }
 
   /** Says at once what would otherwise end in a timeout. */

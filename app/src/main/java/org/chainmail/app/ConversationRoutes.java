@@ -11,8 +11,6 @@ import org.chainmail.protocol.UserId;
 
 /** Reading a conversation, and changing who is in it. */
 final class ConversationRoutes {
-  record Position(long index) {}
-
   record Seating(List<String> users, boolean admin) {
     Seating {
       users = List.copyOf(users);
@@ -27,31 +25,17 @@ final class ConversationRoutes {
 
   private final Device device;
   private final Presenter presenter;
-  private final People people;
-  private final ReadMarks marks;
-  private final Updates updates;
   private final OnScreen onScreen;
 
-  ConversationRoutes(
-      Device device,
-      Presenter presenter,
-      People people,
-      ReadMarks marks,
-      Updates updates,
-      OnScreen onScreen) {
+  ConversationRoutes(Device device, Presenter presenter, OnScreen onScreen) {
     this.device = device;
     this.presenter = presenter;
-    this.people = people;
-    this.marks = marks;
-    this.updates = updates;
     this.onScreen = onScreen;
   }
 
   void addTo(Routes routes) {
     routes.get("page", this::page);
-    routes.get("readers", this::readers);
     routes.post("catch-up", this::catchUp);
-    routes.post("read", this::read);
     routes.post("add", this::add);
     routes.post("remove", this::remove);
   }
@@ -61,23 +45,9 @@ final class ConversationRoutes {
     onScreen.renew(conversation.id());
   }
 
-  private void readers(Conversation conversation, Call call) throws IOException {
-    call.answer(
-        marks.of(conversation.id()).entrySet().stream()
-            .map(mark -> new View.Reader(people.of(mark.getKey()), mark.getValue()))
-            .toList());
-  }
-
   private void catchUp(Conversation conversation, Call call) throws IOException {
     Await.requireOnline(device);
     Await.result(conversation.catchUp());
-    call.done();
-  }
-
-  private void read(Conversation conversation, Call call) throws IOException {
-    long shown = Await.result(conversation.summary()).shown();
-    marks.advance(conversation.id(), Math.min(call.json(Position.class).index, shown));
-    updates.onChanged(conversation.id());
     call.done();
   }
 

@@ -2,7 +2,6 @@ package org.chainmail.app;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,7 +26,6 @@ import org.chainmail.wire.directory.Refusal;
 /** The page's calls that concern no one conversation. */
 final class DeviceRoutes {
   private static final int PEOPLE_FOUND = 30;
-  private static final int LONGEST_SEARCH_SECONDS = 120;
 
   record Founding(String title, List<String> members, boolean again) {
     Founding {
@@ -61,7 +59,6 @@ final class DeviceRoutes {
 
   void addTo(LoopbackServer server) {
     server.route("GET people", this::people);
-    server.route("GET search", this::search);
     server.route("GET devices", this::devices);
     server.route("POST revoke", this::revoke);
     server.route("POST dismiss", this::dismiss);
@@ -80,11 +77,6 @@ final class DeviceRoutes {
         Await.result(device.colleagues().search(call.text("text"), PEOPLE_FOUND, members)).stream()
             .map(People::view)
             .toList());
-  }
-
-  private void search(Call call) throws IOException {
-    int seconds = Math.clamp(call.number("seconds"), 1, LONGEST_SEARCH_SECONDS);
-    call.answer(Search.run(device, call.text("text"), Duration.ofSeconds(seconds)));
   }
 
   /** Whether the folder is locked is known offline too. */

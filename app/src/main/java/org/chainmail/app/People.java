@@ -34,12 +34,6 @@ final class People {
     return Audience.of(self, summary, colleagues.of(summary.members().keySet())).cautions();
   }
 
-  static View.Person asCertified(Certificate device) {
-    return view(
-        new Person(
-            device.subject(), device.claims().displayName(), "", false, Person.Reach.DEVICE));
-  }
-
   static View.Person view(Person person) {
     return new View.Person(
         person.user().name(), person.label(), person.department(), View.word(person.reach()));

@@ -2,26 +2,25 @@ package org.chainmail.app;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.chainmail.app.http.Problem;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
-import org.chainmail.client.Outcome;
-import org.chainmail.client.Refusal;
-import org.chainmail.client.SendId;
+import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
-import org.chainmail.client.Unsent;
-import org.chainmail.client.content.Content;
-import org.chainmail.client.content.Legible;
-import org.chainmail.protocol.Access;
+import org.chainmail.client.content.Acknowledgements;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Pages;
+import org.chainmail.client.content.Reading;
+import org.chainmail.client.content.Unread;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
@@ -30,13 +29,15 @@ import org.jspecify.annotations.Nullable;
 /** Describes conversations to the page: a line for the list, or a page of the timeline. */
 final class Presenter {
   private static final int PAGE_ENTRIES = 512;
+  private static final int URGENT_LISTED = 100;
   private static final int CROSSINGS_KEPT = 1_000_000;
 
   private final Device device;
   private final People people;
   private final Titles titles;
-  private final ReadMarks marks;
-  private final LoadingCache<ConversationId, Annotator> annotators;
+  private final Readings readings;
+  private final MarkTraffic marks;
+  private final Outboxes outboxes;
 
   /** In a race of hundreds every message crosses hundreds, and a page is often asked for again. */
   private final Cache<Hash, List<Long>> crossings =
@@ -45,46 +46,90 @@ final class Presenter {
           .weigher((Hash _, List<Long> indexes) -> 1 + indexes.size())
           .build();
 
-  Presenter(Device device, People people, Titles titles, ReadMarks marks) {
+  Presenter(
+      Device device,
+      People people,
+      Titles titles,
+      Readings readings,
+      MarkTraffic marks,
+      Outboxes outboxes) {
     this.titles = titles;
     this.device = device;
     this.people = people;
+    this.readings = readings;
     this.marks = marks;
-    // Started afresh every shift, so that an app left running does not grow for ever.
-    this.annotators =
-        Caffeine.newBuilder()
-            .expireAfterWrite(Annotator.SHIFT)
-            .build(id -> new Annotator(device.conversation(id), device.user()));
+    this.outboxes = outboxes;
   }
 
   View.Summary summary(ConversationId id) {
     Conversation conversation = device.conversation(id);
-    CompletableFuture<List<Unsent>> outbox = conversation.unsent();
+    List<View.Outgoing> outbox = outboxes.of(conversation);
     Summary summary = Await.result(conversation.summary());
-    Access.Member membership = summary.members().get(device.user());
-    long admittedAt = membership == null ? summary.shown() : membership.admittedAt();
-    long readHere = Math.max(marks.position(id), admittedAt);
-    Annotations annotations = annotators.get(id).recent(summary, readHere);
-    long read = Math.max(readHere, annotations.seenElsewhere());
-    long shiftStart = System.currentTimeMillis() - Annotator.SHIFT.toMillis();
-    List<Unsent> unsent = Await.result(outbox);
-    long refused = unsent.stream().filter(it -> it.outcome() instanceof Outcome.Refused).count();
+    Reading.Overview overview = readings.of(id).overview(summary);
+    Annotations annotations = overview.annotations();
+    Excerpts excerpts = new Excerpts(annotations, people);
+    Unread unread = overview.unread();
+    List<Spans.Span> spans = unread.spans().list();
+    marks.onListed(id, unread.count() > 0);
+    List<View.Outgoing> refused = inState(outbox, "refused");
+    int went = inState(outbox, "went").size();
     return new View.Summary(
         id.toString(),
         titles.of(summary),
         summary.partner().isPresent(),
         titles.replacement(summary).map(ConversationId::toString).orElse(null),
         summary.shown(),
-        read,
-        annotations.unreadAfter(read),
-        annotations.last(),
-        annotations.toAcknowledge(admittedAt, shiftStart),
-        annotations.unanswered(shiftStart),
-        unsent.size() - refused,
-        refused,
+        spans.isEmpty() ? summary.shown() : spans.getFirst().from() - 1,
+        unread.count(),
+        spans,
+        unread.unchecked(),
+        overview.last().map(Message::atMillis).filter(at -> at > 0).orElseGet(() -> metAt(id)),
+        overview.last().map(excerpts::of).orElse(null),
+        newest(annotations.owedBy(device.user())).stream().map(excerpts::of).toList(),
+        newest(annotations.awaitedBy(device.user())).stream()
+            .map(it -> unanswered(it, excerpts))
+            .toList(),
+        outbox.size() - refused.size() - went,
+        refused.size(),
+        refused.stream().filter(View.Outgoing::urgent).count(),
+        went,
         summary.status().state().accuses() && !isReportedFork(summary),
         Standings.hindrance(summary.status()),
         succession(conversation, summary));
+  }
+
+  private static List<View.Outgoing> inState(List<View.Outgoing> outbox, String state) {
+    return outbox.stream().filter(send -> send.state().equals(state)).toList();
+  }
+
+  private static List<Message> newest(List<Message> urgent) {
+    return urgent.subList(Math.max(0, urgent.size() - URGENT_LISTED), urgent.size());
+  }
+
+  private View.Unanswered unanswered(Message urgent, Excerpts excerpts) {
+    Acknowledgements answers = excerpts.annotations().acknowledgementsOf(urgent);
+    return new View.Unanswered(
+        excerpts.of(urgent), answers.given().size(), people.of(answers.outstanding()));
+  }
+
+  /**
+   * A founding bears no time, so a conversation with nothing to date it goes by its first listing.
+   */
+  private long metAt(ConversationId id) {
+    String note = "app/met/" + id;
+    return Await.result(device.note(note))
+        .map(Longs::fromByteArray)
+        .orElseGet(
+            () -> {
+              long now = Await.result(device.time()).hospitalMillis();
+              Await.result(device.putNote(note, Longs.toByteArray(now)));
+              return now;
+            });
+  }
+
+  /** For quoting any message from an index on. */
+  Excerpts excerpts(Summary summary, long index) {
+    return new Excerpts(readings.of(summary.id()).annotationsSince(index, summary), people);
   }
 
   /**
@@ -95,22 +140,25 @@ final class Presenter {
       throw Problem.badRequest("A page is up to " + PAGE_ENTRIES + " entries, from index 0 on.");
     }
     // Before the summary, so that a send which lands meanwhile is in one or the other.
-    CompletableFuture<List<Unsent>> outbox = conversation.unsent();
+    List<View.Outgoing> outbox = outboxes.of(conversation);
     Summary summary = Await.result(conversation.summary());
     long through = Math.min(askedThrough, summary.shown());
     long from = through >= summary.oldest() ? Math.max(askedFrom, summary.oldest()) : askedFrom;
     if (from < summary.oldest() && from <= through) {
       Await.requireOnline(device);
     }
-    Annotator annotator = annotators.get(conversation.id());
-    Annotations annotations = annotator.since(Math.min(from, summary.shown() + 1), summary);
+    Excerpts excerpts = excerpts(summary, Math.min(from, summary.shown() + 1));
     // Before the items, so that a key which arrives meanwhile makes this page's revision an old
     // one.
-    long revision = annotator.revision();
-    List<Item> items = Items.between(conversation, from, through);
-    List<View.Row> rows =
-        new Rows(conversation, annotations, people, this::crossedBy, summary.oldest()).of(items);
-    List<Unsent> unsent = notAmong(items, Await.result(outbox));
+    long revision = readings.of(conversation.id()).revision();
+    List<Item> items = Pages.between(conversation, from, through);
+    // What is quoted must be checked for corrections, which takes reading all that follows it.
+    long oldestQuoted = Math.max(summary.oldest(), from - DeviceListener.LOOK_BACK);
+    Rows.Source source =
+        new Rows.Source(
+            conversation, oldestQuoted, index -> excerpts(summary, index), this::crossedBy);
+    List<View.Row> rows = new Rows(source, excerpts, device.user()).of(items);
+    List<View.Outgoing> unsent = notAmong(items, outbox);
     return new View.Page(from, through, rows, detail(summary, unsent, revision));
   }
 
@@ -119,21 +167,23 @@ final class Presenter {
       return null;
     }
     String earlier = summary.predecessor().get().conversation().toString();
-    return Items.between(conversation, 0, 0).stream()
+    return Pages.between(conversation, 0, 0).stream()
         .map(founding -> new View.Succession(earlier, founding.sender().subject().name()))
         .findFirst()
         .orElse(null);
   }
 
   /** A send that landed after the outbox was read must not be shown as pending beside its row. */
-  private List<Unsent> notAmong(List<Item> items, List<Unsent> outbox) {
-    Set<SendId> landed = new HashSet<>();
+  private List<View.Outgoing> notAmong(List<Item> items, List<View.Outgoing> outbox) {
+    Set<String> landed = new HashSet<>();
     for (Item item : items) {
       if (item instanceof Message message && message.sender().equals(device.certificate())) {
-        message.letter().ifPresent(letter -> landed.add(letter.id()));
+        message.letter().ifPresent(letter -> landed.add(letter.id().toString()));
       }
     }
-    return outbox.stream().filter(send -> !landed.contains(send.id())).toList();
+    return outbox.stream()
+        .filter(send -> send.index() != null || !landed.contains(send.id()))
+        .toList();
   }
 
   /** A fork never mends, and an alarm that cannot be put away would teach people to ignore it. */
@@ -148,7 +198,7 @@ final class Presenter {
         _ -> Await.result(device.conversation(message.conversation()).crossedBy(message)));
   }
 
-  private View.Detail detail(Summary summary, List<Unsent> unsent, long revision) {
+  private View.Detail detail(Summary summary, List<View.Outgoing> unsent, long revision) {
     List<UserId> users = summary.members().keySet().stream().sorted().toList();
     List<View.Member> members =
         Streams.zip(
@@ -159,33 +209,9 @@ final class Presenter {
     return new View.Detail(
         members,
         Standings.of(summary.status(), people),
-        unsent.stream().map(Presenter::outgoing).toList(),
+        unsent,
         summary.status().waitingFor().stream().map(Status.Wait::name).sorted().toList(),
         people.cautions(device.user(), summary),
         revision);
-  }
-
-  private static View.Outgoing outgoing(Unsent unsent) {
-    Content content = Content.in(unsent.payload()).orElse(Content.of(unsent.payload().toString()));
-    String reason =
-        unsent.outcome() instanceof Outcome.Refused(Refusal why) ? inPlainWords(why) : null;
-    return new View.Outgoing(
-        unsent.id().toString(),
-        reason != null ? "refused" : unsent.stopping() ? "stopping" : "pending",
-        reason,
-        Legible.text(content.text()),
-        content.urgent(),
-        content.isAcknowledgement() ? content.cites().orElseThrow().index() : null,
-        Excerpts.fileOf(content));
-  }
-
-  private static String inPlainWords(Refusal reason) {
-    return switch (reason) {
-      case POSITION_TAKEN -> "Something new arrived first. Read it, then decide.";
-      case EXPIRED -> "It could not go in time. Check that it still applies.";
-      case CANCELLED -> "You cancelled it.";
-      case EARLIER_SEND_VOIDED -> "The message before it was not sent either.";
-      default -> "That is because " + reason.explanation() + ".";
-    };
   }
 }

@@ -2,47 +2,64 @@ package org.chainmail.app;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
+import org.chainmail.client.content.Acknowledgements;
+import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.content.Legible;
+import org.chainmail.client.content.Pages;
 import org.chainmail.client.content.Transcript;
-import org.jspecify.annotations.Nullable;
+import org.chainmail.protocol.UserId;
 
 /** Turns one stretch of a conversation into the rows of the timeline. */
 final class Rows {
   private static final int CROSSED_QUOTED = 3;
 
-  private final Conversation conversation;
-  private final Annotations annotations;
-  private final People people;
-  private final Function<Message, List<Long>> crossedBy;
-  private final long oldestOnDevice;
-  private final Map<Long, Item> atHand = new HashMap<>();
-
-  Rows(
+  /**
+   * Where the messages that rows quote come from.
+   *
+   * @param oldest the first index that may be quoted; never one that the relay would have to supply
+   * @param excerptsSince for quoting any message from an index on
+   */
+  record Source(
       Conversation conversation,
-      Annotations annotations,
-      People people,
-      Function<Message, List<Long>> crossedBy,
-      long oldestOnDevice) {
-    this.crossedBy = crossedBy;
-    this.conversation = conversation;
-    this.annotations = annotations;
-    this.people = people;
-    this.oldestOnDevice = oldestOnDevice;
+      long oldest,
+      LongFunction<Excerpts> excerptsSince,
+      Function<Message, List<Long>> crossedBy) {}
+
+  private final Source source;
+  private final People people;
+  private final UserId me;
+  private final Map<Long, Item> atHand = new HashMap<>();
+  private Excerpts excerpts;
+  private long quotableFrom;
+
+  /** {@code excerpts} serves for the rows themselves. */
+  Rows(Source source, Excerpts excerpts, UserId me) {
+    this.source = source;
+    this.excerpts = excerpts;
+    this.people = excerpts.people();
+    this.me = me;
   }
 
   List<View.Row> of(List<Item> items) {
     items.forEach(item -> atHand.put(item.index(), item));
-    return items.stream().map(this::row).toList();
+    quotableFrom = items.isEmpty() ? 0 : items.getFirst().index();
+    return items.stream().filter(Rows::hasRow).map(this::row).toList();
+  }
+
+  private static boolean hasRow(Item item) {
+    return !(item instanceof Message message)
+        || message.content().filter(it -> it.isRemark() && !it.isAcknowledgement()).isEmpty();
   }
 
   private View.Row row(Item item) {
@@ -84,62 +101,69 @@ final class Rows {
   }
 
   private View.Row readable(Message message, Content content) {
+    Annotations annotations = excerpts.annotations();
+    Acknowledgements answers = annotations.acknowledgementsOf(message);
+    View.Excerpt current = excerpts.current(message);
     View.Body body =
         new View.Body(
             content.urgent(),
             Excerpts.fileOf(content),
             content.cites().map(citation -> cited(citation, message)).orElse(null),
-            message.crossed() && !content.isAcknowledgement() ? crossing(message) : null,
-            annotations.correctionsOf(message),
-            annotations.acknowledgementsOf(message));
+            message.crossed() ? crossing(message) : null,
+            current == null ? List.of() : List.of(current),
+            current,
+            answers.given().stream().map(excerpts::of).toList(),
+            people.of(answers.outstanding()),
+            answers.outstanding().contains(me),
+            message.timing() == Message.Timing.ON_TIME
+                ? null
+                : new View.Timing(View.word(message.timing()), message.writtenAtMillis()),
+            annotations.stopOf(message).map(View::word).orElse(null));
     return new View.Row(
         message.index(),
         message.hash().toString(),
         "message",
         people.of(message.sender()),
         Legible.text(content.text()),
-        Excerpts.writtenAt(message),
+        message.atMillis(),
         body);
   }
 
   private View.Citation cited(Citation citation, Message by) {
     Optional<Message> original =
-        citation.index() < by.index()
-            ? find(citation.index()).filter(citation::matches)
+        citation.index() < by.index() && citation.kind() != Citation.Kind.ACKNOWLEDGEMENT
+            ? quotable(citation.index()).filter(citation::matches)
             : Optional.empty();
-    boolean ofAnother = original.filter(it -> !it.author().equals(by.author())).isPresent();
-    Citation.Kind kind =
-        citation.kind() == Citation.Kind.CORRECTION && ofAnother
-            ? Citation.Kind.REPLY
-            : citation.kind();
+    Optional<View.Excerpt> quoted =
+        citation.kind() == Citation.Kind.CORRECTION
+            ? original
+                .map(cited -> excerpts.annotations().predecessorOf(by).orElse(cited))
+                .map(replaced -> excerpts.of(replaced, Excerpt.contrasting(replaced, by)))
+            : original.map(it -> excerpts.of(it));
     return new View.Citation(
-        kind.name().toLowerCase(Locale.ROOT),
-        citation.index(),
-        original.map(Excerpts::of).orElse(null),
-        original.filter(it -> !annotations.correctionsOf(it).isEmpty()).isPresent());
+        View.word(citation.kind()),
+        quoted.map(View.Excerpt::index).orElse(citation.index()),
+        quoted.orElse(null),
+        quoted.filter(it -> it.current() != null).isPresent());
   }
 
-  /** Not having seen an acknowledgement changes the meaning of nothing, so those are left out. */
-  private View.@Nullable Crossing crossing(Message message) {
-    // None are listed if they are far back or not on this device, and the warning still stands.
-    List<Long> listed = crossedBy.apply(message);
-    List<Long> unseen =
-        listed.stream().filter(index -> !annotations.isAcknowledgement(index)).toList();
-    if (unseen.isEmpty() && !listed.isEmpty()) {
-      return null;
-    }
-    List<View.Excerpt> latest =
+  /** None are listed if they are far back or not on this device, and the warning still stands. */
+  private View.Crossing crossing(Message message) {
+    List<Long> unseen = source.crossedBy.apply(message);
+    List<Message> latest =
         unseen.subList(Math.max(0, unseen.size() - CROSSED_QUOTED), unseen.size()).stream()
-            .flatMap(index -> find(index).stream())
-            .map(Excerpts::of)
+            .flatMap(index -> quotable(index).stream())
             .toList();
-    return new View.Crossing(unseen.size(), latest);
+    return new View.Crossing(unseen.size(), latest.stream().map(excerpts::of).toList());
   }
 
-  /** Never from the relay: a citation of something ancient must not hold up the timeline. */
-  private Optional<Message> find(long index) {
-    if (index >= oldestOnDevice && !atHand.containsKey(index)) {
-      Items.between(conversation, index, index).forEach(item -> atHand.put(index, item));
+  private Optional<Message> quotable(long index) {
+    if (index < quotableFrom && index >= source.oldest) {
+      excerpts = source.excerptsSince.apply(index);
+      quotableFrom = index;
+    }
+    if (index >= source.oldest && !atHand.containsKey(index)) {
+      Pages.between(source.conversation, index, index).forEach(item -> atHand.put(index, item));
     }
     return atHand.get(index) instanceof Message message ? Optional.of(message) : Optional.empty();
   }

@@ -12,6 +12,7 @@ import org.chainmail.app.http.Call;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.DeviceTime;
 import org.chainmail.client.Message;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
@@ -53,7 +54,9 @@ final class Updates implements DeviceListener {
     Backlog<ConversationId> changed = new Backlog<>();
     pages.add(changed);
     try {
-      unlessStopped(device.conversations()).stream().map(Summary::id).forEach(changed::add);
+      unlessStopped(device.conversations(), List.<Summary>of()).stream()
+          .map(Summary::id)
+          .forEach(changed::add);
       changed.wake();
       OutputStream out = call.stream();
       for (int most = Integer.MAX_VALUE; ; most = SUMMARIES_PER_LINE) {
@@ -84,15 +87,16 @@ final class Updates implements DeviceListener {
                         : it.describe(device))
             .map(Legible::line)
             .orElse(null),
-        unlessStopped(device.notices()).stream()
+        unlessStopped(device.notices(), List.of()).stream()
             .map(it -> new View.Notice(it.id(), View.word(it.kind()), it.text(), it.atMillis()))
             .toList(),
+        unlessStopped(device.time().thenApply(DeviceTime::errorMillis), 0L),
         summaries);
   }
 
   /** A device that has stopped answers nothing, and the page must still be told why. */
-  private static <T> List<T> unlessStopped(CompletableFuture<List<T>> answer) {
-    return Await.result(answer.exceptionally(_ -> List.of()));
+  private static <T> T unlessStopped(CompletableFuture<T> answer, T otherwise) {
+    return Await.result(answer.exceptionally(_ -> otherwise));
   }
 
   /** One conversation that cannot be read must not cut the page off from all the others. */

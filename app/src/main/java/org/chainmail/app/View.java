@@ -3,7 +3,9 @@ package org.chainmail.app;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Locale;
+import org.chainmail.client.Spans;
 import org.chainmail.client.content.Legible;
+import org.chainmail.client.content.Search;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,9 @@ final class View {
 
   record Member(Person person, boolean admin) {}
 
-  record Excerpt(long index, Person sender, String text, long at) {}
+  record Excerpt(long index, Person sender, String text, long at, @Nullable Excerpt current) {}
+
+  record Unanswered(@JsonUnwrapped Excerpt message, int acknowledged, List<Person> outstanding) {}
 
   record Summary(
       String id,
@@ -25,11 +29,16 @@ final class View {
       long head,
       long read,
       int unread,
+      List<Spans.Span> unreadSpans,
+      long unchecked,
+      long activeAt,
       @Nullable Excerpt last,
       List<Excerpt> toAcknowledge,
-      List<Excerpt> unanswered,
+      List<Unanswered> unanswered,
       long pending,
       long refused,
+      long urgentUnsent,
+      long went,
       boolean alarm,
       @Nullable String hindrance,
       @Nullable Succession continues) {}
@@ -45,7 +54,8 @@ final class View {
       String text,
       boolean urgent,
       @Nullable Long acknowledges,
-      @Nullable FileLabel file) {}
+      @Nullable FileLabel file,
+      @Nullable Long index) {}
 
   record Detail(
       List<Member> members,
@@ -61,14 +71,22 @@ final class View {
 
   record Crossing(int count, List<Excerpt> latest) {}
 
+  record Timing(String kind, long writtenAt) {}
+
   record Body(
       boolean urgent,
       @Nullable FileLabel file,
       @Nullable Citation cites,
       @Nullable Crossing crossed,
       List<Excerpt> corrections,
-      List<Excerpt> acknowledgements) {
-    static final Body NONE = new Body(false, null, null, null, List.of(), List.of());
+      @Nullable Excerpt current,
+      List<Excerpt> acknowledgements,
+      List<Person> outstanding,
+      boolean owed,
+      @Nullable Timing timing,
+      @Nullable String stopped) {
+    static final Body NONE =
+        new Body(false, null, null, null, List.of(), null, List.of(), List.of(), false, null, null);
   }
 
   record Row(
@@ -82,7 +100,7 @@ final class View {
 
   record Page(long from, long through, List<Row> rows, Detail detail) {}
 
-  record Reader(Person person, long index) {}
+  record Reader(Person person, long index, List<Spans.Span> saw) {}
 
   record Notice(String id, String kind, String text, long at) {}
 
@@ -92,11 +110,18 @@ final class View {
       @Nullable String trouble,
       @Nullable String whyOffline,
       List<Notice> notices,
+      long clockError,
       List<Summary> conversations) {}
 
-  record Hit(String conversation, Excerpt excerpt) {}
+  record Hit(String conversation, Excerpt excerpt, List<Search.Match> marks) {}
 
-  record SearchResults(List<Hit> hits, boolean complete) {}
+  record SearchResults(
+      List<String> titles,
+      List<Hit> hits,
+      boolean complete,
+      @Nullable String next,
+      long unsearched,
+      boolean offline) {}
 
   record OwnDevice(
       String id,

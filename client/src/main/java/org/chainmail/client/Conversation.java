@@ -1,6 +1,7 @@
 package org.chainmail.client;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.chainmail.client.crypto.EpochKey;
@@ -126,6 +127,9 @@ public interface Conversation {
   CompletableFuture<Void> putMark(byte[] mark);
 
   CompletableFuture<List<Mark>> marks();
+
+  /** This user's alone, from whichever of their devices put it last. */
+  CompletableFuture<Optional<Mark>> ownMark();
 
   private static List<Message> messages(List<Item> items) {
     return items.stream().filter(Message.class::isInstance).map(Message.class::cast).toList();

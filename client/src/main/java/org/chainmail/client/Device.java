@@ -1,7 +1,6 @@
 package org.chainmail.client;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -59,11 +58,7 @@ public interface Device extends AutoCloseable {
   /** While the device is offline, why its last connection or attempt ended. */
   Optional<String> connectionProblem();
 
-  /**
-   * How far this device's clock is known to be ahead of the hospital's, or zero. Messages are dated
-   * rightly all the same, but the user should be told.
-   */
-  CompletableFuture<Duration> clockError();
+  CompletableFuture<DeviceTime> time();
 
   Conversation conversation(ConversationId id);
 

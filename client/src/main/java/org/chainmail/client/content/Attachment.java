@@ -3,12 +3,12 @@ package org.chainmail.client.content;
 import com.google.common.math.IntMath;
 import java.io.ByteArrayOutputStream;
 import java.math.RoundingMode;
-import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -54,48 +54,65 @@ public final class Attachment {
   }
 
   /**
-   * Encrypts a file under a key of its own. Completes once a majority of replicas has saved every
-   * chunk, so a message sent afterwards is never more durable than its file. Send it within 30
-   * days, or the relay discards the file and will not save the message.
+   * Removes a photo's hidden metadata, and encrypts the file under a key of its own. Completes once
+   * a majority of replicas has saved every chunk, so a message sent afterwards is never more
+   * durable than its file. Send it within 30 days, or the relay discards the file and will not save
+   * the message.
    *
    * @param type a media type, such as "image/png"
    */
   public static CompletableFuture<Attachment> upload(
       Conversation conversation, String name, String type, byte[] bytes) {
-    if (bytes.length > MAX_BYTES) {
-      throw new MalformedException("a file is 25 MB at most");
-    }
-    if (name.getBytes(StandardCharsets.UTF_8).length > 255
-        || type.getBytes(StandardCharsets.UTF_8).length > 255) {
-      throw new MalformedException("a file's name and type are 255 bytes at most");
-    }
+    return upload(conversation, new OutgoingFile(name, type, bytes));
+  }
+
+  /** As {@link #upload(Conversation, String, String, byte[])}. Cancelling the result stops it. */
+  public static CompletableFuture<Attachment> upload(Conversation conversation, OutgoingFile file) {
+    byte[] bytes = file.bytes();
+    CompletableFuture<Attachment> saved = new CompletableFuture<>();
     byte[] key = new byte[Aead.KEY_BYTES];
     RANDOM.nextBytes(key);
     List<Hash> chunks = new ArrayList<>();
-    return inTurn(
-            chunkCount(bytes.length),
-            number -> {
-              int start = number * PLAIN_CHUNK_BYTES;
-              byte[] plain =
-                  Arrays.copyOfRange(
-                      bytes, start, Math.min(bytes.length, start + PLAIN_CHUNK_BYTES));
-              return conversation
-                  .putDraftChunk(Aead.seal(key, context(number), plain, RANDOM))
-                  .thenAccept(chunks::add);
-            })
-        .thenApply(_ -> new Attachment(name, type, bytes.length, key, chunks));
+    var _ =
+        inTurn(
+                chunkCount(bytes.length),
+                number -> {
+                  if (saved.isCancelled()) {
+                    throw new CancellationException();
+                  }
+                  int start = number * PLAIN_CHUNK_BYTES;
+                  byte[] plain =
+                      Arrays.copyOfRange(
+                          bytes, start, Math.min(bytes.length, start + PLAIN_CHUNK_BYTES));
+                  return conversation
+                      .putDraftChunk(Aead.seal(key, context(number), plain, RANDOM))
+                      .thenAccept(chunks::add);
+                })
+            .thenApply(
+                _ ->
+                    saved.complete(
+                        new Attachment(file.name(), file.type(), bytes.length, key, chunks)))
+            .exceptionally(saved::completeExceptionally);
+    return saved;
   }
 
   /** Fails unless the relay supplies exactly the file that the sender signed for. */
   public CompletableFuture<byte[]> download(Conversation conversation) {
     ByteArrayOutputStream file = new ByteArrayOutputStream(size);
-    return inTurn(
-            chunks.size(),
-            number ->
-                conversation
-                    .getChunk(chunks.get(number))
-                    .thenAccept(box -> file.writeBytes(open(number, box))))
+    return inTurn(chunks.size(), number -> piece(conversation, number).thenAccept(file::writeBytes))
         .thenApply(_ -> file.toByteArray());
+  }
+
+  public int pieces() {
+    return chunks.size();
+  }
+
+  /** One of the {@link #pieces} of the file, checked as {@link #download} checks the whole. */
+  public CompletableFuture<byte[]> piece(Conversation conversation, int number) {
+    return conversation
+        .getChunk(chunks.get(number))
+        .thenApply(box -> open(number, box))
+        .orTimeout(CHUNK_PATIENCE.toSeconds(), TimeUnit.SECONDS);
   }
 
   /** As the sender gave it: never use it as a path. */

@@ -107,8 +107,7 @@ final class Announcer {
   Arrival arrivalNow() {
     Engine engine = room.engine;
     return new Arrival(
-        engine.wallMillis() - engine.time.errorMillis(),
-        engine.hasCaughtUp() && room.view().shown() >= 0);
+        engine.time.now().hospitalMillis(), engine.hasCaughtUp() && room.view().shown() >= 0);
   }
 
   /** A device with no key at all has nothing to show, so it waits for as long as that takes. */

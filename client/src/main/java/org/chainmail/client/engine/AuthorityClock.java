@@ -1,6 +1,7 @@
 package org.chainmail.client.engine;
 
 import com.google.common.primitives.Longs;
+import org.chainmail.client.DeviceTime;
 import org.chainmail.wire.directory.AuthorityTime;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,14 +57,13 @@ final class AuthorityClock {
     return Math.max(setup.clock().millis() + lagMillis, Steps.nowMillis() + floorMillis);
   }
 
-  /**
-   * How far the device's clock is known to be ahead, or zero. A stored lag does not count, since
-   * the clock may have been set since.
-   */
-  long errorMillis() {
+  /** For dating messages. A stored lag does not count, since the clock may have been set since. */
+  DeviceTime now() {
     long wallMillis = setup.clock().millis();
     long error = Math.min(Math.max(0, -lagMillis), wallMillis - (Steps.nowMillis() + floorMillis));
-    return Math.abs(error) > NEGLIGIBLE_MILLIS ? error : 0;
+    return Math.abs(error) > NEGLIGIBLE_MILLIS
+        ? new DeviceTime(wallMillis - error, error)
+        : new DeviceTime(wallMillis, 0);
   }
 
   /** Whether the authority is being asked, so that the time may be about to change. */

@@ -2,6 +2,7 @@ package org.chainmail.client.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -281,7 +282,13 @@ final class Handle implements Conversation {
 
   @Override
   public CompletableFuture<List<Mark>> marks() {
-    return Marks.get(engine, id);
+    return Marks.get(engine, id, /* own= */ false);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Mark>> ownMark() {
+    return Marks.get(engine, id, /* own= */ true)
+        .thenApply(marks -> marks.stream().filter(it -> it.user().equals(engine.user())).findAny());
   }
 
   private static long bounded(long index) {

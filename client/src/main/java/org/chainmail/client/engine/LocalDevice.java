@@ -19,6 +19,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.DeviceTime;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
@@ -102,8 +103,8 @@ public final class LocalDevice implements Device {
   }
 
   @Override
-  public CompletableFuture<Duration> clockError() {
-    return steps.call(() -> Duration.ofMillis(engine.time.errorMillis()));
+  public CompletableFuture<DeviceTime> time() {
+    return steps.call(engine.time::now);
   }
 
   @Override

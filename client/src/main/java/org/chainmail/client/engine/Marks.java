@@ -55,8 +55,8 @@ final class Marks {
         .thenAccept(_ -> {});
   }
 
-  static CompletableFuture<List<Mark>> get(Engine engine, ConversationId id) {
-    GetMarks.Builder get = GetMarks.newBuilder().setConversation(Protos.bytes(id));
+  static CompletableFuture<List<Mark>> get(Engine engine, ConversationId id, boolean own) {
+    GetMarks.Builder get = GetMarks.newBuilder().setConversation(Protos.bytes(id)).setOwn(own);
     return Errands.run(
         engine,
         id.slot(),

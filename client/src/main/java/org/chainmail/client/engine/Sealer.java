@@ -126,7 +126,7 @@ final class Sealer {
       Letter letter =
           new Letter(
               send.id(),
-              send.writtenAtMillis() - room.engine.time.errorMillis(),
+              send.writtenAtMillis() - room.engine.time.now().errorMillis(),
               post.seen(),
               post.skipped(),
               post.payload());

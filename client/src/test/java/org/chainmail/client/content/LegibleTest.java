@@ -3,6 +3,8 @@ package org.chainmail.client.content;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LegibleTest {
   private static final String OVERRIDE = Character.toString(0x202e);
@@ -17,6 +19,37 @@ class LegibleTest {
   void ordinaryTextOfAnyScriptIsLeftAlone() {
     String text = "أوقف الجرعة\n\tעצור 👩‍⚕️ 5 µg";
     assertThat(Legible.text(text)).isEqualTo(text);
+  }
+
+  /** Here {@code >} and {@code <} stand for the direction marks, and brackets for an embedding. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          >05>/>01>/>2027      | >05>/>01>/>2027
+          ٥</١</٢٠٢٧           | ٥</١</٢٠٢٧
+          התקשר >+972 3 555    | התקשר >+972 3 555
+          call [+44 20 7946]   | call +44 20 7946
+          <5 mg morphine       | 5 mg morphine
+          give <10 20          | give 10 20
+          >עצור 5              | עצור 5
+          עצור 1<0 and 2.>5    | עצור 10 and 2.5
+          """)
+  void formattingSurvivesUnlessItCouldReorderADose(String written, String shown) {
+    assertThat(Legible.text(marked(written))).isEqualTo(marked(shown));
+  }
+
+  @Test
+  void eachLineIsJudgedByItself() {
+    assertThat(Legible.text(marked("مريض<\n<5 mg"))).isEqualTo(marked("مريض<\n5 mg"));
+  }
+
+  private static String marked(String text) {
+    return text.replace('>', (char) 0x200e)
+        .replace('<', (char) 0x200f)
+        .replace('[', (char) 0x202a)
+        .replace(']', (char) 0x202c);
   }
 
   @Test

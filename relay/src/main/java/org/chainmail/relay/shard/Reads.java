@@ -161,7 +161,12 @@ final class Reads {
   RelayFrame marks(UserId user, GetMarks request) {
     ConversationId id = asMember(user, request.getConversation()).conversation();
     return RelayFrame.newBuilder()
-        .setMarks(Marks.newBuilder().addAllMarks(store.annex().marks(id)))
+        .setMarks(
+            Marks.newBuilder()
+                .addAllMarks(
+                    request.getOwn()
+                        ? store.annex().mark(id, user).stream().toList()
+                        : store.annex().marks(id)))
         .build();
   }
 

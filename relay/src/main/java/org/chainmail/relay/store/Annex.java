@@ -14,6 +14,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.KeysWanted;
 import org.chainmail.wire.relay.Wrap;
@@ -45,6 +46,11 @@ public final class Annex {
 
   public List<ByteString> marks(ConversationId conversation) {
     return values(Table.MARK, conversation);
+  }
+
+  public Optional<ByteString> mark(ConversationId conversation, UserId user) {
+    byte[] key = Table.MARK.key(conversation).name(user.name()).toBytes();
+    return Optional.ofNullable(database.get(Table.MARK, key)).map(Protos::bytes);
   }
 
   public Optional<ByteString> chunk(ConversationId conversation, Hash digest) {

@@ -1,0 +1,9 @@
+package org.chainmail.client;
+
+/**
+ * One moment by two clocks.
+ *
+ * @param hospitalMillis by the authority's, as far as the device knows; messages are dated by it
+ * @param errorMillis how far the device's own is known to be ahead, or zero; tell the user
+ */
+public record DeviceTime(long hospitalMillis, long errorMillis) {}

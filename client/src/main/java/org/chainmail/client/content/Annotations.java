@@ -1,0 +1,102 @@
+package org.chainmail.client.content;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.chainmail.client.Message;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.UserId;
+
+/**
+ * What later messages say about earlier ones: which were corrected, who acknowledged them, and
+ * which went against their author's will. Messages may be added in any order, and the answers hold
+ * for a message once all that follow it have been added. Thread-safe.
+ */
+public final class Annotations {
+  private final Corrections corrections;
+  private final ListMultimap<Citation, Message> remarks = ArrayListMultimap.create();
+  private final NavigableMap<Long, Message> urgent = new TreeMap<>();
+  private Map<UserId, Access.Member> members = Map.of();
+  private long oldThrough = -1;
+
+  /** {@code messageAt} finds the originals of corrections, wherever they lie. */
+  public Annotations(LongFunction<Optional<Message>> messageAt) {
+    this.corrections = new Corrections(messageAt);
+  }
+
+  public synchronized void add(Message message) {
+    Content content = message.content().orElse(Content.of(""));
+    if (content.isRemark()) {
+      remarks.put(content.cites().orElseThrow(), message);
+    } else if (content.urgent()) {
+      urgent.put(message.index(), message);
+    }
+    corrections.add(message);
+  }
+
+  /** Sets the present members, and the last index that is over a shift old. */
+  public synchronized void update(Map<UserId, Access.Member> members, long oldThrough) {
+    this.members = members;
+    this.oldThrough = oldThrough;
+  }
+
+  /** The version that stands in its place. Empty if it stands itself. */
+  public synchronized Optional<Message> successorOf(Message message) {
+    return corrections.successorOf(message);
+  }
+
+  /** The version that a correction replaced. */
+  public synchronized Optional<Message> predecessorOf(Message correction) {
+    return corrections.predecessorOf(correction);
+  }
+
+  /** Cancelled or expired, if its author has said that it landed all the same. */
+  public synchronized Optional<Citation.Kind> stopOf(Message message) {
+    return Stream.of(Citation.Kind.CANCELLED, Citation.Kind.EXPIRED)
+        .filter(
+            kind ->
+                remarks.get(Citation.of(kind, message)).stream()
+                    .anyMatch(remark -> remark.author().equals(message.author())))
+        .findFirst();
+  }
+
+  public synchronized Acknowledgements acknowledgementsOf(Message message) {
+    if (!urgent.containsKey(message.index())) {
+      return Acknowledgements.NONE;
+    }
+    return Acknowledgements.of(
+        message,
+        remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, message)),
+        successorOf(message).isPresent() ? Map.of() : members,
+        message.index() > oldThrough);
+  }
+
+  /** This shift's urgent messages that a user has yet to acknowledge, oldest first. */
+  public synchronized List<Message> owedBy(UserId user) {
+    return recentUrgent()
+        .filter(message -> acknowledgementsOf(message).outstanding().contains(user))
+        .toList();
+  }
+
+  /** A user's urgent messages of this shift that someone, or everyone, has yet to acknowledge. */
+  public synchronized List<Message> awaitedBy(UserId user) {
+    return recentUrgent()
+        .filter(message -> message.author().equals(user) && successorOf(message).isEmpty())
+        .filter(
+            message -> {
+              Acknowledgements answers = acknowledgementsOf(message);
+              return answers.given().isEmpty() || !answers.outstanding().isEmpty();
+            })
+        .toList();
+  }
+
+  private Stream<Message> recentUrgent() {
+    return urgent.tailMap(oldThrough, false).values().stream();
+  }
+}

@@ -1,0 +1,59 @@
+package org.chainmail.client.content;
+
+import com.google.common.base.Strings;
+import java.text.BreakIterator;
+import java.util.Locale;
+import org.chainmail.client.Message;
+
+/** Short forms of messages. Every cut shows, since half an order must not look like the whole. */
+public final class Excerpt {
+  private static final int CHARS = 280;
+
+  /** Few, since a narrow screen shows only the start of an excerpt. */
+  private static final int CONTEXT_CHARS = 24;
+
+  private static final int DIFFERENCE_IN_SIGHT_CHARS = 60;
+
+  private Excerpt() {}
+
+  /** All that can be quoted or searched of a message: its text, and its file's name. */
+  public static String wordsOf(Content content) {
+    String file = content.file().map(it -> "\n" + Legible.line(it.name())).orElse("");
+    return (Legible.text(content.text()) + file).strip();
+  }
+
+  public static String of(Message message) {
+    return around(words(message), 0);
+  }
+
+  /** From just before where two versions differ, so that they cannot be quoted alike. */
+  public static String contrasting(Message message, Message otherVersion) {
+    String words = words(message);
+    String other = words(otherVersion);
+    int shared = Strings.commonPrefix(words, other).length();
+    return around(words, shared < DIFFERENCE_IN_SIGHT_CHARS || words.equals(other) ? 0 : shared);
+  }
+
+  /** From the start of a word shortly before a position. */
+  public static String around(String text, int position) {
+    BreakIterator breaks = BreakIterator.getLineInstance(Locale.ROOT);
+    breaks.setText(text);
+    int start = position <= CONTEXT_CHARS ? 0 : cutBefore(breaks, text, position - CONTEXT_CHARS);
+    int end =
+        text.length() - start <= CHARS ? text.length() : cutBefore(breaks, text, start + CHARS);
+    return (start > 0 ? "…" : "") + text.substring(start, end) + (end < text.length() ? "…" : "");
+  }
+
+  /** Between words if any end nearby, so that "250" is not cut to "25". */
+  private static int cutBefore(BreakIterator breaks, String text, int position) {
+    int boundary = breaks.preceding(position + 1);
+    if (position - boundary <= CONTEXT_CHARS) {
+      return boundary;
+    }
+    return Character.isLowSurrogate(text.charAt(position)) ? position - 1 : position;
+  }
+
+  private static String words(Message message) {
+    return message.content().map(Excerpt::wordsOf).orElse("A message that cannot be shown");
+  }
+}

@@ -1,0 +1,45 @@
+package org.chainmail.client.content;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+
+/** Reads a conversation by position, fetching what the device lacks. Every call blocks. */
+public final class Pages {
+  /** The most to read in one go, so that the device's thread is never held for long. */
+  public static final int ENTRIES = 256;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private Pages() {}
+
+  public static List<Item> between(Conversation conversation, long from, long through) {
+    if (through < from) {
+      return List.of();
+    }
+    return await(conversation.from(from, Math.toIntExact(through - from + 1))).stream()
+        .filter(item -> item.index() <= through)
+        .toList();
+  }
+
+  public static List<Message> messages(Conversation conversation, long from, long through) {
+    return between(conversation, from, through).stream()
+        .filter(Message.class::isInstance)
+        .map(Message.class::cast)
+        .toList();
+  }
+
+  public static Optional<Message> messageAt(Conversation conversation, long index) {
+    return index < 0 ? Optional.empty() : messages(conversation, index, index).stream().findFirst();
+  }
+
+  /** The library would itself wait for as long as the device is offline. */
+  public static <T> T await(CompletableFuture<T> future) {
+    return future.copy().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+  }
+}

@@ -1,0 +1,145 @@
+package org.chainmail.client.content;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Base64;
+import javax.imageio.ImageIO;
+import org.apache.commons.imaging.Imaging;
+import org.apache.commons.imaging.formats.jpeg.JpegImageMetadata;
+import org.apache.commons.imaging.formats.jpeg.exif.ExifRewriter;
+import org.apache.commons.imaging.formats.jpeg.xmp.JpegXmpRewriter;
+import org.apache.commons.imaging.formats.tiff.TiffImageMetadata;
+import org.apache.commons.imaging.formats.tiff.constants.TiffTagConstants;
+import org.apache.commons.imaging.formats.tiff.write.TiffImageWriterLossy;
+import org.apache.commons.imaging.formats.tiff.write.TiffOutputSet;
+import org.apache.commons.imaging.formats.webp.WebPImageMetadata;
+import org.chainmail.protocol.MalformedException;
+import org.junit.jupiter.api.Test;
+
+class PhotosTest {
+  private static final String SECRET = "12 Larch Road";
+  private static final short TURNED = 6;
+
+  @Test
+  void aJpegKeepsItsPixelsAndOrientationAndNothingElse() throws IOException {
+    ByteArrayOutputStream located = new ByteArrayOutputStream();
+    new ExifRewriter().updateExifMetadataLossy(picture("jpeg"), located, camera());
+    ByteArrayOutputStream described = new ByteArrayOutputStream();
+    new JpegXmpRewriter().updateXmpXml(located.toByteArray(), described, "<x>" + SECRET + "</x>");
+    byte[] withSecondPicture = Bytes.concat(described.toByteArray(), located.toByteArray());
+
+    byte[] sent = new OutgoingFile("notes.txt", "text/plain", withSecondPicture).bytes();
+
+    assertThat(text(sent)).doesNotContain(SECRET);
+    assertOnlyTurned(((JpegImageMetadata) Imaging.getMetadata(sent)).getExif());
+    assertThat(pixels(sent)).isEqualTo(pixels(picture("jpeg")));
+  }
+
+  @Test
+  void aPngLosesItsTextAndPosition() throws IOException {
+    byte[] plain = picture("png");
+    int afterHeader = 33;
+    byte[] photo =
+        Bytes.concat(
+            Arrays.copyOf(plain, afterHeader),
+            pngChunk("tEXt", bytes("Comment\0" + SECRET)),
+            pngChunk("eXIf", exif()),
+            Arrays.copyOfRange(plain, afterHeader, plain.length),
+            bytes(SECRET));
+
+    byte[] sent = Photos.withoutMetadata(photo);
+
+    assertThat(text(sent)).doesNotContain(SECRET);
+    int block = text(sent).indexOf("eXIf") + 4;
+    assertOnlyTurned(
+        (TiffImageMetadata) Imaging.getMetadata(Arrays.copyOfRange(sent, block, sent.length)));
+    assertThat(pixels(sent)).isEqualTo(pixels(plain));
+  }
+
+  @Test
+  void aWebpLosesItsTextAndPosition() throws IOException {
+    byte[] onePixel = Base64.getDecoder().decode("LwAAABAHEBERiIj+BwA=");
+    byte[] chunks =
+        Bytes.concat(
+            bytes("WEBP"),
+            riffChunk("VP8X", Arrays.copyOf(new byte[] {0x0c}, 10)),
+            riffChunk("VP8L", onePixel),
+            riffChunk("EXIF", exif()),
+            riffChunk("XMP ", bytes(SECRET)));
+
+    byte[] sent = Photos.withoutMetadata(riffChunk("RIFF", chunks));
+
+    assertThat(text(sent)).doesNotContain(SECRET).contains(text(onePixel));
+    assertOnlyTurned(((WebPImageMetadata) Imaging.getMetadata(sent)).getExif());
+  }
+
+  @Test
+  void aPhotoThatCannotBeCleanedIsRefusedAndOtherFilesAreLeftAlone() throws IOException {
+    byte[] heic = bytes("\0\0\0\30ftypheic....infeExif");
+    for (byte[] photo : new byte[][] {heic, exif(), Arrays.copyOf(picture("png"), 40)}) {
+      assertThatThrownBy(() -> Photos.withoutMetadata(photo))
+          .isInstanceOf(MalformedException.class);
+    }
+    for (byte[] file : new byte[][] {picture("tiff"), picture("png"), bytes("%PDF"), {}}) {
+      assertThat(Photos.withoutMetadata(file)).isEqualTo(file);
+    }
+  }
+
+  private static void assertOnlyTurned(TiffImageMetadata exif) throws IOException {
+    assertThat(exif.getAllFields()).hasSize(1);
+    assertThat(exif.findField(TiffTagConstants.TIFF_TAG_ORIENTATION).getIntValue())
+        .isEqualTo(TURNED);
+  }
+
+  private static TiffOutputSet camera() throws IOException {
+    TiffOutputSet exif = new TiffOutputSet();
+    exif.setGpsInDegrees(-1.25, 51.75);
+    exif.getOrCreateRootDirectory().add(TiffTagConstants.TIFF_TAG_ORIENTATION, TURNED);
+    exif.getOrCreateRootDirectory().add(TiffTagConstants.TIFF_TAG_IMAGE_DESCRIPTION, SECRET);
+    return exif;
+  }
+
+  private static byte[] exif() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    new TiffImageWriterLossy().write(out, camera());
+    return out.toByteArray();
+  }
+
+  private static byte[] picture(String format) throws IOException {
+    BufferedImage image = new BufferedImage(32, 16, BufferedImage.TYPE_INT_RGB);
+    image.setRGB(3, 4, 0xff8000);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ImageIO.write(image, format, out);
+    return out.toByteArray();
+  }
+
+  private static int[] pixels(byte[] file) throws IOException {
+    return ImageIO.read(new ByteArrayInputStream(file)).getRGB(0, 0, 32, 16, null, 0, 32);
+  }
+
+  private static byte[] pngChunk(String type, byte[] data) {
+    return Bytes.concat(Ints.toByteArray(data.length), bytes(type), data, new byte[4]);
+  }
+
+  private static byte[] riffChunk(String type, byte[] data) {
+    byte[] length = Ints.toByteArray(Integer.reverseBytes(data.length));
+    return Bytes.concat(bytes(type), length, data, new byte[data.length % 2]);
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(ISO_8859_1);
+  }
+
+  private static String text(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
+  }
+}

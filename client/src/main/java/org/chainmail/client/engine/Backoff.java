@@ -24,6 +24,11 @@ final class Backoff {
     readyAtMillis = Steps.nowMillis() + jittered(wait);
   }
 
+  /** Somebody is waiting now, so the present wait ends within about this long. */
+  void shorten(long millis) {
+    readyAtMillis = Math.min(readyAtMillis, Steps.nowMillis() + jittered(millis));
+  }
+
   void reset() {
     failures = 0;
   }

@@ -34,6 +34,7 @@ final class Uplink implements Line.Events {
           .toByteArray();
   private static final int MOST_DIALS = 3;
   private static final long RECHECK_MILLIS = 500;
+  private static final long HURRIED_ROUND_MILLIS = 400;
   private static final long GIVE_UP_MILLIS = 10_000;
 
   /** A lost node's idle devices arrive at the others over this long. */
@@ -218,6 +219,9 @@ final class Uplink implements Line.Events {
       if (now < due || dialling.size() == MOST_DIALS) {
         return;
       }
+    }
+    if (waiting) {
+      rounds.shorten(HURRIED_ROUND_MILLIS);
     }
     if (untried.isEmpty() && rounds.isReady(wakeup)) {
       startRound();

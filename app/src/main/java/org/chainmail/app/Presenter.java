@@ -3,7 +3,6 @@ package org.chainmail.app;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Streams;
-import com.google.common.primitives.Longs;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -83,7 +82,11 @@ final class Presenter {
         unread.count(),
         spans,
         unread.unchecked(),
-        overview.last().map(Message::atMillis).filter(at -> at > 0).orElseGet(() -> metAt(id)),
+        overview
+            .last()
+            .map(Message::atMillis)
+            .filter(at -> at > 0)
+            .orElseGet(() -> Await.result(conversation.metAtMillis()).orElse(0L)),
         overview.last().map(excerpts::of).orElse(null),
         newest(annotations.owedBy(device.user())).stream().map(excerpts::of).toList(),
         newest(annotations.awaitedBy(device.user())).stream()
@@ -110,21 +113,6 @@ final class Presenter {
     Acknowledgements answers = excerpts.annotations().acknowledgementsOf(urgent);
     return new View.Unanswered(
         excerpts.of(urgent), answers.given().size(), people.of(answers.outstanding()));
-  }
-
-  /**
-   * A founding bears no time, so a conversation with nothing to date it goes by its first listing.
-   */
-  private long metAt(ConversationId id) {
-    String note = "app/met/" + id;
-    return Await.result(device.note(note))
-        .map(Longs::fromByteArray)
-        .orElseGet(
-            () -> {
-              long now = Await.result(device.time()).hospitalMillis();
-              Await.result(device.putNote(note, Longs.toByteArray(now)));
-              return now;
-            });
   }
 
   /** For quoting any message from an index on. */

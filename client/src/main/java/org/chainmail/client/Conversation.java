@@ -76,6 +76,9 @@ public interface Conversation {
    */
   CompletableFuture<Summary> catchUp();
 
+  /** When this device first had it, by the hospital's time, if it still knows. */
+  CompletableFuture<Optional<Long>> metAtMillis();
+
   /** The newest {@code count} messages, oldest first. */
   default CompletableFuture<List<Message>> last(int count) {
     return before(Long.MAX_VALUE, count).thenApply(Conversation::messages);

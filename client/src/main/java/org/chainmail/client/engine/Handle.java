@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.chainmail.client.Alarm;
+import org.chainmail.client.Arrival;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
 import org.chainmail.client.Mark;
@@ -205,6 +206,11 @@ final class Handle implements Conversation {
                 return true;
               });
         });
+  }
+
+  @Override
+  public CompletableFuture<Optional<Long>> metAtMillis() {
+    return steps.call(() -> new Arrivals(engine.store, id).of(0).map(Arrival::atMillis));
   }
 
   @Override

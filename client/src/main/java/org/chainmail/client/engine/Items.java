@@ -39,6 +39,9 @@ final class Items {
   /** Null for an entry that only concerns devices. */
   @Nullable Item of(StoredEntry stored) {
     crossings.startAt(stored.index());
+    if (stored.index() == 0 && room.view().shown() < 0) {
+      arrivals.add(0, 0, room.announcer.arrivalNow()); // A founding bears no time of its own.
+    }
     Entry entry = stored.entry();
     if (entry.header().kind() == Kind.MESSAGE) {
       return message(stored);

@@ -15,6 +15,7 @@
   <modules>
     <module>protocol</module>
     <module>wire</module>
+    <module>storage</module>
     <module>consensus</module>
     <module>client</module>
     <module>authority</module>
@@ -44,6 +45,11 @@
       <dependency>
         <groupId>org.chainmail</groupId>
         <artifactId>chainmail-wire</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.chainmail</groupId>
+        <artifactId>chainmail-storage</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,8 +17,8 @@
       <artifactId>chainmail-consensus</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-storage</artifactId>
     </dependency>
     <dependency>
       <groupId>org.chainmail</groupId>

@@ -13,8 +13,8 @@
       <artifactId>chainmail-wire</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-storage</artifactId>
     </dependency>
   </dependencies>
 </project>

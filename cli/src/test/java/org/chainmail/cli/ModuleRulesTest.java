@@ -19,6 +19,7 @@ class ModuleRulesTest {
       List.of(
           "protocol",
           "wire",
+          "storage",
           "consensus",
           "client",
           "examples",
@@ -31,7 +32,8 @@ class ModuleRulesTest {
 
   /** The servers, and everything that they are built from. */
   private static final String[] SERVER_SIDE =
-      packages(List.of("protocol", "wire", "consensus", "authority", "witness", "relay"));
+      packages(
+          List.of("protocol", "wire", "storage", "consensus", "authority", "witness", "relay"));
 
   private static final Pattern DECRYPTS =
       Pattern.compile(

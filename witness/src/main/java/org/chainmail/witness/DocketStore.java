@@ -1,5 +1,7 @@
 package org.chainmail.witness;
 
+import static org.chainmail.witness.Tuning.RECORDS;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -21,12 +23,15 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
+import org.chainmail.storage.Changes;
+import org.chainmail.storage.Database;
+import org.chainmail.storage.StorageException;
 import org.chainmail.wire.heads.PostLimits;
 import org.chainmail.wire.witness.RosterProof;
 
 /**
  * One partition's dockets in RocksDB, with the large and recent ones in memory. Changes gather
- * until {@link #commit}. For one thread. A failure of the disk is an {@link UncheckedIOException}.
+ * until {@link #commit}. For one thread. A failure of the disk is a {@link StorageException}.
  */
 final class DocketStore implements AutoCloseable {
   private static final int DOCKET = 'd'; // conversation -> docket
@@ -46,7 +51,7 @@ final class DocketStore implements AutoCloseable {
   /** In the units of {@link Docket#weight}: about 60 MB. */
   private static final long CACHED_WEIGHT = 1_000_000;
 
-  private final Records records;
+  private final Database database;
   private final Map<ConversationId, Docket> changed = new HashMap<>();
   private final Cache<ConversationId, Docket> large =
       Caffeine.newBuilder()
@@ -55,31 +60,36 @@ final class DocketStore implements AutoCloseable {
           .executor(Runnable::run)
           .build();
   private final SequencedMap<ConversationId, Docket> recent = new LinkedHashMap<>();
+  private Changes pending = new Changes();
   private boolean mustSync;
 
   DocketStore(Path folder) throws IOException {
-    records = new Records(folder);
+    database = new Database(folder, Tuning.LAYOUT);
     try {
       moveOldFollowers();
-    } catch (UncheckedIOException e) {
-      records.close();
-      throw e.getCause();
+    } catch (StorageException e) {
+      database.close();
+      throw new IOException(e);
     }
   }
 
   /** Release 0.1.0 filed them under names, whose lengths vary. Each moves in one atomic write. */
   private void moveOldFollowers() {
-    records.scan(
+    database.scan(
+        RECORDS,
         new byte[] {FOLLOWER_0_1},
         (key, _) -> {
-          records.put(Decoder.whole(key, "follower", DocketStore::upgradeFollowerKey), new byte[0]);
-          records.delete(key);
-          if (records.uncommitted() >= MOVED_AT_A_TIME) {
-            records.commit(false);
+          pending.put(
+              RECORDS,
+              Decoder.whole(key, "follower", DocketStore::upgradeFollowerKey),
+              new byte[0]);
+          pending.delete(RECORDS, key);
+          if (pending.count() >= MOVED_AT_A_TIME) {
+            writePending();
           }
           return true;
         });
-    records.commit(false);
+    writePending();
   }
 
   private static byte[] upgradeFollowerKey(Decoder old) {
@@ -95,7 +105,7 @@ final class DocketStore implements AutoCloseable {
     if (docket != null) {
       return docket;
     }
-    byte[] stored = records.get(docketKey(conversation));
+    byte[] stored = database.get(RECORDS, docketKey(conversation));
     return stored == null ? new Docket(conversation) : Docket.decode(conversation, stored);
   }
 
@@ -105,28 +115,32 @@ final class DocketStore implements AutoCloseable {
   }
 
   void putRosterProof(ConversationId conversation, long index, RosterProof proof) {
-    records.put(proofKey(conversation, index), proof.toByteArray());
+    pending.put(RECORDS, proofKey(conversation, index), proof.toByteArray());
   }
 
   Optional<RosterProof> rosterProof(ConversationId conversation, long index) {
-    return Optional.ofNullable(records.get(proofKey(conversation, index))).map(DocketStore::parse);
+    return Optional.ofNullable(database.get(RECORDS, proofKey(conversation, index)))
+        .map(DocketStore::parse);
   }
 
   /** Kept apart from the roster, which holds one entry for an index and so one branch. */
   void putRemoval(ConversationId conversation, RosterProof proof) {
     Hash digest = Hash.digest(proof.getEntry().getEntry().toByteArray());
     long countdown = Long.MAX_VALUE - proof.getEntry().getIndex();
-    records.put(
-        removalPrefix(conversation).u64(countdown).hash(digest).toBytes(), proof.toByteArray());
+    pending.put(
+        RECORDS,
+        removalPrefix(conversation).u64(countdown).hash(digest).toBytes(),
+        proof.toByteArray());
   }
 
   /** The newest committed ones, as many as a dossier holds. */
   List<RosterProof> removals(ConversationId conversation) {
     List<RosterProof> found = new ArrayList<>();
-    records.scan(
+    database.scan(
+        RECORDS,
         removalPrefix(conversation).toBytes(),
         (_, value) -> {
-          found.add(parse(value.get()));
+          found.add(parse(value));
           return found.size() < PostLimits.REMOVALS
               && found.stream().mapToLong(RosterProof::getSerializedSize).sum() < Limits.BODY_BYTES;
         });
@@ -134,17 +148,17 @@ final class DocketStore implements AutoCloseable {
   }
 
   void putFollower(UserId user, ConversationId conversation) {
-    records.put(followerKey(user, conversation), new byte[0]);
+    pending.put(RECORDS, followerKey(user, conversation), new byte[0]);
   }
 
   /** The first committed conversations in which the user has a seat. */
   List<ConversationId> conversationsOf(UserId user, int limit) {
     List<ConversationId> found = new ArrayList<>();
-    records.scan(
+    database.scan(
+        RECORDS,
         followerPrefix(user),
         (key, _) -> {
-          found.add(
-              ConversationId.decode(Arrays.copyOfRange(key, Records.GROUP_BYTES, key.length)));
+          found.add(ConversationId.decode(Arrays.copyOfRange(key, Tuning.GROUP_BYTES, key.length)));
           return found.size() < limit;
         });
     return found;
@@ -153,12 +167,22 @@ final class DocketStore implements AutoCloseable {
   /** Survives a crash of the process. Evidence also survives a loss of power. */
   void commit() {
     for (Docket docket : changed.values()) {
-      records.put(docketKey(docket.conversation()), docket.encode());
+      pending.put(RECORDS, docketKey(docket.conversation()), docket.encode());
       remember(docket);
     }
-    records.commit(mustSync);
+    writePending();
+    if (mustSync) {
+      database.sync();
+    }
     changed.clear();
     mustSync = false;
+  }
+
+  private void writePending() {
+    if (pending.count() > 0) {
+      database.write(pending);
+      pending = new Changes();
+    }
   }
 
   private void remember(Docket docket) {
@@ -176,7 +200,7 @@ final class DocketStore implements AutoCloseable {
 
   @Override
   public void close() {
-    records.close();
+    database.close();
   }
 
   private static RosterProof parse(byte[] stored) {
@@ -201,12 +225,12 @@ final class DocketStore implements AutoCloseable {
 
   private static byte[] followerKey(UserId user, ConversationId conversation) {
     return conversation
-        .write(new Encoder(Records.GROUP_BYTES + ConversationId.BYTES).raw(followerPrefix(user)))
+        .write(new Encoder(Tuning.GROUP_BYTES + ConversationId.BYTES).raw(followerPrefix(user)))
         .toBytes();
   }
 
   private static byte[] followerPrefix(UserId user) {
     Hash name = Hash.digest(user.name().getBytes(StandardCharsets.US_ASCII));
-    return new Encoder(Records.GROUP_BYTES).u8(FOLLOWER).u64(name.a()).u64(name.b()).toBytes();
+    return new Encoder(Tuning.GROUP_BYTES).u8(FOLLOWER).u64(name.a()).u64(name.b()).toBytes();
   }
 }

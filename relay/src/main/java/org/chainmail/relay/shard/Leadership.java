@@ -33,7 +33,7 @@ import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Account;
 import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
-import org.chainmail.relay.store.StorageException;
+import org.chainmail.storage.StorageException;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;

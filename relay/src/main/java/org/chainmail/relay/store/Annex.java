@@ -15,6 +15,8 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
+import org.chainmail.storage.Database;
+import org.chainmail.storage.StorageException;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.KeysWanted;
 import org.chainmail.wire.relay.Wrap;

@@ -18,6 +18,7 @@ import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Verdict;
+import org.chainmail.storage.Changes;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.KeysWanted;
@@ -220,21 +221,14 @@ final class ChainEdit {
     return wishers;
   }
 
-  /** Adds the conversation's new summary and state to the changes. */
+  /** Gives the conversation as it will be committed. */
   StoredChain finish() {
     endDelivery(List.of());
     boolean keysWanted = wishers == null ? before.keysWanted() : !wishers.isEmpty();
     StoredChain after = new StoredChain(state, frozen, keysWanted);
-    Encoder summary = after.summary().write(new Encoder());
-    if (!after.isSmall()) {
-      if (before.isSmall() || period(before.state()) != period(state)) {
-        changes.put(
-            Table.LARGE_STATE, Table.LARGE_STATE.key(conversation).toBytes(), state.encode());
-      }
-    } else if (!state.isEmpty()) {
-      summary.raw(state.encode());
+    if (!after.isSmall() && (before.isSmall() || period(before.state()) != period(state))) {
+      changes.put(Table.LARGE_STATE, Table.LARGE_STATE.key(conversation).toBytes(), state.encode());
     }
-    changes.put(Table.SUMMARY, Table.SUMMARY.key(conversation).toBytes(), summary.toBytes());
     return after;
   }
 

@@ -1,13 +1,10 @@
 package org.chainmail.relay.store;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +24,9 @@ import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Verdict;
+import org.chainmail.storage.Changes;
+import org.chainmail.storage.Database;
+import org.chainmail.storage.StorageException;
 
 /** The committed conversations of one replica. Any thread may read; {@link Transaction} writes. */
 public final class ChainStore implements AutoCloseable {
@@ -34,15 +34,13 @@ public final class ChainStore implements AutoCloseable {
   private static final String DATABASE = "db";
   private static final byte[] META_KEY = Table.META.key().toBytes();
 
-  /** Reading a cold state again costs less than the collector spends on keeping it. */
-  private static final int CACHED_CHAINS = 4096;
-
   /** In a reader record: the user is still a member. */
   static final long UNBOUNDED = (1L << 62) - 1;
 
   private final int slot;
   private final Database database;
-  private final LoadingCache<ConversationId, StoredChain> chains;
+  private final ChainRecords records;
+  private final DecodedChains decoded;
   private final RecentHashes recentHashes = new RecentHashes();
   private volatile long appliedPosition;
 
@@ -51,20 +49,15 @@ public final class ChainStore implements AutoCloseable {
 
   public ChainStore(int slot, Path folder, Tuning tuning) throws IOException {
     this.slot = slot;
-    database = new Database(folder.resolve(DATABASE), tuning);
-    int leastWeight = (int) (tuning.stateCacheBytes / CACHED_CHAINS);
-    chains =
-        Caffeine.newBuilder()
-            .maximumWeight(tuning.stateCacheBytes)
-            .<ConversationId, StoredChain>weigher(
-                (_, chain) -> Math.max(chain.heapBytes(), leastWeight))
-            .executor(Runnable::run)
-            .build(this::load);
+    Database.deleteUnfinishedRestore(folder.resolve(DATABASE));
+    database = new Database(folder.resolve(DATABASE), tuning.layout);
+    records = new ChainRecords(database, tuning.recordMemory);
+    decoded = new DecodedChains(tuning.largeStateBytes);
     try {
       byte[] meta = database.get(Table.META, META_KEY);
       appliedPosition = meta == null ? 0 : Decoder.whole(meta, "shard", ChainStore::readMeta);
     } catch (RuntimeException e) {
-      database.close();
+      close();
       if (e instanceof StorageException) {
         throw new IOException(e);
       }
@@ -94,32 +87,33 @@ public final class ChainStore implements AutoCloseable {
   }
 
   public StoredChain chain(ConversationId conversation) {
-    return chains.get(conversation);
-  }
-
-  /** Leaves the cache alone, so that a storm of returning devices cannot empty it. */
-  public Summary summary(ConversationId conversation) {
-    StoredChain cached = chains.policy().getIfPresentQuietly(conversation);
-    return cached != null
-        ? cached.summary()
-        : Summary.of(require(Table.SUMMARY, Table.SUMMARY.key(conversation).toBytes()));
-  }
-
-  private StoredChain load(ConversationId conversation) {
-    byte[] record = database.get(Table.SUMMARY, Table.SUMMARY.key(conversation).toBytes());
-    if (record == null) {
-      return new StoredChain(ChainState.empty(conversation), false, false);
-    }
-    Summary summary = Summary.of(record);
+    byte[] record = records.get(conversation, Integer.MAX_VALUE);
+    Summary summary = record == null ? Summary.NONE : Summary.of(record);
+    long length = summary.length();
     ChainState state;
-    if (summary.length() == 0) {
+    if (record == null || length == 0) {
       state = ChainState.empty(conversation);
     } else if (record.length > Summary.BYTES) {
-      state = ChainState.decode(Arrays.copyOfRange(record, Summary.BYTES, record.length));
+      state =
+          decoded.small(
+              conversation,
+              length,
+              () -> ChainState.decode(Arrays.copyOfRange(record, Summary.BYTES, record.length)));
     } else {
-      state = replayLargeState(conversation, summary.length());
+      state = decoded.large(conversation, length, () -> replayLargeState(conversation, length));
     }
     return new StoredChain(state, summary.frozen(), summary.keysWanted());
+  }
+
+  /** Decodes no state, and seldom reads the disk. Its length is 0 if there is no conversation. */
+  public Summary summary(ConversationId conversation) {
+    byte[] record = records.get(conversation, Summary.BYTES);
+    return record == null ? Summary.NONE : Summary.of(record);
+  }
+
+  /** Brings more conversations into memory, unless all that fit are there. */
+  void warm() {
+    records.warm();
   }
 
   private ChainState replayLargeState(ConversationId conversation, long length) {
@@ -265,10 +259,18 @@ public final class ChainStore implements AutoCloseable {
   }
 
   /** Writes the changes and the position at once, and only then shows the chains to readers. */
-  void commit(long position, Changes changes, Collection<StoredChain> changed) {
+  void commit(long position, Changes changes, List<StoredChain> changed) {
+    List<byte[]> encoded = changed.stream().map(StoredChain::record).toList();
+    for (int i = 0; i < changed.size(); i++) {
+      byte[] key = Table.SUMMARY.key(changed.get(i).state().conversation()).toBytes();
+      changes.put(Table.SUMMARY, key, encoded.get(i));
+    }
     changes.put(Table.META, META_KEY, new Encoder(9).u8(FORMAT_VERSION).u64(position).toBytes());
     database.write(changes);
-    changed.forEach(chain -> chains.put(chain.state().conversation(), chain));
+    for (int i = 0; i < changed.size(); i++) {
+      decoded.put(changed.get(i));
+      records.onStored(changed.get(i).state().conversation(), encoded.get(i));
+    }
     appliedPosition = position;
   }
 
@@ -299,6 +301,7 @@ public final class ChainStore implements AutoCloseable {
 
   @Override
   public void close() {
+    records.close();
     database.close();
   }
 }

@@ -10,6 +10,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.store.Uploads.Upload;
+import org.chainmail.storage.Database;
 import org.chainmail.wire.Protos;
 
 /** A leader's search for drafts that no message has cited, a little at a time. For one thread. */

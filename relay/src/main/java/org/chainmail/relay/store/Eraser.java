@@ -8,6 +8,8 @@ import java.util.Set;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.storage.Changes;
+import org.chainmail.storage.Database;
 
 /**
  * Carries out admins' orders to erase old bodies and attachments. An order may cover millions of

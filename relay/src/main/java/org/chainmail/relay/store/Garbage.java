@@ -1,6 +1,8 @@
 package org.chainmail.relay.store;
 
 import java.nio.charset.StandardCharsets;
+import org.chainmail.storage.Changes;
+import org.chainmail.storage.Database;
 
 /** What has been deleted but is still in a replica's files, and must leave them too. */
 enum Garbage {
@@ -25,12 +27,15 @@ enum Garbage {
     return database.get(Table.UNRECLAIMED, dueKey()) != null
         || database.get(Table.UNRECLAIMED, underWayKey()) != null
         || (this == PAYLOADS
-            && new Uploads(database).discardedBytes() > database.payloadBytes() / DISCARDED_SHARE);
+            && new Uploads(database).discardedBytes()
+                > database.familyBytes(Table.CHUNK) / DISCARDED_SHARE);
   }
 
   /** The free space that {@link #clear} needs. */
   long bytesToCopy(Database database) {
-    return this == PAYLOADS ? database.payloadBytes() : database.bytesOf(Table.WRAP);
+    return this == PAYLOADS
+        ? database.familyBytes(Table.CHUNK)
+        : database.bytesOf(Table.WRAP, Table.WRAP.key().toBytes());
   }
 
   /** Slow. What is deleted meanwhile may be missed, and so keeps its mark for the next time. */
@@ -43,8 +48,8 @@ enum Garbage {
     }
     database.write(begun);
     switch (this) {
-      case PAYLOADS -> database.rewritePayloads();
-      case WRAPS -> database.rewrite(Table.WRAP);
+      case PAYLOADS -> database.rewriteFamily(Table.CHUNK);
+      case WRAPS -> database.rewrite(Table.WRAP, Table.WRAP.key().toBytes());
     }
     Changes done = new Changes();
     done.delete(Table.UNRECLAIMED, underWayKey());

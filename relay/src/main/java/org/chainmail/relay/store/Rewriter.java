@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.chainmail.storage.Database;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

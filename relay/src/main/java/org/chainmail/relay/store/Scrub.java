@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import org.chainmail.storage.Database;
+import org.chainmail.storage.StorageException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,6 +2,7 @@ package org.chainmail.relay.store;
 
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Encoder;
 
 /** A conversation as committed. Its state is empty if it does not exist. */
 public record StoredChain(ChainState state, boolean frozen, boolean keysWanted) {
@@ -12,15 +13,21 @@ public record StoredChain(ChainState state, boolean frozen, boolean keysWanted) 
     return new Summary(state.head().index() + 1, frozen, keysWanted);
   }
 
+  /** Its {@link Table#SUMMARY} record. */
+  byte[] record() {
+    Encoder record = summary().write(new Encoder());
+    return isSmall() && !state.isEmpty() ? record.raw(state.encode()).toBytes() : record.toBytes();
+  }
+
   boolean isSmall() {
-    return items() <= SMALL_STATE_ITEMS;
+    return items(state) <= SMALL_STATE_ITEMS;
   }
 
-  int heapBytes() {
-    return 700 + 130 * items();
+  static int heapBytes(ChainState state) {
+    return 700 + 130 * items(state);
   }
 
-  private int items() {
+  private static int items(ChainState state) {
     Access access = state.access();
     return access.members().size() + access.openEpochs().size() + state.seqs().size();
   }

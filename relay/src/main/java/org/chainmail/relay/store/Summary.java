@@ -13,6 +13,7 @@ import org.chainmail.protocol.Encoder;
  */
 public record Summary(long length, boolean frozen, boolean keysWanted) {
   static final int BYTES = 10;
+  static final Summary NONE = new Summary(0, false, false);
 
   Encoder write(Encoder out) {
     return out.u64(length).bool(frozen).bool(keysWanted);

@@ -4,9 +4,10 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
+import org.chainmail.storage.KeySpace;
 
 /** The kinds of record in a shard's database. Each one's letter starts its keys. */
-enum Table {
+enum Table implements KeySpace {
   /** No key: the format version and the applied position. */
   META('A', false),
   /** Conversation: its {@link Summary}, and its state if that is small. */
@@ -45,11 +46,16 @@ enum Table {
   PURGED_REVOCATIONS('R', false);
 
   private final char letter;
-  final boolean payload;
+  private final boolean payload;
 
   Table(char letter, boolean payload) {
     this.letter = letter;
     this.payload = payload;
+  }
+
+  @Override
+  public int family() {
+    return payload ? 1 : 0;
   }
 
   Encoder key() {

@@ -19,6 +19,7 @@ import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.space.Account;
+import org.chainmail.storage.Changes;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.PutMark;

@@ -1,8 +1,12 @@
 package org.chainmail.relay.store;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.chainmail.storage.Database;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
@@ -14,7 +18,6 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
-import org.rocksdb.WriteOptions;
 
 /** RocksDB's settings, and the one memory budget that all the replicas of a node share. */
 public final class Tuning {
@@ -24,21 +27,18 @@ public final class Tuning {
     RocksDB.loadLibrary();
   }
 
-  final DBOptions database;
-  final ColumnFamilyOptions facts;
-  final ColumnFamilyOptions payloads;
+  final Database.Layout layout;
 
-  /** The shard's replicated log is the write-ahead log. */
-  final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-
-  final long stateCacheBytes = Runtime.getRuntime().maxMemory() / 32;
+  final long largeStateBytes = Runtime.getRuntime().maxMemory() / 32;
+  final ChainRecords.Memory recordMemory =
+      new ChainRecords.Memory(Runtime.getRuntime().maxMemory() / 4);
 
   /** Half of the budget caches blocks, and half buffers writes. */
   public Tuning(long memoryBytes) {
     Cache cache = new LRUCache(memoryBytes);
     // Compaction can wait for a free core, and a delivery cannot.
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
-    database =
+    DBOptions database =
         new DBOptions()
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
@@ -52,7 +52,7 @@ public final class Tuning {
             .setAvoidUnnecessaryBlockingIO(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);
-    facts =
+    ColumnFamilyOptions facts =
         family(tables(cache))
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02);
@@ -63,7 +63,13 @@ public final class Tuning {
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setPartitionFilters(true)
             .setCacheIndexAndFilterBlocks(true);
-    payloads = family(partitioned).setEnableBlobFiles(true).setMinBlobSize(128);
+    ColumnFamilyOptions payloads = family(partitioned).setEnableBlobFiles(true).setMinBlobSize(128);
+    List<ColumnFamilyDescriptor> families =
+        List.of(
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, facts),
+            new ColumnFamilyDescriptor("payloads".getBytes(StandardCharsets.US_ASCII), payloads));
+    // The shard's replicated log is the write-ahead log.
+    layout = new Database.Layout(database, families, false, 0);
   }
 
   private static BlockBasedTableConfig tables(Cache cache) {

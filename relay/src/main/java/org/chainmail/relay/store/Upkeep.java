@@ -23,6 +23,7 @@ public final class Upkeep {
 
   /** Call it every few seconds. */
   public void step(ChainStore store) {
+    store.warm();
     if (Eraser.eraseOrdered(store)) {
       LOG.info("Shard {} erased what its conversations' admins ordered", shard);
     }

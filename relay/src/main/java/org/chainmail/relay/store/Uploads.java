@@ -15,6 +15,8 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
+import org.chainmail.storage.Changes;
+import org.chainmail.storage.Database;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 

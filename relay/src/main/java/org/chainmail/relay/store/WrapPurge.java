@@ -4,6 +4,7 @@ import java.util.List;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
+import org.chainmail.storage.Changes;
 import org.chainmail.wire.directory.Roster;
 
 /**
@@ -59,7 +60,7 @@ public final class WrapPurge {
                 return true;
               });
     }
-    if (!changes.list().isEmpty()) {
+    if (changes.count() > 0) {
       Garbage.WRAPS.mark(changes);
       store.database().write(changes);
     }

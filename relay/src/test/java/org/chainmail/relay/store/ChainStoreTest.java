@@ -25,6 +25,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
+import org.chainmail.storage.StorageException;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.relay.Grant;

@@ -1,4 +1,4 @@
-package org.chainmail.relay.store;
+package org.chainmail.storage;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,11 +7,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes that {@link Database#write} makes together. */
-final class Changes {
-  static final byte[] NOTHING = {};
+public final class Changes {
+  public static final byte[] NOTHING = {};
 
   /** A null value deletes the key. */
-  record Change(Table table, byte[] key, byte @Nullable [] value) {}
+  record Change(KeySpace space, byte[] key, byte @Nullable [] value) {}
 
   private static final Comparator<Change> BY_KEY =
       Comparator.comparing(Change::key, Arrays::compareUnsigned);
@@ -19,18 +19,22 @@ final class Changes {
   private final List<Change> changes = new ArrayList<>();
   private long bytes;
 
-  void put(Table table, byte[] key, byte[] value) {
-    changes.add(new Change(table, key, value));
+  public void put(KeySpace space, byte[] key, byte[] value) {
+    changes.add(new Change(space, key, value));
     bytes += key.length + value.length;
   }
 
   /** Of all that has been put so far. */
-  long bytes() {
+  public long bytes() {
     return bytes;
   }
 
-  void delete(Table table, byte[] key) {
-    changes.add(new Change(table, key, null));
+  public void delete(KeySpace space, byte[] key) {
+    changes.add(new Change(space, key, null));
+  }
+
+  public int count() {
+    return changes.size();
   }
 
   /** In key order, which halves the search in a memtable. Writes to one key keep their order. */

@@ -1,4 +1,4 @@
-package org.chainmail.relay.store;
+package org.chainmail.storage;
 
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -19,7 +19,7 @@ public final class StorageException extends RuntimeException {
 
   private final Cause kind;
 
-  StorageException(Cause kind, String message) {
+  public StorageException(Cause kind, String message) {
     super(message);
     this.kind = kind;
   }

@@ -1,4 +1,4 @@
-package org.chainmail.relay.store;
+package org.chainmail.storage;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.DBOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -33,16 +33,28 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
-/** One replica's RocksDB. Thread-safe; a call after {@link #close} throws instead of crashing. */
-final class Database implements AutoCloseable {
+/** A RocksDB. Thread-safe; a call after {@link #close} throws instead of crashing. */
+public final class Database implements AutoCloseable {
   private static final String INCOMING = "incoming";
   private static final String OUTGOING = "outgoing";
 
+  /**
+   * How a database is laid out and written.
+   *
+   * @param logged false for a caller with a log of its own: its writes are durable only after the
+   *     next {@link #snapshot}
+   * @param groupBytes the length of the families' prefix extractor, or 0. A scan of a shorter
+   *     prefix is slow.
+   */
+  public record Layout(
+      DBOptions options, List<ColumnFamilyDescriptor> families, boolean logged, int groupBytes) {}
+
   private final RocksDB rocks;
-  private final ColumnFamilyHandle facts;
-  private final ColumnFamilyHandle payloads;
-  private final Tuning tuning;
+  private final WriteOptions writing;
+  private final int groupBytes;
+  private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
   private final CompactRangeOptions rewrite =
       new CompactRangeOptions()
@@ -54,32 +66,25 @@ final class Database implements AutoCloseable {
     T run() throws RocksDBException;
   }
 
-  Database(Path folder, Tuning tuning) throws IOException {
-    this.tuning = tuning;
+  public Database(Path folder, Layout layout) throws IOException {
+    groupBytes = layout.groupBytes;
     Files.createDirectories(folder);
-    // A crash during a restore leaves a whole copy, which no erasure would ever reach.
-    emptied(folder.resolveSibling(INCOMING));
-    emptied(folder.resolveSibling(OUTGOING));
-    List<ColumnFamilyHandle> families = new ArrayList<>();
     try {
-      rocks =
-          RocksDB.open(
-              tuning.database,
-              folder.toString(),
-              List.of(
-                  new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.facts),
-                  new ColumnFamilyDescriptor(
-                      "payloads".getBytes(StandardCharsets.US_ASCII), tuning.payloads)),
-              families);
+      rocks = RocksDB.open(layout.options, folder.toString(), layout.families, families);
+      writing = new WriteOptions().setDisableWAL(!layout.logged);
     } catch (RocksDBException e) {
       throw new IOException("cannot open " + folder + ": " + e.getMessage(), e);
     }
-    facts = families.get(0);
-    payloads = families.get(1);
+  }
+
+  /** A crash during a {@link #restore} leaves a whole copy, which no erasure would ever reach. */
+  public static void deleteUnfinishedRestore(Path folder) throws IOException {
+    emptied(folder.resolveSibling(INCOMING));
+    emptied(folder.resolveSibling(OUTGOING));
   }
 
   /** Puts a copy of a snapshot where a closed database was. A crash leaves one whole, or none. */
-  static void restore(Path snapshot, Path folder) throws IOException {
+  public static void restore(Path snapshot, Path folder) throws IOException {
     Path incoming = emptied(folder.resolveSibling(INCOMING));
     Files.createDirectories(incoming);
     try (Stream<Path> files = Files.list(snapshot)) {
@@ -105,14 +110,15 @@ final class Database implements AutoCloseable {
     return folder;
   }
 
-  byte @Nullable [] get(Table table, byte[] key) {
-    return whileOpen(() -> Optional.ofNullable(rocks.get(family(table), key))).orElse(null);
+  public byte @Nullable [] get(KeySpace space, byte[] key) {
+    return whileOpen(() -> Optional.ofNullable(rocks.get(family(space), key))).orElse(null);
   }
 
   /** Visits keys with a prefix in order, from {@code start}, until the visitor returns false. */
-  void scan(Table table, byte[] prefix, byte[] start, BiPredicate<byte[], byte[]> visitor) {
+  public void scan(
+      KeySpace space, byte[] prefix, byte[] start, BiPredicate<byte[], byte[]> visitor) {
     iterate(
-        table,
+        space,
         prefix,
         cursor -> {
           cursor.seek(start);
@@ -122,15 +128,15 @@ final class Database implements AutoCloseable {
         });
   }
 
-  void scan(Table table, byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
-    scan(table, prefix, prefix, visitor);
+  public void scan(KeySpace space, byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
+    scan(space, prefix, prefix, visitor);
   }
 
   /** The last key with a prefix that is not after {@code limit}. */
-  Optional<byte[]> floorKey(Table table, byte[] prefix, byte[] limit) {
+  public Optional<byte[]> floorKey(KeySpace space, byte[] prefix, byte[] limit) {
     List<byte[]> found = new ArrayList<>();
     iterate(
-        table,
+        space,
         prefix,
         cursor -> {
           cursor.seekForPrev(limit);
@@ -141,14 +147,18 @@ final class Database implements AutoCloseable {
     return found.stream().findFirst();
   }
 
-  private void iterate(Table table, byte[] prefix, Consumer<RocksIterator> use) {
+  private void iterate(KeySpace space, byte[] prefix, Consumer<RocksIterator> use) {
     whileOpen(
         () -> {
           try (Slice lower = new Slice(prefix);
               Slice upper = new Slice(successor(prefix));
               ReadOptions options =
-                  new ReadOptions().setIterateLowerBound(lower).setIterateUpperBound(upper);
-              RocksIterator cursor = rocks.newIterator(family(table), options)) {
+                  new ReadOptions()
+                      .setIterateLowerBound(lower)
+                      .setIterateUpperBound(upper)
+                      .setTotalOrderSeek(prefix.length < groupBytes)
+                      .setPrefixSameAsStart(groupBytes > 0 && prefix.length >= groupBytes);
+              RocksIterator cursor = rocks.newIterator(family(space), options)) {
             use.accept(cursor);
             cursor.status();
             return true;
@@ -166,26 +176,35 @@ final class Database implements AutoCloseable {
     return next;
   }
 
-  /** Makes all the changes or none. They are durable after the next {@link #snapshot}. */
-  void write(Changes changes) {
+  /** Makes all the changes or none. */
+  public void write(Changes changes) {
     whileOpen(
         () -> {
           try (WriteBatch batch = new WriteBatch()) {
             for (Changes.Change change : changes.list()) {
               if (change.value() == null) {
-                batch.delete(family(change.table()), change.key());
+                batch.delete(family(change.space()), change.key());
               } else {
-                batch.put(family(change.table()), change.key(), change.value());
+                batch.put(family(change.space()), change.key(), change.value());
               }
             }
-            rocks.write(tuning.unlogged, batch);
+            rocks.write(writing, batch);
             return true;
           }
         });
   }
 
+  /** Makes the logged writes so far survive a loss of power, and not only a crash. */
+  public void sync() {
+    whileOpen(
+        () -> {
+          rocks.syncWal();
+          return true;
+        });
+  }
+
   /** Flushes, and hard-links the files into a new folder. Writes go on meanwhile. */
-  void snapshot(Path newFolder) {
+  public void snapshot(Path newFolder) {
     whileOpen(
         () -> {
           try (org.rocksdb.Checkpoint checkpoint = org.rocksdb.Checkpoint.create(rocks)) {
@@ -195,53 +214,51 @@ final class Database implements AutoCloseable {
         });
   }
 
-  /** The size of the files that {@link #rewritePayloads} would copy. */
-  long payloadBytes() {
+  /** The size of a whole family's files. */
+  public long familyBytes(KeySpace space) {
     return whileOpen(
         () ->
-            rocks.getLongProperty(payloads, "rocksdb.live-blob-file-size")
-                + rocks.getLongProperty(payloads, "rocksdb.live-sst-files-size"));
+            rocks.getLongProperty(family(space), "rocksdb.live-blob-file-size")
+                + rocks.getLongProperty(family(space), "rocksdb.live-sst-files-size"));
   }
 
-  /** Rewrites every payload file without what was overwritten or deleted. Slow. */
-  void rewritePayloads() {
+  /** Rewrites all of a family's files, blob files too, without what was overwritten or deleted. */
+  public void rewriteFamily(KeySpace space) {
     whileOpen(
         () -> {
-          collectPayloadGarbage(true);
-          compact(payloads, null, null);
-          collectPayloadGarbage(false);
+          collectBlobGarbage(space, true);
+          compact(space, null, null);
+          collectBlobGarbage(space, false);
           return true;
         });
   }
 
   /** About the size of the files that {@link #rewrite} would copy. */
-  long bytesOf(Table table) {
-    byte[] prefix = table.key().toBytes();
+  public long bytesOf(KeySpace space, byte[] prefix) {
     return whileOpen(
         () -> {
           try (Slice start = new Slice(prefix);
               Slice end = new Slice(successor(prefix))) {
             List<Range> whole = List.of(new Range(start, end));
             return rocks
-                .getApproximateSizes(family(table), whole, SizeApproximationFlag.INCLUDE_FILES)[0];
+                .getApproximateSizes(family(space), whole, SizeApproximationFlag.INCLUDE_FILES)[0];
           }
         });
   }
 
-  /** Rewrites the files of a table that holds no payloads, without what was deleted. Slow. */
-  void rewrite(Table table) {
-    byte[] prefix = table.key().toBytes();
+  /** Rewrites the files that hold a prefix, without what was deleted. Leaves blob files alone. */
+  public void rewrite(KeySpace space, byte[] prefix) {
     whileOpen(
         () -> {
-          compact(facts, prefix, successor(prefix));
+          compact(space, prefix, successor(prefix));
           return true;
         });
   }
 
-  private void compact(ColumnFamilyHandle family, byte @Nullable [] start, byte @Nullable [] end)
+  private void compact(KeySpace space, byte @Nullable [] start, byte @Nullable [] end)
       throws RocksDBException {
     try {
-      rocks.compactRange(family, start, end, rewrite);
+      rocks.compactRange(family(space), start, end, rewrite);
     } catch (RocksDBException e) {
       if (rewrite.canceled()) {
         throw closed();
@@ -250,9 +267,9 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private void collectPayloadGarbage(boolean on) throws RocksDBException {
+  private void collectBlobGarbage(KeySpace space, boolean on) throws RocksDBException {
     rocks.setOptions(
-        payloads,
+        family(space),
         MutableColumnFamilyOptions.builder()
             .setEnableBlobGarbageCollection(on)
             .setBlobGarbageCollectionAgeCutoff(1)
@@ -260,11 +277,11 @@ final class Database implements AutoCloseable {
   }
 
   private static StorageException closed() {
-    return new StorageException(StorageException.Cause.CLOSED, "the replica is closed");
+    return new StorageException(StorageException.Cause.CLOSED, "the database is closed");
   }
 
-  private ColumnFamilyHandle family(Table table) {
-    return table.payload ? payloads : facts;
+  private ColumnFamilyHandle family(KeySpace space) {
+    return families.get(space.family());
   }
 
   private <T> T whileOpen(Call<T> call) {
@@ -288,6 +305,7 @@ final class Database implements AutoCloseable {
     try {
       closed = true;
       rocks.close();
+      writing.close();
     } finally {
       lifetime.writeLock().unlock();
     }

@@ -1,0 +1,69 @@
+package org.chainmail.relay.store;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.ConversationId;
+
+/**
+ * The states that are worth keeping decoded: large ones, which are slow to load, and the latest
+ * small ones. A conversation has one state for each length, so the caller can tell a stale one.
+ * Thread-safe.
+ */
+final class DecodedChains {
+  /** Decoding a small state again soon costs less than the collector spends on keeping it. */
+  private static final int SMALL_PLACES = 4096;
+
+  private final AtomicReferenceArray<ChainState> small = new AtomicReferenceArray<>(SMALL_PLACES);
+  private final Cache<ConversationId, ChainState> large;
+
+  DecodedChains(long largeBytes) {
+    large =
+        Caffeine.newBuilder()
+            .maximumWeight(largeBytes)
+            .<ConversationId, ChainState>weigher((_, state) -> StoredChain.heapBytes(state))
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /** The state at a length or later. */
+  ChainState small(ConversationId conversation, long length, Supplier<ChainState> decode) {
+    ChainState state = small.get(placeOf(conversation));
+    if (state == null || !state.conversation().equals(conversation) || !reaches(state, length)) {
+      state = decode.get();
+      small.lazySet(placeOf(conversation), state);
+    }
+    return state;
+  }
+
+  /** The state at a length or later. */
+  ChainState large(ConversationId conversation, long length, Supplier<ChainState> load) {
+    ChainState state = large.getIfPresent(conversation);
+    return state != null && reaches(state, length)
+        ? state
+        : large
+            .asMap()
+            .compute(
+                conversation,
+                (_, held) -> held != null && reaches(held, length) ? held : load.get());
+  }
+
+  void put(StoredChain chain) {
+    ChainState state = chain.state();
+    if (chain.isSmall()) {
+      small.lazySet(placeOf(state.conversation()), state);
+    } else {
+      large.put(state.conversation(), state);
+    }
+  }
+
+  private static boolean reaches(ChainState state, long length) {
+    return state.head().index() + 1 >= length;
+  }
+
+  private static int placeOf(ConversationId conversation) {
+    return Math.floorMod(conversation.founding().a(), SMALL_PLACES);
+  }
+}

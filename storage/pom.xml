@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.chainmail</groupId>
+    <artifactId>chainmail</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>chainmail-storage</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-wire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+  </dependencies>
+</project>

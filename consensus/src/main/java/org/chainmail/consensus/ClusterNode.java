@@ -162,6 +162,13 @@ final class ClusterNode implements Links.Receiver {
   }
 
   @Override
+  public void onSuspected(String node) {
+    if (!stopping.get()) {
+      replicas.tick();
+    }
+  }
+
+  @Override
   public void onMessage(String node, ByteBuffer message) {
     if (!gossip.isStranger(node)) {
       listener.onMessage(node, message);

@@ -30,7 +30,7 @@ final class Link {
   static final byte REQUEST = 3;
   static final byte REPLY = 4;
 
-  static final byte VERSION = 1;
+  static final byte VERSION = 2;
   static final long NO_REPLY = 0;
   static final int MAX_FRAME_BYTES = 64 << 20;
 
@@ -40,6 +40,12 @@ final class Link {
   /** No election hangs on a link without calls, so its regular reports may stand in for pings. */
   private static final int QUIET_TICKS = 3;
 
+  /** Above heartbeats alone. A sender of this many calls leads a shard on which people wait. */
+  private static final int BRISK_CALLS_A_TICK = 2;
+
+  /** How long a link must be busy to become brisk, and quiet to stop. */
+  private static final int BRISK_TICKS = 10;
+
   private static final int BUFFER_BYTES = 16 << 10;
   private static final Logger log = LoggerFactory.getLogger(Link.class);
 
@@ -47,6 +53,7 @@ final class Link {
   private final Channel channel;
   private final ServerName peer;
   private final boolean dialled;
+  private final Pulse pulse = new Pulse();
   private final Runnable flush = this::flush;
   private final Map<Long, CompletableFuture<PeerReply>> calls = new HashMap<>();
   private @Nullable ByteBuf gathered;
@@ -55,6 +62,14 @@ final class Link {
   private boolean closed;
   private boolean carriesCalls;
   private int idleTicks;
+  private long lastCallIdAtTick;
+  private long busyCredit;
+  private boolean sentThisBeat;
+
+  /** Whether this end, and the other, has promised to be heard at every other beat. */
+  private boolean brisk;
+
+  private boolean peerIsBrisk;
 
   Link(NetworkLoop loop, Channel channel, ServerName peer, boolean dialled) {
     this.loop = loop;
@@ -134,11 +149,42 @@ final class Link {
     return unsentBytes;
   }
 
-  synchronized void pingIfIdle() {
-    if (idleTicks >= (carriesCalls ? 1 : QUIET_TICKS)) {
-      send(PING, new byte[0]);
+  Pulse pulse() {
+    return pulse;
+  }
+
+  synchronized void onTick() {
+    long surplus = Math.min(1, lastCallId - lastCallIdAtTick - BRISK_CALLS_A_TICK);
+    lastCallIdAtTick = lastCallId;
+    busyCredit = Math.clamp(busyCredit + surplus, 0, BRISK_TICKS);
+    if (busyCredit == (brisk ? 0 : BRISK_TICKS)) {
+      brisk = !brisk;
+      ping();
+    } else if (idleTicks >= (carriesCalls ? 1 : QUIET_TICKS)) {
+      ping();
     }
     idleTicks++;
+  }
+
+  synchronized void onPing(boolean fromBriskPeer) {
+    peerIsBrisk = fromBriskPeer;
+  }
+
+  synchronized boolean needsBeats() {
+    return brisk || peerIsBrisk;
+  }
+
+  /** Gives true as the peer comes under suspicion. */
+  synchronized boolean onBeat(int missedBeats) {
+    if (brisk && !sentThisBeat) {
+      ping();
+    }
+    sentThisBeat = false;
+    return peerIsBrisk && pulse.onBeat(missedBeats);
+  }
+
+  private void ping() {
+    send(PING, new byte[] {(byte) (brisk ? 1 : 0)});
   }
 
   /** Network thread only. Fails the calls that await a reply. */
@@ -173,6 +219,7 @@ final class Link {
     }
     unsentBytes += frameBytes;
     idleTicks = 0;
+    sentThisBeat = true;
     return gathered.ensureWritable(frameBytes).writeInt(1 + bodyBytes).writeByte(kind);
   }
 

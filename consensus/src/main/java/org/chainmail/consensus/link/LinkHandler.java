@@ -83,7 +83,7 @@ final class LinkHandler extends LengthFieldBasedFrameDecoder {
       return;
     }
     switch (kind) {
-      case Link.PING -> {}
+      case Link.PING -> from.onPing(frame.readBoolean());
       case Link.MESSAGE -> receiver.onMessage(from.node(), frame.nioBuffer());
       case Link.REQUEST ->
           onRequest(from, frame.readLong(), PeerRequest.parseFrom(frame.nioBuffer()));

@@ -56,6 +56,9 @@ public final class Links implements AutoCloseable {
 
     void onLinkDown(String node);
 
+    /** A busy link has fallen quiet. It stays up, and is cleared when its node is next heard. */
+    void onSuspected(String node);
+
     void onMessage(String node, ByteBuffer message);
 
     /** May throw or fail with {@link RefusedException}. */
@@ -74,6 +77,8 @@ public final class Links implements AutoCloseable {
   private final Map<String, Integer> ticksUnlinked = new HashMap<>();
   private final Patience patience = new Patience(System.nanoTime());
   private final Set<String> dialling = new HashSet<>();
+  private List<Link> beating = List.of();
+  private boolean beatDue;
   private volatile Map<String, InetSocketAddress> wanted = Map.of();
 
   public Links(Identity identity, Predicate<Hash> isRevoked, Receiver receiver) {
@@ -97,6 +102,11 @@ public final class Links implements AutoCloseable {
 
   public boolean isUp(String node) {
     return node.equals(self) || up.containsKey(node);
+  }
+
+  public boolean isSuspected(String node) {
+    Link link = up.get(node);
+    return link != null && link.pulse().isSuspected();
   }
 
   /** The other nodes to which a link is up. */
@@ -217,6 +227,7 @@ public final class Links implements AutoCloseable {
 
   void onHeard(Link link) {
     silentTicks.replace(link, 0);
+    link.pulse().onHeard();
   }
 
   void drop(Link link, String reason) {
@@ -239,10 +250,33 @@ public final class Links implements AutoCloseable {
       } else if (!admits(link)) {
         drop(link, "its certificate was revoked");
       } else {
-        link.pingIfIdle();
+        link.onTick();
       }
     }
     wanted.forEach(this::dialIfDue);
+    beating = up.values().stream().filter(Link::needsBeats).toList();
+    if (!beatDue) {
+      scheduleBeat();
+    }
+  }
+
+  private void scheduleBeat() {
+    beatDue = !beating.isEmpty();
+    if (beatDue) {
+      long startNanos = System.nanoTime();
+      var _ = loop.schedule(() -> beat(startNanos), Pulse.BEAT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void beat(long lastNanos) {
+    long beats = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastNanos) / Pulse.BEAT_MILLIS;
+    scheduleBeat();
+    for (Link link : beating) {
+      if (link.onBeat((int) beats - 1) && isCurrent(link)) {
+        log.info("Link to {} has fallen quiet", link.node());
+        receiver.onSuspected(link.node());
+      }
+    }
   }
 
   private void dialIfDue(String node, InetSocketAddress address) {

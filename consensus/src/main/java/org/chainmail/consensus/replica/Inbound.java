@@ -1,5 +1,6 @@
 package org.chainmail.consensus.replica;
 
+import org.chainmail.consensus.peer.Position;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -126,7 +127,7 @@ final class Inbound {
   private CompletableFuture<PeerReply> onVote(PeerRequest request, RequestVoteRequest vote) {
     requireSendersMap(request);
     require(
-        node.standing().mayVoteFor(Positions.of(vote.getLastLogTerm(), vote.getLastLogIndex())),
+        node.standing().mayVoteFor(endOf(vote)),
         "may have had entries that the candidate lacks");
     return handle(
         seat.lane(),
@@ -136,26 +137,31 @@ final class Inbound {
           }
           Message response = node.handleRequestVoteRequest(vote);
           if (response instanceof RequestVoteResponse ballot && ballot.getGranted()) {
-            node.calmDown();
+            node.onVoteGranted();
           }
           return response;
         });
   }
 
   /**
-   * JRaft ignores a candidate that its log does not name as a voter. But a log from a backup may be
-   * older than a move, and then such a candidate may be the only one that reaches the floor.
+   * Grants more than JRaft would, which is safe because a pre-vote decides nothing. JRaft also
+   * ignores a candidate that its log does not name as a voter. But a log from a backup may be older
+   * than a move, and then such a candidate may be the only one that reaches the floor.
    */
   private Message onPreVote(RequestVoteRequest vote) {
     Message response = node.handlePreVoteRequest(vote);
     return response instanceof RequestVoteResponse ballot
-            && !node.standing().serving()
-            && node.getLeaderId() == null
+            && !ballot.getGranted()
             && vote.getTerm() >= ballot.getTerm()
             && Groups.hosts(seat.placement())
                 .containsAll(PeerIds.decode(List.of(vote.getServerId())))
+            && (node.standing().serving() ? node.yieldsTo(endOf(vote)) : node.getLeaderId() == null)
         ? ballot.toBuilder().setGranted(true).build()
         : response;
+  }
+
+  private static Position endOf(RequestVoteRequest vote) {
+    return Positions.of(vote.getLastLogTerm(), vote.getLastLogIndex());
   }
 
   /** A replica's map must list every voter that it deals with, for that is whom it will probe. */

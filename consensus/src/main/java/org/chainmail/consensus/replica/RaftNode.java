@@ -31,7 +31,7 @@ import org.chainmail.consensus.storage.Positions;
  * A JRaft node on our storage and links, which elects by the links' verdict and not by its timer.
  *
  * <p>While the link to its leader is up a follower is patient, so load and pauses cause no
- * election. Once that link is down it shortens its timeout. The pre-vote still applies, so a leader
+ * election. Once that link is down or suspected it shortens its timeout. The pre-vote still applies, so a leader
  * is only replaced when a majority have lost it.
  */
 final class RaftNode extends NodeImpl {
@@ -40,8 +40,8 @@ final class RaftNode extends NodeImpl {
 
   private static final int HEARTBEATS_A_VOTE_TIMEOUT = 4;
   private static final int PATIENT_MILLIS = 3_000;
-  private static final int HURRIED_MILLIS = 10;
-  private static final int JITTER_MILLIS = 30;
+  private static final int HURRIED_MILLIS = 5;
+  private static final int JITTER_MILLIS = 10;
 
   /** Followers take turns to campaign, so that they seldom split the vote. */
   private static final int TURN_MILLIS = 100;
@@ -50,6 +50,7 @@ final class RaftNode extends NodeImpl {
   private static final long HURRY_FOR_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int UNHURRIED_MILLIS = 300;
+  private static final long AWAIT_WINNER_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** A follower with this much still to apply would be slow to serve, so it campaigns last. */
   private static final int FAR_BEHIND_ENTRIES = 1_000;
@@ -70,6 +71,7 @@ final class RaftNode extends NodeImpl {
   private final AtomicLong commitShown = new AtomicLong();
   private int timeoutMillis = VOTE_TIMEOUT_MILLIS;
   private long ledAtNanos = System.nanoTime();
+  private long awaitWinnerUntilNanos = System.nanoTime();
   private String lastLeader = "";
 
   RaftNode(Seat seat, Standing standing, LogAdapter log) {
@@ -147,7 +149,8 @@ final class RaftNode extends NodeImpl {
       if (leader != null) {
         lastLeader = leader.getIp();
       }
-      if (getNodeState() != State.STATE_FOLLOWER || (leader != null && isInPlace(lastLeader))) {
+      boolean led = leader == null ? nowNanos - awaitWinnerUntilNanos < 0 : isInPlace(lastLeader);
+      if (led || getNodeState() != State.STATE_FOLLOWER) {
         ledAtNanos = nowNanos;
         setTimeout(PATIENT_MILLIS);
       } else {
@@ -173,12 +176,45 @@ final class RaftNode extends NodeImpl {
     }
   }
 
+  /** The candidate has probably won, and to campaign before it is heard would depose it. */
+  void onVoteGranted() {
+    writeLock.lock();
+    try {
+      awaitWinnerUntilNanos = System.nanoTime() + AWAIT_WINNER_NANOS;
+      calmDown();
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /**
+   * Whether this follower has lost its leader too, and would vote for a rival. JRaft would say no
+   * until its own turn came. If the rival's log is too short to win, that turn comes now.
+   */
+  boolean yieldsTo(Position rival) {
+    writeLock.lock();
+    try {
+      paceElections(System.nanoTime());
+      if (timeoutMillis == PATIENT_MILLIS) {
+        return false;
+      }
+      boolean canWin = Positions.reaches(rival, seat.store().last());
+      if (!canWin) {
+        setTimeout(HURRIED_MILLIS);
+      }
+      return canWin;
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
   /** A leader that has restarted, failed or been deposed is as gone as one with no link. */
   private boolean isInPlace(String leader) {
     ReplicaStatus status = seat.host().reports().of(leader, seat.group()).getStatus();
     return status.getState() != ReplicaStatus.State.DOWN
         && status.getState() != ReplicaStatus.State.UNCONFIRMED
-        && status.getTerm() <= seat.term();
+        && status.getTerm() <= seat.term()
+        && !seat.host().links().isSuspected(leader);
   }
 
   private int turn() {

@@ -23,6 +23,7 @@
     <module>relay</module>
     <module>app</module>
     <module>examples</module>
+    <module>cluster</module>
     <module>lab</module>
     <module>cli</module>
   </modules>
@@ -80,6 +81,11 @@
       <dependency>
         <groupId>org.chainmail</groupId>
         <artifactId>chainmail-app</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.chainmail</groupId>
+        <artifactId>chainmail-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,7 +14,12 @@
     </dependency>
     <dependency>
       <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.chainmail</groupId>
       <artifactId>chainmail-lab</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -47,6 +52,12 @@
             <configuration>
               <outputFile>${project.build.directory}/chainmail.jar</outputFile>
               <createDependencyReducedPom>false</createDependencyReducedPom>
+              <artifactSet>
+                <excludes>
+                  <!-- Fault injection and the lying relay are for the launcher to load when asked. -->
+                  <exclude>org.chainmail:chainmail-lab</exclude>
+                </excludes>
+              </artifactSet>
               <filters>
                 <filter>
                   <artifact>*:*</artifact>

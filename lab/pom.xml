@@ -10,27 +10,11 @@
   <dependencies>
     <dependency>
       <groupId>org.chainmail</groupId>
-      <artifactId>chainmail-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.chainmail</groupId>
-      <artifactId>chainmail-authority</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.chainmail</groupId>
-      <artifactId>chainmail-witness</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.chainmail</groupId>
-      <artifactId>chainmail-relay</artifactId>
+      <artifactId>chainmail-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -12,9 +12,19 @@
       <outputDirectory>lib</outputDirectory>
     </file>
   </files>
+  <dependencySets>
+    <dependencySet>
+      <includes>
+        <include>org.chainmail:chainmail-lab</include>
+      </includes>
+      <useProjectArtifact>false</useProjectArtifact>
+      <outputDirectory>lib</outputDirectory>
+      <outputFileNameMapping>lab.jar</outputFileNameMapping>
+    </dependencySet>
+  </dependencySets>
   <fileSets>
     <fileSet>
-      <directory>${project.basedir}/../lab/src/main/resources/org/chainmail/lab/cluster</directory>
+      <directory>${project.basedir}/../cluster/src/main/resources/org/chainmail/cluster</directory>
       <outputDirectory>lib</outputDirectory>
       <includes>
         <include>*.options</include>

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.chainmail.client.Device;
-import org.chainmail.lab.cluster.LocalCluster;
+import org.chainmail.cluster.LocalCluster;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.wire.authority.DirectoryChange;

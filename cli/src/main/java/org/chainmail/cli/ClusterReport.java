@@ -12,14 +12,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.admin.ShardStatus;
 import org.chainmail.consensus.placement.Groups;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.Server;
 
 /**
  * A cluster's status, for people and for scripts.

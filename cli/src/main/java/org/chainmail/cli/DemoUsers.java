@@ -12,10 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.client.DeviceFolder;
-import org.chainmail.lab.cluster.Launch;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.TrackedProcess;
-import org.chainmail.lab.cluster.Waiting;
+import org.chainmail.cluster.Launch;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.TrackedProcess;
+import org.chainmail.cluster.Waiting;
 import org.chainmail.wire.identity.PrivateFiles;
 
 /** The users that {@code up} enrols for a first try, and the process that serves their pages. */

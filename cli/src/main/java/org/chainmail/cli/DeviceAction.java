@@ -21,7 +21,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
 import org.chainmail.client.people.Audience;
-import org.chainmail.lab.cluster.Waiting;
+import org.chainmail.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -3,8 +3,8 @@ package org.chainmail.cli;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.chainmail.lab.cluster.Launch;
-import org.chainmail.lab.cluster.LocalCluster;
+import org.chainmail.cluster.Launch;
+import org.chainmail.cluster.LocalCluster;
 import picocli.CommandLine.Option;
 
 /** The folder of a cluster that {@code up} or {@code cluster create} made. */

@@ -1,8 +1,8 @@
 package org.chainmail.cli;
 
 import java.io.IOException;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.Server;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

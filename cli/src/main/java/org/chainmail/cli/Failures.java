@@ -12,9 +12,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.chainmail.client.ChainmailException;
-import org.chainmail.lab.bench.control.BenchException;
-import org.chainmail.lab.cluster.ClusterException;
-import org.chainmail.lab.workload.WorkloadException;
+import org.chainmail.cluster.ClusterException;
+import org.chainmail.cluster.Toolbox;
 import org.chainmail.protocol.MalformedException;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -48,8 +47,7 @@ final class Failures {
           case CommandFailure _,
               ChainmailException _,
               ClusterException _,
-              BenchException _,
-              WorkloadException _,
+              Toolbox.Failure _,
               MalformedException _,
               InvalidPathException _,
               IOException _ ->

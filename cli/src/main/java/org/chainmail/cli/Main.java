@@ -13,13 +13,12 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.chainmail.lab.bench.BenchCommand;
-import org.chainmail.lab.bench.BenchWorkerCommand;
-import org.chainmail.lab.chaos.ChaosCommand;
-import org.chainmail.lab.demo.DemoCommand;
+import java.util.ServiceLoader;
+import org.chainmail.cluster.Toolbox;
 import org.chainmail.protocol.UserId;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -66,11 +65,7 @@ public final class Main {
           ClusterCommands.class,
           AuthorityCommands.class,
           ServeCommands.Node.class,
-          ServeCommands.RunWitness.class,
-          ChaosCommand.class,
-          DemoCommand.class,
-          BenchCommand.class,
-          BenchWorkerCommand.class);
+          ServeCommands.RunWitness.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -125,12 +120,14 @@ public final class Main {
 
   /** Picocli inspects every command that it is given, which would slow the one that was typed. */
   private static List<Class<?>> commandsFor(String... args) {
-    for (Class<?> command : COMMANDS) {
+    List<Class<?>> all = new ArrayList<>(COMMANDS);
+    ServiceLoader.load(Toolbox.class).forEach(tools -> all.addAll(tools.commands()));
+    for (Class<?> command : all) {
       if (args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0])) {
         return List.of(command);
       }
     }
-    return COMMANDS;
+    return all;
   }
 
   /** Java silently replaces bytes that do not decode, which would turn "5 µg" into "5 ?g". */

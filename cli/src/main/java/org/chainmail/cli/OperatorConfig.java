@@ -4,10 +4,10 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.placement.Groups;
-import org.chainmail.lab.cluster.ClusterAdmin;
 import org.chainmail.wire.Settings;
 
 /**

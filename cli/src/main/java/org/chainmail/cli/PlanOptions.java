@@ -1,8 +1,8 @@
 package org.chainmail.cli;
 
 import java.util.Objects;
-import org.chainmail.lab.cluster.ClusterPlan;
-import org.chainmail.lab.cluster.LocalCluster;
+import org.chainmail.cluster.ClusterPlan;
+import org.chainmail.cluster.LocalCluster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -9,9 +9,9 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.chainmail.lab.cluster.ClusterPlan;
-import org.chainmail.lab.cluster.Launch;
-import org.chainmail.lab.cluster.LocalCluster;
+import org.chainmail.cluster.ClusterPlan;
+import org.chainmail.cluster.Launch;
+import org.chainmail.cluster.LocalCluster;
 
 /**
  * Runs the everyday commands against a throwaway cluster. The launcher has Java record which

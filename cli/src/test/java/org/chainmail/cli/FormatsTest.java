@@ -16,7 +16,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Summary;
-import org.chainmail.lab.cluster.LocalCluster;
+import org.chainmail.cluster.LocalCluster;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.wire.Ports;

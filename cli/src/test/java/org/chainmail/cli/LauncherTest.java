@@ -75,7 +75,8 @@ class LauncherTest {
     Files.delete(folder.resolve("bin/mvn"));
 
     assertThat(run(moved, "send", "two words", "*", "").succeeds().out())
-        .endsWith("/moved/lib/chainmail.jar><send><two words><*><>");
+        .endsWith("/moved/lib/chainmail.jar><org.chainmail.cli.Main><send><two words><*><>");
+    assertThat(run(moved, "chaos").succeeds().out()).contains("/moved/lib/lab.jar>");
   }
 
   @Test

@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** Which module may use what. This is the last module, so all the others are on its class path. */
+/**
+ * Which module may use what. This module is built last, so all the others are on its class path.
+ */
 class ModuleRulesTest {
   private static final List<String> MODULES =
       List.of(
@@ -27,8 +29,9 @@ class ModuleRulesTest {
           "witness",
           "relay",
           "app",
-          "lab",
-          "cli");
+          "cluster",
+          "cli",
+          "lab");
 
   /** The servers, and everything that they are built from. */
   private static final String[] SERVER_SIDE =

@@ -10,7 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.chainmail.lab.cluster.LocalCluster;
+import org.chainmail.cluster.LocalCluster;
 import org.chainmail.wire.Ports;
 
 /** A three-node cluster with enrolled users, driven only through the release's own launcher. */

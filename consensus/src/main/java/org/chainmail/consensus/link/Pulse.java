@@ -2,8 +2,9 @@ package org.chainmail.consensus.link;
 
 /**
  * Notices that a peer which has promised to be heard at every other beat has stopped, long before
- * its link is given up. A suspicion only lets a follower ask for pre-votes, so a wrong one is cheap.
- * It is still rare, since the silence allowed follows the longest that this link has lately shown.
+ * its link is given up. A suspicion only lets a follower ask for pre-votes, so a wrong one is
+ * cheap. It is still rare, since the silence allowed follows the longest that this link has lately
+ * shown.
  */
 final class Pulse {
   static final int BEAT_MILLIS = 20;

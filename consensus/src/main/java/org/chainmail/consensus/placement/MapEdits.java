@@ -27,7 +27,7 @@ public final class MapEdits {
   public static ClusterMap found(Init init) {
     int nodes = (int) init.getNodesList().stream().filter(Groups::stores).count();
     require(nodes > 0, "name at least one node that stores");
-    int replicas = init.getReplicas() != 0 ? init.getReplicas() : nodes < 3 ? 1 : 3;
+    int replicas = init.getReplicas() != 0 ? init.getReplicas() : usualReplicas(nodes);
     require(replicas == 1 || replicas == 3 || replicas == 5, "a shard has 1, 3 or 5 replicas");
     require(
         replicas <= nodes,
@@ -54,6 +54,10 @@ public final class MapEdits {
             .build();
     int shards = init.getShards() == 0 ? DEFAULT_SHARDS_A_NODE * nodes : init.getShards();
     return withShards(map, shards, names).toBuilder().setVersion(1).build();
+  }
+
+  public static int usualReplicas(int nodesThatStore) {
+    return nodesThatStore < 3 ? 1 : 3;
   }
 
   /** Adds a node, or gives a known one its new address, zone and job and calls off its draining. */

@@ -111,7 +111,7 @@ public final class Planner {
               .clearTarget()
               .clearInvited());
     } else if (newcomers(placement).stream()
-        .anyMatch(node -> isDraining(node) || isDownFor(node, CALL_OFF_AFTER))) {
+        .anyMatch(node -> mayHoldNoReplica(node) || isDownFor(node, CALL_OFF_AFTER))) {
       // The leader may already have made it a voter, so it stays invited until that is undone.
       put(group, placement.toBuilder().clearTarget().addAllTarget(placement.getVotersList()));
     }
@@ -210,10 +210,11 @@ public final class Planner {
   }
 
   private boolean isLeaving(String node) {
-    return isDraining(node) || isDownFor(node, Duration.ofSeconds(map.getReplaceAfterSeconds()));
+    return mayHoldNoReplica(node)
+        || isDownFor(node, Duration.ofSeconds(map.getReplaceAfterSeconds()));
   }
 
-  private boolean isDraining(String node) {
+  private boolean mayHoldNoReplica(String node) {
     return !keepers.contains(node);
   }
 

@@ -1,6 +1,5 @@
 package org.chainmail.consensus.replica;
 
-import org.chainmail.consensus.peer.Position;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -24,6 +23,7 @@ import java.util.function.Function;
 import org.chainmail.consensus.link.RefusedException;
 import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
+import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.storage.Positions;
 import org.jspecify.annotations.Nullable;
@@ -127,8 +127,7 @@ final class Inbound {
   private CompletableFuture<PeerReply> onVote(PeerRequest request, RequestVoteRequest vote) {
     requireSendersMap(request);
     require(
-        node.standing().mayVoteFor(endOf(vote)),
-        "may have had entries that the candidate lacks");
+        node.standing().mayVoteFor(endOf(vote)), "may have had entries that the candidate lacks");
     return handle(
         seat.lane(),
         _ -> {

@@ -31,8 +31,8 @@ import org.chainmail.consensus.storage.Positions;
  * A JRaft node on our storage and links, which elects by the links' verdict and not by its timer.
  *
  * <p>While the link to its leader is up a follower is patient, so load and pauses cause no
- * election. Once that link is down or suspected it shortens its timeout. The pre-vote still applies, so a leader
- * is only replaced when a majority have lost it.
+ * election. Once that link is down or suspected it shortens its timeout. The pre-vote still
+ * applies, so a leader is only replaced when a majority have lost it.
  */
 final class RaftNode extends NodeImpl {
   /** In force at start-up, when JRaft derives its vote timeout and heartbeat interval from it. */

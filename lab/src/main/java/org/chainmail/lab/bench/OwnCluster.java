@@ -11,10 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import org.chainmail.lab.cluster.ClusterPlan;
-import org.chainmail.lab.cluster.Launch;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.Server;
+import org.chainmail.cluster.ClusterPlan;
+import org.chainmail.cluster.Launch;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

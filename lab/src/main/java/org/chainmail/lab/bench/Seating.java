@@ -6,10 +6,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
 import org.chainmail.lab.bench.control.Run;
 import org.chainmail.lab.bench.preload.Cast;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.Server;
 import org.chainmail.wire.Addresses;
 
 /**

@@ -7,8 +7,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import org.chainmail.cluster.Server;
 import org.chainmail.lab.bench.control.CpuMeter;
-import org.chainmail.lab.cluster.Server;
 import org.chainmail.lab.workload.Workload;
 
 /**

@@ -9,7 +9,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
-import org.chainmail.lab.cluster.Server;
+import org.chainmail.cluster.Server;
 import org.chainmail.lab.workload.Workload;
 
 /** What a group of servers uses during a run. */

@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.cluster.Launch;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.TrackedProcess;
 import org.chainmail.lab.bench.control.BenchException;
 import org.chainmail.lab.bench.worker.Worker;
-import org.chainmail.lab.cluster.Launch;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.TrackedProcess;
 
 /** The workers on this machine. Their logs are in the cluster's folder, under {@code bench}. */
 final class WorkerProcesses implements AutoCloseable {

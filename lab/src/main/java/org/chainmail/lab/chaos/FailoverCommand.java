@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.chainmail.cluster.Server;
 import org.chainmail.lab.chaos.devices.Fleet;
-import org.chainmail.lab.cluster.Server;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

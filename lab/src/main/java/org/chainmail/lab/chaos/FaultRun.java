@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.chainmail.cluster.ClusterException;
+import org.chainmail.cluster.Launch;
 import org.chainmail.lab.checker.Judgement;
-import org.chainmail.lab.cluster.ClusterException;
-import org.chainmail.lab.cluster.Launch;
 import org.chainmail.lab.workload.Workload;
 
 /**

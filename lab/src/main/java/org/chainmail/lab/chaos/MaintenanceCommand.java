@@ -2,7 +2,7 @@ package org.chainmail.lab.chaos;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.chainmail.lab.cluster.Server;
+import org.chainmail.cluster.Server;
 import picocli.CommandLine.Command;
 
 /** {@code chainmail chaos maintenance}. */

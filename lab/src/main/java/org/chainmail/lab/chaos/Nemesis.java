@@ -7,11 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.chainmail.cluster.Server;
+import org.chainmail.cluster.Waiting;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.lab.chaos.devices.Fleet;
 import org.chainmail.lab.chaos.faults.Disks;
-import org.chainmail.lab.cluster.Server;
-import org.chainmail.lab.cluster.Waiting;
 
 /** Carries out one fault, with its victims and timings drawn from a seed. The caller heals it. */
 final class Nemesis {

@@ -3,12 +3,12 @@ package org.chainmail.lab.chaos;
 import com.google.protobuf.TextFormat;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.chainmail.cluster.ClusterException;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
+import org.chainmail.cluster.Waiting;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
-import org.chainmail.lab.cluster.ClusterException;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.Server;
-import org.chainmail.lab.cluster.Waiting;
 
 /** Asks and commands a cluster that may be in no state to answer. It bypasses the proxies. */
 record Operator(LocalCluster cluster) {

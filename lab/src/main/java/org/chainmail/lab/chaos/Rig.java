@@ -12,6 +12,10 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.chainmail.cluster.ClusterException;
+import org.chainmail.cluster.Launch;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.NodeStatus;
@@ -23,10 +27,6 @@ import org.chainmail.lab.chaos.faults.Disks;
 import org.chainmail.lab.chaos.faults.Network;
 import org.chainmail.lab.checker.Event;
 import org.chainmail.lab.checker.Judgement;
-import org.chainmail.lab.cluster.ClusterException;
-import org.chainmail.lab.cluster.Launch;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.Server;
 
 /**
  * A cluster and a ward on this machine, wired so that anything can be made to fail. Whatever is

@@ -2,11 +2,11 @@ package org.chainmail.lab.chaos;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.chainmail.cluster.ClusterPlan;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.Init;
-import org.chainmail.lab.cluster.ClusterPlan;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.Server;
 
 /**
  * The cluster with which a run begins.

@@ -19,6 +19,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.chainmail.cluster.ClusterException;
+import org.chainmail.cluster.Launch;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Waiting;
 import org.chainmail.lab.chaos.devices.Auditor;
 import org.chainmail.lab.chaos.devices.Fleet;
 import org.chainmail.lab.chaos.devices.Order;
@@ -28,10 +32,6 @@ import org.chainmail.lab.checker.Event;
 import org.chainmail.lab.checker.Judgement;
 import org.chainmail.lab.checker.Ledger;
 import org.chainmail.lab.checker.Promise;
-import org.chainmail.lab.cluster.ClusterException;
-import org.chainmail.lab.cluster.Launch;
-import org.chainmail.lab.cluster.LocalCluster;
-import org.chainmail.lab.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
 
 /** The devices' side of a run against any cluster: who they are, their record, and how it ends. */

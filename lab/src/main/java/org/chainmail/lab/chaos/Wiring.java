@@ -8,9 +8,9 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.chainmail.cluster.Server;
 import org.chainmail.lab.chaos.devices.Order;
 import org.chainmail.lab.chaos.faults.Network;
-import org.chainmail.lab.cluster.Server;
 import org.chainmail.wire.transport.Transport;
 
 /** Sends all that nodes say to each other and to devices through a {@link Network}. */

@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.chainmail.lab.cluster.ClusterPlan;
-import org.chainmail.lab.cluster.LocalCluster;
+import org.chainmail.cluster.ClusterPlan;
+import org.chainmail.cluster.LocalCluster;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
 

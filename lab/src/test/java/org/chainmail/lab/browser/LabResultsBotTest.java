@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.content.Content;
+import org.chainmail.cluster.JavaCommand;
+import org.chainmail.cluster.Launch;
 import org.chainmail.examples.LabResultsBot;
-import org.chainmail.lab.cluster.JavaCommand;
-import org.chainmail.lab.cluster.Launch;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 

@@ -16,8 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.chainmail.cluster.Launch;
 import org.chainmail.consensus.ShardMachine;
-import org.chainmail.lab.cluster.Launch;
 
 /**
  * Bugs that the checker must catch. Each is made by rewriting a class of the product and putting

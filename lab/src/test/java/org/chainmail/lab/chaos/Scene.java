@@ -13,13 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.chainmail.cluster.Launch;
+import org.chainmail.cluster.Server;
+import org.chainmail.cluster.Waiting;
 import org.chainmail.lab.chaos.devices.Order;
 import org.chainmail.lab.checker.Event;
 import org.chainmail.lab.checker.Judgement;
 import org.chainmail.lab.checker.Stall;
-import org.chainmail.lab.cluster.Launch;
-import org.chainmail.lab.cluster.Server;
-import org.chainmail.lab.cluster.Waiting;
 
 /** One shard on three real nodes and one conversation, with the verbs that stories need. */
 final class Scene implements AutoCloseable {

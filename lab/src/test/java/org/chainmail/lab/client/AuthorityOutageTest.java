@@ -18,7 +18,7 @@ import org.chainmail.client.NewConversation;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.client.store.MemoryStore;
-import org.chainmail.lab.cluster.Server;
+import org.chainmail.cluster.Server;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

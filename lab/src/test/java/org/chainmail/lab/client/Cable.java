@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import org.chainmail.lab.cluster.Server;
+import org.chainmail.cluster.Server;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.transport.Route;
 

@@ -21,7 +21,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.MemoryStore;
-import org.chainmail.lab.cluster.Server;
+import org.chainmail.cluster.Server;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

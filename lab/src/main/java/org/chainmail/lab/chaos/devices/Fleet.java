@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.chainmail.cluster.JavaCommand;
+import org.chainmail.cluster.Launch;
+import org.chainmail.cluster.LocalCluster;
 import org.chainmail.lab.chaos.faults.Disks;
 import org.chainmail.lab.checker.Event;
-import org.chainmail.lab.cluster.JavaCommand;
-import org.chainmail.lab.cluster.Launch;
-import org.chainmail.lab.cluster.LocalCluster;
 
 /** Real devices, each with a folder on disk, dealt to processes that can crash. Thread-safe. */
 public final class Fleet implements AutoCloseable {

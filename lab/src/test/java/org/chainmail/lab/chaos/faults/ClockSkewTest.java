@@ -12,8 +12,8 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Date;
 import java.util.List;
-import org.chainmail.lab.cluster.JavaCommand;
-import org.chainmail.lab.cluster.Launch;
+import org.chainmail.cluster.JavaCommand;
+import org.chainmail.cluster.Launch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,4 +1,4 @@
-package org.chainmail.lab.cluster;
+package org.chainmail.cluster;
 
 import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;

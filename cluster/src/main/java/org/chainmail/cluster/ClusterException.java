@@ -1,4 +1,4 @@
-package org.chainmail.lab.cluster;
+package org.chainmail.cluster;
 
 /** A cluster could not do what was asked. The message gives the cause and the remedy. */
 public final class ClusterException extends RuntimeException {

@@ -1,10 +1,10 @@
-package org.chainmail.lab.cluster;
+package org.chainmail.cluster;
 
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Map;
-import org.chainmail.consensus.admin.NodeSpec;
+import org.chainmail.consensus.placement.Groups;
 
 /** The servers' configuration files. Paths are relative, so the folder can be copied to a host. */
 final class Configs {
@@ -71,7 +71,7 @@ final class Configs {
             addresses(List.of(place)),
             addresses(
                 layout.all(Server.Kind.NODE).stream()
-                    .filter(node -> node.job() != NodeSpec.Job.STORE)
+                    .filter(node -> Groups.takesDevices(node.spec()))
                     .toList()),
             addresses(layout.all(Server.Kind.WITNESS)));
   }

@@ -1,4 +1,4 @@
-package org.chainmail.lab.cluster;
+package org.chainmail.cluster;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;

@@ -1,7 +1,8 @@
-package org.chainmail.lab.cluster;
+package org.chainmail.cluster;
 
 import java.util.List;
 import org.chainmail.consensus.admin.NodeSpec;
+import org.chainmail.consensus.placement.MapEdits;
 import org.chainmail.wire.Ports;
 
 /**
@@ -44,17 +45,18 @@ public record ClusterPlan(
 
   /** One shard for each node, three replicas if possible, and one witness, all on this machine. */
   public static ClusterPlan ofNodes(int nodes) {
-    return new ClusterPlan(nodes, 0, nodes, nodes < 3 ? 1 : 3, 1, nodes, 0, List.of(LOOPBACK), "");
+    return new ClusterPlan(
+        nodes, 0, nodes, MapEdits.usualReplicas(nodes), 1, nodes, 0, List.of(LOOPBACK), "");
   }
 
   /** Also gives it one shard for each store. */
   public ClusterPlan withStores(int count) {
-    int keepers = count == 0 ? nodes : count;
+    int keepers = keepers(count);
     return new ClusterPlan(
         nodes,
         count,
         keepers,
-        keepers < 3 ? 1 : 3,
+        MapEdits.usualReplicas(keepers),
         witnesses,
         zones,
         firstPort,
@@ -68,7 +70,7 @@ public record ClusterPlan(
   }
 
   public ClusterPlan withReplicas(int count) {
-    int keepers = stores == 0 ? nodes : stores;
+    int keepers = keepers(stores);
     require(count <= keepers, "no more replicas than its " + keepers + " nodes that store", count);
     return new ClusterPlan(
         nodes, stores, shards, count, witnesses, zones, firstPort, hosts, nodeSettings);
@@ -97,6 +99,10 @@ public record ClusterPlan(
   public ClusterPlan withNodeSettings(String lines) {
     return new ClusterPlan(
         nodes, stores, shards, replicas, witnesses, zones, firstPort, hosts, lines);
+  }
+
+  private int keepers(int storesOnly) {
+    return storesOnly == 0 ? nodes : storesOnly;
   }
 
   NodeSpec.Job jobOf(int node) {

@@ -1,4 +1,4 @@
-package org.chainmail.lab.cluster;
+package org.chainmail.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;

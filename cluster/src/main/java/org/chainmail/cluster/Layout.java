@@ -1,4 +1,4 @@
-package org.chainmail.lab.cluster;
+package org.chainmail.cluster;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;

@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.chainmail</groupId>
+    <artifactId>chainmail</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>chainmail-cluster</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-authority</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-witness</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-relay</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

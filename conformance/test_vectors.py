@@ -44,6 +44,7 @@ class VectorsTest(unittest.TestCase):
             self.judge(chain, case)
 
         self.for_each("chains", check)
+        self.for_each("chains-version-1", check)
 
     def test_checkpoints(self) -> None:
         def check(case: Case, authority: bytes) -> None:

@@ -1,12 +1,11 @@
 """Whether an entry extends a chain. The checks are in the order of the table in docs/protocol.md."""
 
-from .encoding import ZERO, Head, Invalid, Malformed, parse, require, tagged_hash
-from .entry import Action, Entry, Epoch, Erase, Found, Kind, Members
+from .encoding import ZERO, Head, Invalid, Malformed, require, tagged_hash
+from .entry import ROSTER_KINDS, Action, Entry, Epoch, Erase, Found, Kind, Members, Revoke
 from .identity import Revocation, Role
 from .signatures import is_signed
-from .state import State
+from .state import MAX_BASE_LAG, State
 
-MAX_BASE_LAG = 4096
 MAX_MEMBERS = 10_000
 
 
@@ -57,14 +56,15 @@ class Chain:
         return (
             entry.sender.is_certified(self._authority, Role.DEVICE)
             and is_signed(entry.sender.signing_key, "entry", head.hash, entry.signature)
-            and (entry.kind != Kind.REVOKE or self._is_authentic_revocation(entry.body or b""))
+            and (entry.kind != Kind.REVOKE or self._is_authentic_revocation(entry))
         )
 
-    def _is_authentic_revocation(self, body: bytes) -> bool:
+    def _is_authentic_revocation(self, entry: Entry) -> bool:
         try:
-            return parse(body, Revocation.read).attestation.is_from(self._authority)
+            action = entry.action()
         except Malformed:
             return False
+        return isinstance(action, Revoke) and action.revocation.attestation.is_from(self._authority)
 
     def _check_founding(self, entry: Entry) -> None:
         named = tagged_hash("founding", entry.body or b"") == self.state.conversation[2:]
@@ -81,6 +81,10 @@ class Chain:
         require(base.position in self._recent, "the base is before the snapshot, and needs a proof")
         _fault_if(self._recent[base.position] != base.hash, "FOREIGN_BASE")
         _fault_if(entry.checkpoint != state.checkpoint_at(base.position), "WRONG_CHECKPOINT")
+        if entry.roster is not None:
+            _fault_if(entry.roster != state.roster_hash_at(base.position), "WRONG_ROSTER")
+        else:
+            _fault_if(entry.kind in ROSTER_KINDS and bool(state.roster_hashes), "WRONG_ROSTER")
 
     def _check_action(self, entry: Entry, action: Action) -> None:
         state, sender = self.state, entry.sender.subject
@@ -97,8 +101,10 @@ class Chain:
             case Epoch(commitment, closings):
                 _fault_if(closings != state.closings, "STALE_EPOCH")
                 _fault_if(commitment in state.open_epochs, "REPEATED_EPOCH")
-            case Revocation(_, subject):
-                _fault_if(subject not in state.members, "NOTHING_TO_REVOKE")
+            case Revoke(Revocation(device, subject), cutoff):
+                _fault_if((cutoff is None) != (entry.roster is None), "MALFORMED_BODY")
+                has_posted = cutoff is not None and device in state.seqs
+                _fault_if(subject not in state.members and not has_posted, "NOTHING_TO_REVOKE")
             case Erase(before):
                 _fault_if(not state.members[sender].admin, "NOT_AN_ADMIN")
                 _fault_if(before > entry.base.position + 1, "ERASES_AHEAD")

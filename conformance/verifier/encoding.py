@@ -79,6 +79,13 @@ class Reader:
             raise Malformed(f"{value} is not below {limit}")
         return value
 
+    def version(self) -> int:
+        """For a layout that has both versions."""
+        version = self.number(1, 3)
+        if version == 0:
+            raise Malformed("there is no version 0")
+        return version
+
     def u32(self) -> int:
         return self.number(4, 2**31)
 

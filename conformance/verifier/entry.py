@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from enum import IntEnum
 
-from .encoding import VERSION, Head, Malformed, Reader, parse, sha256, tagged_hash, u64
+from .encoding import ZERO, Head, Malformed, Reader, parse, sha256, tagged_hash, u64
 from .identity import Certificate, Revocation
 
 MAX_BODY_BYTES = 1 << 20
@@ -44,7 +44,15 @@ class Erase:
     before: int
 
 
-Action = Found | Members | Epoch | Revocation | Erase | None
+@dataclass(frozen=True)
+class Revoke:
+    revocation: Revocation
+    cutoff: tuple[int, int] | None
+
+
+Action = Found | Members | Epoch | Revoke | Erase | None
+
+ROSTER_KINDS = (Kind.MEMBERS, Kind.REVOKE)
 
 
 @dataclass(frozen=True)
@@ -54,6 +62,7 @@ class Entry:
     epoch: bytes
     base: Head
     checkpoint: bytes
+    roster: bytes | None
     body: bytes | None
     body_hash: bytes
     sender: Certificate
@@ -61,19 +70,23 @@ class Entry:
 
     @staticmethod
     def read(reader: Reader) -> "Entry":
-        reader.expect(VERSION)
+        linked = reader.version() == 2
         seq, kind = reader.u64(), Kind(reader.number(1, len(Kind)))
         epoch, base, checkpoint = reader.hash(), reader.head(), reader.hash()
+        roster = reader.hash() if linked else None
+        if linked and (kind not in ROSTER_KINDS or roster == ZERO):
+            raise Malformed("an entry of version 2 is no link of the roster")
         body = reader.blob() if reader.flag() else None
         if body is not None and len(body) > MAX_BODY_BYTES:
             raise Malformed("a body is over 1 MiB")
         body_hash = reader.hash() if body is None else sha256(body)
         sender, signature = Certificate.read(reader), reader.take(64)
-        return Entry(seq, kind, epoch, base, checkpoint, body, body_hash, sender, signature)
+        return Entry(seq, kind, epoch, base, checkpoint, roster, body, body_hash, sender, signature)
 
     def link(self, conversation: bytes, index: int, previous: bytes) -> bytes:
-        identity = VERSION + conversation + self.sender.id + u64(self.seq) + bytes([self.kind])
-        context = self.epoch + self.base.encode() + self.checkpoint
+        version = b"\x01" if self.roster is None else b"\x02"
+        identity = version + conversation + self.sender.id + u64(self.seq) + bytes([self.kind])
+        context = self.epoch + self.base.encode() + self.checkpoint + (self.roster or b"")
         header = tagged_hash("header", identity, context, self.body_hash)
         return tagged_hash("link", conversation, u64(index), previous, header)
 
@@ -101,7 +114,8 @@ def _read_action(kind: Kind, reader: Reader) -> Action:
             commitment, closings, _sealed = reader.hash(), reader.u64(), reader.blob()
             return Epoch(commitment, closings)
         case Kind.REVOKE:
-            return Revocation.read(reader)
+            revocation = Revocation.read(reader)
+            return Revoke(revocation, None if reader.at_end() else (reader.u64(), reader.u64()))
         case Kind.ERASE:
             return Erase(reader.u64())
     return None

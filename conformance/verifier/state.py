@@ -4,11 +4,12 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from . import merkle
-from .encoding import VERSION, ZERO, Head, Reader, encode_list, parse, require, tagged_hash, u64
-from .entry import Action, Entry, Epoch, Erase, Found, Members, Seat
+from .encoding import ZERO, Head, Reader, encode_list, parse, require, tagged_hash, u64
+from .entry import Action, Entry, Epoch, Erase, Found, Members, Revoke, Seat
 from .identity import Revocation
 
 CHECKPOINT_INTERVAL = 1024
+MAX_BASE_LAG = 4096
 MAX_OPEN_EPOCHS = 1024
 
 
@@ -31,6 +32,7 @@ class State:
     open_epochs: dict[bytes, int] = field(default_factory=dict)
     revoked: set[bytes] = field(default_factory=set)
     erased_before: int = 0
+    roster_hashes: dict[int, bytes] = field(default_factory=dict)
     seqs: dict[bytes, int] = field(default_factory=dict)
     checkpoints: list[bytes] = field(default_factory=list)
 
@@ -43,7 +45,7 @@ class State:
 
     @staticmethod
     def _read(reader: Reader) -> "State":
-        reader.expect(VERSION)
+        linked = reader.version() == 2
         conversation, head = reader.conversation(), reader.head()
         return State(
             conversation,
@@ -54,22 +56,28 @@ class State:
             open_epochs=dict(reader.many(lambda r: (r.hash(), r.u64()))),
             revoked=set(reader.many(Reader.hash)),
             erased_before=reader.u64(),
+            roster_hashes=dict(reader.many(lambda r: (r.u64(), r.hash())) if linked else []),
             seqs=dict(reader.many(lambda r: (r.hash(), r.u64()))),
             checkpoints=reader.many(Reader.hash),
         )
 
-    def encode(self) -> bytes:
+    def _encode_members(self) -> bytes:
         members = (
             bytes([len(user)]) + user.encode() + bytes([member.admin]) + u64(member.admitted_at)
             for user, member in sorted(self.members.items())
         )
+        return encode_list(members) + u64(self.closings)
+
+    def encode(self) -> bytes:
+        version = b"\x02" if self.roster_hashes else b"\x01"
+        hashes = (u64(index) + held for index, held in sorted(self.roster_hashes.items()))
         return (
-            (VERSION + self.conversation + self.head.encode() + b"".join(self.peaks))
-            + encode_list(members)
-            + u64(self.closings)
+            (version + self.conversation + self.head.encode() + b"".join(self.peaks))
+            + self._encode_members()
             + encode_list(key + u64(index) for key, index in sorted(self.open_epochs.items()))
             + encode_list(sorted(self.revoked))
             + u64(self.erased_before)
+            + (encode_list(hashes) if self.roster_hashes else b"")
             + encode_list(device + u64(seq) for device, seq in sorted(self.seqs.items()))
             + encode_list(self.checkpoints)
         )
@@ -80,7 +88,22 @@ class State:
         newer = checkpoints_through(self.head.position) - count
         return self.checkpoints[-1 - newer] if count else ZERO
 
+    def roster_hash_at(self, index: int) -> bytes:
+        """The roster's hash at a recent index."""
+        if not self.roster_hashes:
+            return tagged_hash("roster", self._encode_members(), encode_list(sorted(self.revoked)))
+        return self.roster_hashes[max(held for held in self.roster_hashes if held <= index)]
+
+    def _link(self, head: Head) -> None:
+        previous = self.roster_hash_at(head.position)
+        hashes = self.roster_hashes or {0: previous}
+        oldest = max((held for held in hashes if held <= head.position - MAX_BASE_LAG), default=0)
+        self.roster_hashes = {held: value for held, value in hashes.items() if held >= oldest}
+        self.roster_hashes[head.position] = tagged_hash("roster-link", previous, head.hash)
+
     def apply(self, entry: Entry, action: Action, head: Head) -> None:
+        if entry.roster is not None:
+            self._link(head)
         self.head = head
         self.seqs[entry.sender.id] = entry.seq
         merkle.append(self.peaks, head.position, head.hash)
@@ -96,7 +119,7 @@ class State:
                 self._seat(added)
             case Epoch(commitment):
                 self._open(commitment)
-            case Revocation(device) if device not in self.revoked:
+            case Revoke(Revocation(device)) if device not in self.revoked:
                 self.revoked.add(device)
                 self._close()
             case Erase(before):

@@ -15,6 +15,9 @@ import org.chainmail.protocol.UserId;
  * @param crossed whether someone else's message came before it that its author had not seen
  * @param overstated whether its author claimed to have seen more than their device had verified
  * @param miscorrects whether it claims to correct what is not an earlier message of its author
+ * @param disowned whether it came from a revoked device too late for any member to vouch for it, or
+ *     from someone whom only such a device admitted. Nobody should act on it. Members can settle
+ *     this otherwise later, which changes the conversation
  * @param arrival when it reached this device, unless that bears out its time of writing
  */
 public record Message(
@@ -27,6 +30,7 @@ public record Message(
     boolean crossed,
     boolean overstated,
     boolean miscorrects,
+    boolean disowned,
     Optional<Arrival> arrival)
     implements Item {
 

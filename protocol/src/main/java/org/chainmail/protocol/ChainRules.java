@@ -1,6 +1,7 @@
 package org.chainmail.protocol;
 
-import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,31 @@ public final class ChainRules {
     return judge(state, entry, entry.headAfter(state.head()), history);
   }
 
+  /**
+   * Judges an entry that changes the roster by the roster alone, as a device does that skips the
+   * entries in between. Empty unless it is allowed. Like {@link #extendUnsigned}, it checks no
+   * signature.
+   */
+  public static Optional<Access> extendRoster(Access access, Entry entry, Head head) {
+    Header header = entry.header();
+    boolean follows =
+        header.kind().changesRoster()
+            && header.base().index() < head.index()
+            && (!access.isLinked() || access.rosterHashes().lastKey() < head.index());
+    if (!follows || memberFault(access, entry) != null || rosterFault(access, header) != null) {
+      return Optional.empty();
+    }
+    try {
+      Control control = Control.of(entry);
+      return controlFault(access, entry, control, _ -> true) == null
+          ? Optional.of(access.after(header, control, head))
+              .filter(after -> outcomeFault(after, entry) == null)
+          : Optional.empty();
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
+  }
+
   private static Verdict judge(ChainState state, Entry entry, Head head, History history) {
     Header header = entry.header();
     Fault fault = headerFault(state, entry, history);
@@ -32,9 +58,9 @@ public final class ChainRules {
     if (fault == null && header.kind() != Kind.MESSAGE) {
       try {
         Control control = Control.of(entry);
-        fault = controlFault(access, entry, control);
+        fault = controlFault(access, entry, control, device -> state.lastSeq(device) > 0);
         if (fault == null) {
-          access = access.after(control, head.index());
+          access = access.after(header, control, head);
           fault = outcomeFault(access, entry);
         }
       } catch (MalformedException e) {
@@ -85,18 +111,27 @@ public final class ChainRules {
     return sound ? null : Fault.BAD_FOUNDING;
   }
 
-  private static @Nullable Fault senderFault(ChainState state, Entry entry, History history) {
+  private static @Nullable Fault memberFault(Access access, Entry entry) {
     Header header = entry.header();
-    Access.Member member = state.access().members().get(entry.sender().subject());
+    Access.Member member = access.members().get(entry.sender().subject());
     if (member == null) {
       return Fault.NOT_A_MEMBER;
     }
-    if (state.access().revoked().contains(header.device())) {
+    if (access.revoked().contains(header.device())) {
       return Fault.REVOKED_DEVICE;
     }
+    return header.base().index() < member.admittedAt() ? Fault.STALE_BASE : null;
+  }
+
+  private static @Nullable Fault senderFault(ChainState state, Entry entry, History history) {
+    Fault fault = memberFault(state.access(), entry);
+    if (fault != null) {
+      return fault;
+    }
+    Header header = entry.header();
     Head base = header.base();
     long behind = state.head().index() - base.index();
-    if (behind >= Limits.BASE_REACH || base.index() < member.admittedAt()) {
+    if (behind >= Limits.BASE_REACH) {
       return Fault.STALE_BASE;
     }
     if (behind < 0
@@ -104,11 +139,21 @@ public final class ChainRules {
       return Fault.FOREIGN_BASE;
     }
     return header.checkpoint().equals(state.checkpointAt(base.index()))
-        ? null
+        ? rosterFault(state.access(), header)
         : Fault.WRONG_CHECKPOINT;
   }
 
-  private static @Nullable Fault controlFault(Access access, Entry entry, Control control) {
+  /** Once a chain has a linked entry, no change of its roster can stand outside those links. */
+  private static @Nullable Fault rosterFault(Access access, Header header) {
+    boolean sound =
+        header.isLinked()
+            ? header.roster().equals(access.rosterHashAt(header.base().index()))
+            : !(access.isLinked() && header.kind().changesRoster());
+    return sound ? null : Fault.WRONG_ROSTER;
+  }
+
+  private static @Nullable Fault controlFault(
+      Access access, Entry entry, Control control, Predicate<Hash> hasPosted) {
     UserId sender = entry.sender().subject();
     return switch (control) {
       case Control.Found found ->
@@ -117,10 +162,14 @@ public final class ChainRules {
       case Control.Epoch epoch when epoch.closings() != access.closings() -> Fault.STALE_EPOCH;
       case Control.Epoch epoch ->
           access.openEpochs().containsKey(epoch.commitment()) ? Fault.REPEATED_EPOCH : null;
-      // If this were valid but closed nothing, the user's removal would stand in for it in the
-      // count of closings, and an epoch wrapped to that user's other devices would pass as fresh.
-      case Control.Revoke revoke ->
-          access.isMember(revoke.revocation().subject()) ? null : Fault.NOTHING_TO_REVOKE;
+      case Control.Revoke revoke when revoke.cutoff().isPresent() != entry.header().isLinked() ->
+          Fault.MALFORMED_BODY;
+      // A thief may leave after seating someone, and members must still agree on that cut-off.
+      case Control.Revoke(Revocation revocation, Optional<Control.Cutoff> cutoff) ->
+          access.isMember(revocation.subject())
+                  || (cutoff.isPresent() && hasPosted.test(revocation.certificate()))
+              ? null
+              : Fault.NOTHING_TO_REVOKE;
       case Control.Erase _ when !access.isAdmin(sender) -> Fault.NOT_AN_ADMIN;
       case Control.Erase erase ->
           erase.before() <= entry.header().base().index() + 1 ? null : Fault.ERASES_AHEAD;
@@ -130,8 +179,7 @@ public final class ChainRules {
 
   private static @Nullable Fault membersFault(
       Access access, UserId sender, Control.Members change) {
-    boolean leaves = change.added().isEmpty() && change.removed().equals(List.of(sender));
-    if (!leaves && !access.isAdmin(sender)) {
+    if (!change.isLeavingOf(sender) && !access.isAdmin(sender)) {
       return Fault.NOT_AN_ADMIN;
     }
     return Math.max(change.added().size(), change.removed().size()) > Limits.MEMBERS

@@ -110,11 +110,10 @@ public record ChainState(
 
   /** For storing a state that is not empty. */
   public byte[] encode() {
-    Encoder out = head.write(conversation.write(new Encoder(512).version()));
+    Encoder out = head.write(conversation.write(new Encoder(512).version(access.isLinked())));
     frontier.write(out);
     access.write(out);
-    SortedMaps.writeCounts(seqs, out);
-    return out.hashes(checkpoints).toBytes();
+    return out.counts(seqs).hashes(checkpoints).toBytes();
   }
 
   public static ChainState decode(byte[] bytes) {
@@ -122,11 +121,16 @@ public record ChainState(
   }
 
   private static ChainState read(Decoder in) {
-    in.version();
+    boolean linked = in.isSecondVersion();
     ConversationId conversation = ConversationId.read(in);
     Head head = Head.read(in);
     Frontier frontier = Frontier.read(head.index() + 1, in);
     return new ChainState(
-        conversation, head, frontier, Access.read(in), SortedMaps.readCounts(in), in.hashes());
+        conversation,
+        head,
+        frontier,
+        Access.read(in, linked),
+        in.map(Decoder::hash, Decoder::u64),
+        in.hashes());
   }
 }

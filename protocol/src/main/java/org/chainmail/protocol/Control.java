@@ -59,6 +59,11 @@ public sealed interface Control {
       return Kind.MEMBERS;
     }
 
+    /** The one change that needs no admin. */
+    public boolean isLeavingOf(UserId sender) {
+      return added.isEmpty() && removed.equals(List.of(sender));
+    }
+
     @Override
     public byte[] encode() {
       return new Encoder().list(removed, UserId::write).list(added, Seat::write).toBytes();
@@ -84,8 +89,20 @@ public sealed interface Control {
     }
   }
 
-  /** Records on this chain that the authority revoked a device. */
-  record Revoke(Revocation revocation) implements Control {
+  /**
+   * A member's word on how many of a revoked device's entries came before its revocation.
+   *
+   * @param stands the last seq that the member has no reason to doubt
+   * @param seen the last seq that the member's device held before it knew of the revocation
+   */
+  record Cutoff(long stands, long seen) {}
+
+  /**
+   * Records on this chain that the authority revoked a device.
+   *
+   * @param cutoff present exactly in a linked entry
+   */
+  record Revoke(Revocation revocation, Optional<Cutoff> cutoff) implements Control {
     @Override
     public Kind kind() {
       return Kind.REVOKE;
@@ -93,7 +110,9 @@ public sealed interface Control {
 
     @Override
     public byte[] encode() {
-      return revocation.encode();
+      Encoder out = new Encoder().raw(revocation.encode());
+      cutoff.ifPresent(claim -> out.u64(claim.stands).u64(claim.seen));
+      return out.toBytes();
     }
   }
 
@@ -144,7 +163,10 @@ public sealed interface Control {
                   : Optional.empty());
       case MEMBERS -> new Members(in.list(UserId::read), in.list(Seat::read));
       case EPOCH -> new Epoch(in.hash(), in.u64(), in.blob());
-      case REVOKE -> new Revoke(Revocation.read(in));
+      case REVOKE ->
+          new Revoke(
+              Revocation.read(in),
+              in.hasMore() ? Optional.of(new Cutoff(in.u64(), in.u64())) : Optional.empty());
       case VOID -> new Voided();
       case ERASE -> new Erase(in.u64());
       case MESSAGE -> throw in.malformed("belongs to a message");

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import org.pcollections.TreePMap;
 
 /** Reads what {@link Encoder} writes, and throws {@link MalformedException} for anything else. */
 public final class Decoder {
@@ -34,6 +35,15 @@ public final class Decoder {
       throw malformed(
           "has format version " + version + ", and this release reads " + Limits.FORMAT_VERSION);
     }
+  }
+
+  /** Reads a version that may be 1 or 2. */
+  public boolean isSecondVersion() {
+    int version = u8();
+    if (version != 1 && version != 2) {
+      throw malformed("has format version " + version + ", and this release reads 1 and 2");
+    }
+    return version == 2;
   }
 
   public int u8() {
@@ -110,6 +120,16 @@ public final class Decoder {
       items.add(read.apply(this));
     }
     return Collections.unmodifiableList(items);
+  }
+
+  /** A list of pairs, which {@link Encoder#list} wrote in the order of their keys. */
+  public <K extends Comparable<K>, V> TreePMap<K, V> map(
+      Function<Decoder, K> readKey, Function<Decoder, V> readValue) {
+    TreePMap<K, V> map = TreePMap.empty();
+    for (int left = u32(); left > 0; left--) {
+      map = map.plus(readKey.apply(this), readValue.apply(this));
+    }
+    return map;
   }
 
   public List<Hash> hashes() {

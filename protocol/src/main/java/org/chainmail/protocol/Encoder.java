@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.SortedMap;
 import java.util.function.BiConsumer;
 
 /** Writes the fixed layouts: big-endian numbers, and a length before anything that varies. */
@@ -20,6 +21,11 @@ public final class Encoder {
 
   public Encoder version() {
     return u8(Limits.FORMAT_VERSION);
+  }
+
+  /** For a layout that is of version 2 when it holds what version 1 could not. */
+  public Encoder version(boolean second) {
+    return u8(second ? 2 : 1);
   }
 
   public Encoder u8(int value) {
@@ -76,6 +82,11 @@ public final class Encoder {
       write.accept(item, this);
     }
     return this;
+  }
+
+  /** A number for each hash. A sorted map gives equal bytes for equal contents. */
+  public Encoder counts(SortedMap<Hash, Long> counts) {
+    return list(counts.entrySet(), (count, out) -> out.hash(count.getKey()).u64(count.getValue()));
   }
 
   public Encoder hashes(Collection<Hash> hashes) {

@@ -44,6 +44,7 @@ public final class Entry {
             epoch,
             baseHead,
             base.checkpoint(),
+            kind.changesRoster() ? base.access().rosterHash() : Hash.ZERO,
             Hash.digest(body));
     return new Entry(header, body, sender, new byte[Ed25519.SIGNATURE_BYTES]);
   }
@@ -71,7 +72,7 @@ public final class Entry {
 
   private boolean carriesAuthenticRevocation(Trust trust) {
     try {
-      return Revocation.decode(body()).isAuthentic(trust);
+      return ((Control.Revoke) Control.of(this)).revocation().isAuthentic(trust);
     } catch (MalformedException e) {
       return false;
     }
@@ -83,12 +84,16 @@ public final class Entry {
   }
 
   private static Entry read(ConversationId conversation, Decoder in) {
-    in.version();
+    boolean linked = in.isSecondVersion();
     long seq = in.u64();
     Kind kind = in.choice(Kind.BY_CODE);
     Hash epoch = in.hash();
     Head base = Head.read(in);
     Hash checkpoint = in.hash();
+    Hash roster = linked ? in.hash() : Hash.ZERO;
+    if (linked && (!kind.changesRoster() || roster.equals(Hash.ZERO))) {
+      throw in.malformed("is of version 2, but is no link of the roster");
+    }
     byte[] body = in.bool() ? in.blob() : null;
     if (body != null) {
       MalformedException.requireAtMost(body.length, Limits.BODY_BYTES, "a body's size in bytes");
@@ -96,14 +101,14 @@ public final class Entry {
     Hash bodyHash = body == null ? in.hash() : Hash.digest(body);
     Certificate sender = Certificate.read(in);
     Header header =
-        new Header(conversation, sender.id(), seq, kind, epoch, base, checkpoint, bodyHash);
+        new Header(conversation, sender.id(), seq, kind, epoch, base, checkpoint, roster, bodyHash);
     return new Entry(header, body, sender, in.raw(Ed25519.SIGNATURE_BYTES));
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder(400 + bodyBytes()).version();
+    Encoder out = new Encoder(400 + bodyBytes()).version(header.isLinked());
     out.u64(header.seq()).u8(header.kind().code()).hash(header.epoch());
-    header.base().write(out).hash(header.checkpoint()).bool(body != null);
+    header.writeBase(out).bool(body != null);
     if (body == null) {
       out.hash(header.bodyHash());
     } else {

@@ -15,10 +15,11 @@ public enum Fault {
   STALE_BASE("its base is too far back, or before its sender was admitted"),
   FOREIGN_BASE("its base is not on this chain"),
   WRONG_CHECKPOINT("it cites a checkpoint that is not on this chain"),
+  WRONG_ROSTER("it does not cite the members as they stood at its base"),
   CLOSED_EPOCH("it does not use an open epoch"),
   STALE_EPOCH("its key was wrapped for another membership"),
   REPEATED_EPOCH("it opens an epoch that is already open"),
-  NOTHING_TO_REVOKE("it revokes a device of someone who is not a member"),
+  NOTHING_TO_REVOKE("it revokes a device that has no part in this conversation"),
   TOO_MANY_MEMBERS("it passes the limit of " + Limits.MEMBERS + " members"),
   ERASES_AHEAD("it orders the erasure of entries that its sender had not seen");
 

@@ -8,6 +8,8 @@ package org.chainmail.protocol;
  * @param epoch for a message, the commitment to its key; otherwise zero
  * @param base the sender's verified head when it sealed the entry
  * @param checkpoint the newest checkpoint at or before the base, or zero
+ * @param roster for an entry that changes the roster, the {@linkplain Access#rosterHash roster's
+ *     hash} at the base. Zero for other entries, and for all of version 1
  */
 public record Header(
     ConversationId conversation,
@@ -17,12 +19,24 @@ public record Header(
     Hash epoch,
     Head base,
     Hash checkpoint,
+    Hash roster,
     Hash bodyHash) {
   private static final int BYTES = 1 + ConversationId.BYTES + 8 + 1 + 8 + 5 * Hash.BYTES;
 
+  /** Whether it is a link of the roster's own chain, which only version 2 has. */
+  public boolean isLinked() {
+    return !roster.equals(Hash.ZERO);
+  }
+
   public byte[] encode() {
-    Encoder out = conversation.write(new Encoder(BYTES).version());
+    Encoder out = conversation.write(new Encoder(BYTES).version(isLinked()));
     out.hash(device).u64(seq).u8(kind.code()).hash(epoch);
-    return base.write(out).hash(checkpoint).hash(bodyHash).toBytes();
+    return writeBase(out).hash(bodyHash).toBytes();
+  }
+
+  /** The base, and what the sender held to be true there. */
+  Encoder writeBase(Encoder out) {
+    base.write(out).hash(checkpoint);
+    return isLinked() ? out.hash(roster) : out;
   }
 }

@@ -14,6 +14,11 @@ public enum Kind {
 
   static final List<Kind> BY_CODE = List.of(values());
 
+  /** Whether entries of this kind change the roster after its founding. */
+  public boolean changesRoster() {
+    return this == MEMBERS || this == REVOKE;
+  }
+
   int code() {
     return BY_CODE.indexOf(this);
   }

@@ -11,6 +11,8 @@ public enum Purpose {
   LINK,
   ENTRY,
   CHECKPOINT,
+  ROSTER,
+  ROSTER_LINK,
   RECEIPT,
   CERTIFICATE,
   REVOCATION,

@@ -2,6 +2,7 @@ package org.chainmail.protocol;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 
 /** An authority and those it certifies. All keys follow from names, so every run is the same. */
 final class Cast {
@@ -57,7 +58,9 @@ final class Cast {
   }
 
   static Control.Revoke revoke(Signer device) {
-    return new Control.Revoke(Revocation.issue(device.certificate().id(), user(device), AUTHORITY));
+    return new Control.Revoke(
+        Revocation.issue(device.certificate().id(), user(device), AUTHORITY),
+        Optional.of(new Control.Cutoff(0, 0)));
   }
 
   static Control epoch(String name, long closings) {

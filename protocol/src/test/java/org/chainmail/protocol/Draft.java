@@ -16,6 +16,7 @@ final class Draft {
   Hash epoch;
   Head base;
   Hash checkpoint;
+  Hash roster;
   byte[] body;
 
   Draft(TestChain chain, Signer signer, Kind kind, Hash epoch, byte[] body) {
@@ -28,6 +29,7 @@ final class Draft {
     this.epoch = epoch;
     this.base = state.isEmpty() ? Head.ZERO : state.head();
     this.checkpoint = state.checkpoint();
+    this.roster = kind.changesRoster() ? state.access().rosterHash() : Hash.ZERO;
     this.body = body;
   }
 
@@ -40,6 +42,16 @@ final class Draft {
   Draft basedOn(long index) {
     base = chain.stateAt(index).head();
     checkpoint = chain.stateAt(index).checkpoint();
+    roster = kind.changesRoster() ? chain.stateAt(index).access().rosterHash() : Hash.ZERO;
+    return this;
+  }
+
+  /** As version 1 wrote it. */
+  Draft unlinked() {
+    roster = Hash.ZERO;
+    if (Control.decode(kind, body) instanceof Control.Revoke revoke) {
+      body = revoke.revocation().encode();
+    }
     return this;
   }
 
@@ -50,8 +62,14 @@ final class Draft {
   }
 
   Entry withSignature(byte[] signature) {
-    Encoder out = new Encoder().u8(1).u64(seq).u8(kind.code()).hash(epoch);
-    out.u64(base.index()).hash(base.hash()).hash(checkpoint).u8(1).blob(body);
-    return Entry.decode(chain.id(), out.raw(sender.encode()).raw(signature).toBytes());
+    return Entry.decode(chain.id(), encode(signature));
+  }
+
+  byte[] encode(byte[] signature) {
+    boolean linked = !roster.equals(Hash.ZERO);
+    Encoder out = new Encoder().u8(linked ? 2 : 1).u64(seq).u8(kind.code()).hash(epoch);
+    out.u64(base.index()).hash(base.hash()).hash(checkpoint);
+    (linked ? out.hash(roster) : out).u8(1).blob(body);
+    return out.raw(sender.encode()).raw(signature).toBytes();
   }
 }

@@ -93,9 +93,9 @@ class ParserFuzzTest {
     byte[] entry = ward.entries.getLast().encode();
     assertThatThrownBy(() -> Entry.decode(ward.id(), Arrays.copyOf(entry, 100)))
         .hasMessage("the entry is cut off");
-    entry[0] = 2;
+    entry[0] = 3;
     assertThatThrownBy(() -> Entry.decode(ward.id(), entry))
-        .hasMessage("the entry has format version 2, and this release reads 1");
+        .hasMessage("the entry has format version 3, and this release reads 1 and 2");
     assertThatThrownBy(() -> ward.message(Cast.BOB, "x".repeat(Limits.BODY_BYTES + 1)).sign())
         .hasMessageContaining("over the limit of " + Limits.BODY_BYTES);
   }

@@ -41,6 +41,7 @@ final class RuleCases {
     rules.membership();
     rules.epochs();
     rules.revocations();
+    rules.rosterLinks();
     rules.erasure();
     return rules.cases;
   }
@@ -187,12 +188,53 @@ final class RuleCases {
         "a forged revocation",
         Fault.BAD_SIGNATURE,
         ward(),
-        c -> c.control(CAROL, new Control.Revoke(forged)));
+        c -> c.control(CAROL, new Control.Revoke(forged, revoke(BOB).cutoff())));
     broken(
         "a revocation that its user's removal overtook",
         Fault.NOTHING_TO_REVOKE,
         ward().post(ALICE, remove(BOB)),
         c -> c.control(CAROL, revoke(BOB)).basedOn(0));
+  }
+
+  private void rosterLinks() {
+    Supplier<TestChain> linked = () -> ward().post(ALICE, add(DAVE));
+    Supplier<TestChain> old =
+        () -> ward().append(ward().control(ALICE, add(DAVE)).unlinked().sign());
+    Hash founded = ward().state().access().rosterHash();
+
+    valid("a change of version 1", ward(), c -> c.control(ALICE, add(DAVE)).unlinked());
+    valid("a revocation of version 1", ward(), c -> c.control(ALICE, revoke(BOB)).unlinked());
+    valid("the first link of an old chain", old.get(), c -> c.control(BOB, remove(BOB)));
+    valid("a change that raced another", linked.get(), c -> c.control(BOB, remove(BOB)).basedOn(0));
+    valid(
+        "a revocation of a former member's device that had posted",
+        ward().post(BOB, "a").post(ALICE, remove(BOB)),
+        c -> c.control(CAROL, revoke(BOB)));
+    broken(
+        "a change outside the links",
+        Fault.WRONG_ROSTER,
+        linked.get(),
+        c -> c.control(ALICE, remove(BOB)).unlinked());
+    broken(
+        "a link past a change that its base holds",
+        Fault.WRONG_ROSTER,
+        linked.get(),
+        c -> c.control(ALICE, remove(BOB)).with(d -> d.roster = founded));
+    broken(
+        "a first link that raced a change of version 1",
+        Fault.WRONG_ROSTER,
+        old.get(),
+        c -> c.control(BOB, remove(BOB)).basedOn(0));
+    broken(
+        "a linked revocation without a cut-off",
+        Fault.MALFORMED_BODY,
+        ward(),
+        c -> c.control(ALICE, revoke(BOB)).with(d -> d.body = revoke(BOB).revocation().encode()));
+    broken(
+        "a cut-off in version 1",
+        Fault.MALFORMED_BODY,
+        ward(),
+        c -> c.control(ALICE, revoke(BOB)).with(d -> d.roster = Hash.ZERO));
   }
 
   private void erasure() {

@@ -62,6 +62,7 @@ class TamperingTest {
     assertThat(draft.withSignature(signatureOf(entry)).encode()).isEqualTo(entry.encode());
 
     field.alter.accept(draft, random);
+    draft.roster = draft.kind.changesRoster() ? draft.roster : Hash.ZERO; // Or it would not parse.
     assertBreaksAt(at, honest, served -> served.set(at, draft.withSignature(signatureOf(entry))));
   }
 
@@ -184,6 +185,7 @@ class TamperingTest {
     Signer withoutItsKey = new Signer(entry.sender(), Cast.NODE.key());
     Draft draft = new Draft(before, withoutItsKey, header.kind(), header.epoch(), entry.body());
     draft.base = header.base();
+    draft.roster = header.roster();
     return draft;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.chainmail.protocol.Cast.BOB;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -41,9 +42,35 @@ class VectorsTest {
     assertPublished("chains.json");
   }
 
+  /** The file is as the first release published it, and is never written again. */
+  @Test
+  void chainsOfVersionOne() throws IOException {
+    JsonNode published = JSON.readTree(FOLDER.resolve("chains-version-1.json").toFile());
+    assertThat(published.get("cases")).isNotEmpty();
+    for (JsonNode vector : published.get("cases")) {
+      ConversationId id = ConversationId.parse(vector.get("conversation").asText());
+      TestChain chain = new TestChain(id);
+      vector.get("chain").forEach(entry -> chain.append(decode(id, entry)));
+      chain.allowErasureBefore(vector.get("erased_before").asLong());
+      Optional<Fault> fault = ChainRulesTest.fault(chain, decode(id, vector.get("entry")));
+      assertThat(fault.map(Fault::name).orElse("VALID")).isEqualTo(vector.get("verdict").asText());
+      if (fault.isEmpty()) {
+        assertThat(hex(chain.state().encode())).isEqualTo(vector.get("state").asText());
+      }
+    }
+  }
+
+  private static Entry decode(ConversationId id, JsonNode hex) {
+    return Entry.decode(id, HexFormat.of().parseHex(hex.asText()));
+  }
+
   @Test
   void checkpoints() throws IOException {
-    TestChain whole = TestChain.ward().fillThrough(6 * Limits.CHECKPOINT_INTERVAL - 1);
+    TestChain whole =
+        TestChain.ward()
+            .fillThrough(Limits.CHECKPOINT_INTERVAL)
+            .post(Cast.ALICE, Cast.add(Cast.DAVE))
+            .fillThrough(6 * Limits.CHECKPOINT_INTERVAL - 1);
     for (int number : List.of(1, 2, 6)) {
       for (boolean cites : List.of(true, false)) {
         TestChain chain = whole.prefix(number * Limits.CHECKPOINT_INTERVAL);
@@ -119,7 +146,10 @@ class VectorsTest {
     malformed("empty", new byte[0]);
     malformed("cut off", Arrays.copyOf(good, good.length - 1));
     malformed("a byte too many", Arrays.copyOf(good, good.length + 1));
-    malformed("version 2", with(good, 0, 2));
+    malformed("version 3", with(good, 0, 3));
+    Draft message = TestChain.ward().message(BOB, "hi");
+    malformed(
+        "a linked message", message.with(d -> d.roster = Cast.hash("roster")).encode(new byte[64]));
     malformed("a seq of 2^62", with(good, 1, 0x40));
     malformed("an unknown kind", with(good, 9, 7));
     malformed("a flag of 2", with(good, 114, 2));

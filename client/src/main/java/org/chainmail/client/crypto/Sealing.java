@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.NewConversation;
 import org.chainmail.protocol.Decoder;
@@ -24,22 +23,38 @@ public final class Sealing {
   private static final byte[] EPOCH = tag("epoch");
   private static final byte[] MARK = tag("mark");
 
-  /** What the entry that opens an epoch tells the holders of its key. */
-  public record EpochSecrets(String title, List<EpochKey> earlierKeys) {}
+  /**
+   * What the entry that opens an epoch tells the holders of its key.
+   *
+   * @param maker the device that made the key, so that nobody else can post this box as their own.
+   *     Version 1 names none.
+   * @param title counts only in a founding record
+   */
+  public record EpochSecrets(Optional<Hash> maker, String title, List<EpochKey> earlierKeys) {}
 
   private Sealing() {}
 
   /** The {@code sealed} field of a founding record or an epoch entry. */
   public static byte[] sealEpoch(EpochKey key, EpochSecrets secrets, RandomGenerator random) {
-    Encoder plain = new Encoder().version().blob(secrets.title().getBytes(StandardCharsets.UTF_8));
+    Encoder plain = new Encoder().version(secrets.maker().isPresent());
+    secrets.maker().ifPresent(plain::hash);
+    plain.blob(secrets.title().getBytes(StandardCharsets.UTF_8));
     plain.list(secrets.earlierKeys(), EpochKey::write);
     return Aead.seal(key.secret(), EPOCH, plain.toBytes(), random);
   }
 
   public static Optional<EpochSecrets> openEpoch(EpochKey key, byte[] sealed) {
-    return parse(
-        Aead.open(key.secret(), EPOCH, sealed),
-        in -> new EpochSecrets(title(in), in.list(EpochKey::read)));
+    try {
+      return Aead.open(key.secret(), EPOCH, sealed)
+          .map(plain -> Decoder.whole(plain, "plaintext", Sealing::secrets));
+    } catch (MalformedException e) {
+      return Optional.empty(); // A member's nonsense is unreadable, and nothing worse.
+    }
+  }
+
+  private static EpochSecrets secrets(Decoder in) {
+    Optional<Hash> maker = in.isSecondVersion() ? Optional.of(in.hash()) : Optional.empty();
+    return new EpochSecrets(maker, title(in), in.list(EpochKey::read));
   }
 
   private static String title(Decoder in) {
@@ -58,22 +73,6 @@ public final class Sealing {
   public static Optional<byte[]> openMark(Map<Hash, EpochKey> keys, byte[] sealed) {
     return Optional.ofNullable(keys.get(Hash.of(Arrays.copyOf(sealed, Hash.BYTES))))
         .flatMap(key -> Aead.open(key.secret(), MARK, sealed, Hash.BYTES));
-  }
-
-  static <T> Optional<T> parse(Optional<byte[]> plain, Function<Decoder, T> read) {
-    try {
-      return plain.map(
-          bytes ->
-              Decoder.whole(
-                  bytes,
-                  "plaintext",
-                  in -> {
-                    in.version();
-                    return read.apply(in);
-                  }));
-    } catch (MalformedException e) {
-      return Optional.empty(); // A member's nonsense is unreadable, and nothing worse.
-    }
   }
 
   static byte[] tag(String use) {

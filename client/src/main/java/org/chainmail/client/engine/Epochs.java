@@ -3,8 +3,10 @@ package org.chainmail.client.engine;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.roster.Cutoffs;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
@@ -28,11 +30,12 @@ final class Epochs {
     return epoch == null ? keyring : keyring.withNewest(epoch, index, nowMillis);
   }
 
-  static Keyring afterJoining(Keyring keyring, Access access, long nowMillis) {
+  static Keyring afterJoining(
+      Keyring keyring, Access access, Control.Found founding, long nowMillis) {
     for (Map.Entry<Hash, Long> open : newest(access.openEpochs(), Integer.MAX_VALUE).reversed()) {
       keyring = keyring.withNewest(open.getKey(), open.getValue(), nowMillis);
     }
-    return keyring;
+    return keyring.withFounding(new Keyring.Founding(founding.commitment(), founding.sealed()));
   }
 
   static Keyring afterOlder(Keyring keyring, List<StoredEntry> entries) {
@@ -49,25 +52,85 @@ final class Epochs {
     return keyring;
   }
 
-  /** Takes the title and the earlier keys from the entry that opened an epoch, if it is at hand. */
-  static Keyring afterOpening(Keyring keyring, EpochKey key, Optional<Entry> entry) {
+  /** Takes what the entry that opened an epoch says, given that epoch's key. */
+  static Keyring afterOpening(View view, EpochKey key, Entry entry) {
+    Hash epoch = key.commitment();
+    Keyring keyring = view.keyring().afterOpening(epoch);
+    Control control = Seats.controlOf(entry);
     Sealing.EpochSecrets secrets =
-        entry
-            .flatMap(opening -> Sealing.openEpoch(key, secretsIn(Seats.controlOf(opening))))
-            .orElse(new Sealing.EpochSecrets("", List.of()));
-    for (EpochKey earlier : secrets.earlierKeys().stream().limit(MOST_EARLIER_KEYS).toList()) {
-      keyring = keyring.with(earlier);
+        epoch.equals(opened(control))
+            ? Sealing.openEpoch(key, secretsIn(control)).orElse(null)
+            : null;
+    if (secrets == null) {
+      return keyring;
     }
-    return keyring.afterOpening(key.commitment(), secrets.title());
+    keyring = withEarlierKeys(keyring, key, secrets.earlierKeys());
+    boolean founds = control instanceof Control.Found;
+    boolean madeBySender = secrets.maker().equals(Optional.of(entry.header().device()));
+    if (founds || (madeBySender && KeyProof.sharesHistory(view, entry))) {
+      keyring = keyring.with(key);
+    }
+    long closings = control instanceof Control.Epoch later ? later.closings() : 0;
+    if (madeBySender && closings == view.access().closings()) {
+      Keyring.Opener opener =
+          new Keyring.Opener(
+              entry.sender().subject(), entry.header().device(), entry.header().base().index());
+      keyring = keyring.withOpener(epoch, opener, view.access().openEpochs().keySet());
+    }
+    return founds ? keyring.withTitle(secrets.title()) : keyring;
   }
 
-  /** The key of the newest open epoch for which the device has one. */
-  static @Nullable EpochKey usable(View view) {
+  private static Keyring withEarlierKeys(Keyring keyring, EpochKey key, List<EpochKey> listed) {
+    List<EpochKey> earlier = listed.stream().limit(MOST_EARLIER_KEYS).toList();
+    Keyring.Unproved doubt = keyring.unproved().get(key.commitment());
+    for (EpochKey each : earlier) {
+      if (doubt == null) {
+        keyring = keyring.with(each);
+      } else if (!keyring.has(each.commitment())) {
+        keyring = KeyProof.withUnproved(keyring, each);
+      }
+    }
+    List<Hash> leadsTo = earlier.stream().map(EpochKey::commitment).toList();
+    return doubt == null
+        ? keyring
+        : keyring.withUnproved(key, new Keyring.Unproved(doubt.searchFrom(), leadsTo));
+  }
+
+  /** Only the founding record gives the title, since any member can open a later epoch. */
+  static Keyring afterFoundingKey(Keyring keyring, Keyring.Founding founding, EpochKey key) {
+    return keyring
+        .with(key)
+        .withTitle(
+            Sealing.openEpoch(key, founding.sealed()).map(Sealing.EpochSecrets::title).orElse(""));
+  }
+
+  /** The newest key that only confirmed members can hold, if the device has one. */
+  static @Nullable EpochKey forSealing(View view, Cutoffs cutoffs) {
+    Access access = view.access();
+    return newestProved(
+        view,
+        epoch -> {
+          Keyring.Opener opener = view.keyring().openers().get(epoch);
+          return opener != null
+              && access.isMember(opener.user())
+              && !access.revoked().contains(opener.device())
+              && !cutoffs.isUnconfirmed(opener.user())
+              && opener.base() >= cutoffs.firstSafeBase();
+        });
+  }
+
+  /** As {@link #forSealing}, but a key from version 1 will do, since reading opens no epoch. */
+  static @Nullable EpochKey forMarks(View view, Cutoffs cutoffs) {
+    EpochKey key = forSealing(view, cutoffs);
+    return key != null || !cutoffs.unconfirmed().isEmpty() ? key : newestProved(view, _ -> true);
+  }
+
+  private static @Nullable EpochKey newestProved(View view, Predicate<Hash> fits) {
     EpochKey best = null;
     long bestIndex = -1;
     for (Map.Entry<Hash, Long> open : view.access().openEpochs().entrySet()) {
-      EpochKey key = open.getValue() > bestIndex ? view.keyring().keys().get(open.getKey()) : null;
-      if (key != null) {
+      EpochKey key = open.getValue() > bestIndex ? view.keyring().proved(open.getKey()) : null;
+      if (key != null && fits.test(open.getKey())) {
         best = key;
         bestIndex = open.getValue();
       }

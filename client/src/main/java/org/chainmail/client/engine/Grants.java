@@ -62,7 +62,7 @@ final class Grants {
 
   boolean advance() {
     Standing standing = room.view().standing();
-    if (standing.isForked() || standing.provisional()) {
+    if (standing.isForked() || !room.view().isTrusted()) {
       wishes.clear();
       newcomers.clear();
     }
@@ -103,7 +103,7 @@ final class Grants {
   private void wrap(List<Hash> epochs, byte[] head, List<Certificate> devices, List<Wrap> wraps) {
     View view = room.view();
     for (Hash epoch : epochs) {
-      EpochKey key = view.keyring().keys().get(epoch);
+      EpochKey key = view.keyring().proved(epoch);
       if (key != null) {
         wraps.addAll(Wraps.of(room, key, head, devices, view.access()::isMember));
       }

@@ -1,9 +1,13 @@
 package org.chainmail.client.engine;
 
+import org.chainmail.client.roster.RevocationNews;
+import org.chainmail.client.roster.RosterLog;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Receipt;
@@ -190,6 +194,12 @@ final class Intake {
 
   /** Makes verified entries part of the view. The receipt is for the last of them. */
   void accept(Page.Verified verified, Receipt receipt) {
+    accept(room.view().access(), verified, receipt);
+  }
+
+  /** {@code start} is the access before the first of them, which a joiner's view lacks. */
+  void accept(Access start, Page.Verified verified, Receipt receipt) {
+    room.put(rosterAfter(start, verified));
     View before = room.view();
     room.engine.store.put(room.id, verified.entries());
     room.put(before.withChain(verified.state(), receipt));
@@ -206,6 +216,22 @@ final class Intake {
     room.engine.exchange.onAdvanced(room.id, before.head().index());
     room.engine.exchange.watchIfProvisional(room);
     room.fetcher.onAccepted();
+    room.outbox.considerUpkeep();
+  }
+
+  private RosterLog rosterAfter(Access start, Page.Verified verified) {
+    RevocationNews news = room.revocationNews();
+    RosterLog roster = room.view().roster().reviewed(news);
+    Access access = start;
+    for (StoredEntry stored : verified.entries()) {
+      Entry entry = stored.entry();
+      Access before = access;
+      if (stored.index() == 0 || entry.header().kind().changesRoster()) {
+        access = access.after(entry.header(), Control.of(entry), stored.head());
+      }
+      roster = roster.after(entry, stored.index(), before, access, verified.state(), news);
+    }
+    return roster;
   }
 
   private void onControl(Control control, long index) {

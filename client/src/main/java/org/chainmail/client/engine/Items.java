@@ -48,6 +48,8 @@ final class Items {
     }
     return switch (Seats.controlOf(entry)) {
       case Control.Found found -> change(stored, List.of(), found.members());
+      case Control.Members members when members.removed().isEmpty() && members.added().isEmpty() ->
+          null;
       case Control.Members members -> change(stored, members.removed(), members.added());
       default -> null;
     };
@@ -85,6 +87,7 @@ final class Items {
         crossings.isCrossed(stored, letter),
         letter.isPresent() && letter.get().seen() > entry.header().base().index(),
         letter.isPresent() && miscorrects(stored, letter.get()),
+        room.roster().cutoffs().disowns(entry, stored.index()),
         arrival(stored.index(), letter.map(Letter::writtenAtMillis).orElse(0L)));
   }
 

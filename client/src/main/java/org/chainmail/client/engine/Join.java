@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.chainmail.client.roster.RosterLog;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.StoredEntry;
@@ -22,13 +23,13 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.FetchCheckpoint;
-import org.chainmail.wire.relay.FetchLineage;
 import org.chainmail.wire.relay.RelayFrame;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Enters a long conversation at a recent checkpoint: fetches its state, verifies from there to the
- * head, and accepts the state only if someone who was admitted to the conversation signed it.
+ * head, and accepts the state only if someone who was admitted to the conversation signed it. That
+ * is enough to read by; {@link RosterCheck} does the rest.
  */
 final class Join {
   /** Fetched along with the rest, because the first entries' bases lie before the checkpoint. */
@@ -214,13 +215,8 @@ final class Join {
 
   private void fetchLineage(UserId signer) {
     pending++;
-    FetchLineage.Builder fetch =
-        FetchLineage.newBuilder()
-            .setConversation(Protos.bytes(room.id))
-            .setThrough(head)
-            .setUser(signer.name());
     room.ask(
-        DeviceFrame.newBuilder().setFetchLineage(fetch),
+        Lineage.request(room.id, signer, head),
         reply -> {
           pending--;
           lineage = Proven.all(room.id, reply);
@@ -241,12 +237,15 @@ final class Join {
         new Origin(
             start.frontier(), from, Set.copyOf(result.signers()), founding.get().predecessor());
     room.engine.store.put(room.id, result.older());
-    Keyring keyring = Epochs.afterJoining(view.keyring(), start.access(), room.engine.wallMillis());
+    Keyring keyring =
+        Epochs.afterJoining(
+            view.keyring(), start.access(), founding.get(), room.engine.wallMillis());
     room.put(
         view.with(origin)
+            .with(RosterLog.joinedAt(start, founding.get(), room.revocationNews()))
             .with(view.standing().withProvisional(true))
             .with(Epochs.afterOlder(keyring, result.older())));
-    room.intake.accept(result.newer(), receipt);
+    room.intake.accept(start.access(), result.newer(), receipt);
     room.fetcher.onJoinEnded(false);
   }
 }

@@ -1,6 +1,7 @@
 package org.chainmail.client.engine;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -8,10 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.WrappingKey;
-import org.chainmail.client.store.StoredEntry;
-import org.chainmail.protocol.Entry;
+import org.chainmail.client.store.Keyring;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Statement;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.FetchKeys;
@@ -28,11 +27,11 @@ final class KeyFinder {
   private static final long PATIENCE_MILLIS = 3000;
 
   private final Room room;
+  private final EpochReader reader;
   private @Nullable Backoff wishes;
   private Set<Hash> lastWished = Set.of();
   private boolean fetchDue;
   private boolean asking;
-  private boolean titleSought;
 
   // Epochs go by the index at which they opened.
   private long newestMissing = -1;
@@ -42,6 +41,7 @@ final class KeyFinder {
 
   KeyFinder(Room room) {
     this.room = room;
+    this.reader = new EpochReader(room);
   }
 
   /** The relay has new wraps for this device, or another device's wish. */
@@ -50,7 +50,7 @@ final class KeyFinder {
   }
 
   boolean isAsking() {
-    return asking;
+    return asking || reader.isAsking();
   }
 
   /** Whether any key is missing that is likely to arrive soon. */
@@ -62,15 +62,18 @@ final class KeyFinder {
     return room.view().keyring().unopened().getOrDefault(epoch, -1L) > givenUpThrough;
   }
 
+  /** For a key that this device made. */
   void add(EpochKey key) {
     room.put(room.view().with(room.view().keyring().with(key)));
   }
 
   boolean advance() {
-    if (!room.view().keyring().unopened().isEmpty()) {
-      openEpochs();
-    }
-    Map<Hash, Long> unopened = room.view().keyring().unopened();
+    reader.advance();
+    Keyring keyring = room.view().keyring();
+    Map<Hash, Long> unopened =
+        keyring.unopened().isEmpty()
+            ? Map.of()
+            : Maps.filterKeys(keyring.unopened(), epoch -> !keyring.has(epoch));
     if (unopened.isEmpty() || room.view().standing().isForked()) {
       wishes = null;
       newestMissing = -1;
@@ -79,7 +82,7 @@ final class KeyFinder {
       if (fetchDue && !asking) {
         fetch(Map.of(), false);
       }
-      return asking;
+      return isAsking();
     }
     Map<Hash, Long> missing = ImmutableMap.copyOf(Epochs.newest(unopened, ASKED_AT_ONCE));
     newestMissing = Collections.max(missing.values());
@@ -95,7 +98,7 @@ final class KeyFinder {
     if (!asking && (mayWish || fetchDue)) {
       fetch(missing, mayWish);
     }
-    return asking || mayBeMember();
+    return isAsking() || mayBeMember();
   }
 
   private boolean mayBeMember() {
@@ -155,54 +158,11 @@ final class KeyFinder {
               : Optional.empty();
       if (contents.isPresent()) {
         found = true;
-        add(contents.get().key());
+        room.put(
+            room.view().with(KeyProof.withUnproved(room.view().keyring(), contents.get().key())));
         room.engine.exchange.onGrantersHead(room, contents.get().signedHead());
       }
     }
     return found;
-  }
-
-  /** Decrypts the entry of each epoch whose key has arrived, which may bring further keys. */
-  private void openEpochs() {
-    for (Map.Entry<Hash, Long> epoch :
-        Epochs.newest(room.view().keyring().unopened(), Integer.MAX_VALUE)) {
-      EpochKey key = room.view().keyring().keys().get(epoch.getKey());
-      if (key != null) {
-        long index = epoch.getValue();
-        Optional<Entry> entry =
-            room.engine.store.entries(room.id, index, index).stream()
-                .findFirst()
-                .map(StoredEntry::entry);
-        open(key, entry);
-        if (entry.isEmpty() && room.view().keyring().title().isEmpty()) {
-          seekTitle(key, index);
-        }
-      }
-    }
-  }
-
-  private void open(EpochKey key, Optional<Entry> entry) {
-    room.put(room.view().with(Epochs.afterOpening(room.view().keyring(), key, entry)));
-    room.touch();
-  }
-
-  /** The title is in an epoch's entry, which may lie before anything that the device stores. */
-  private void seekTitle(EpochKey key, long index) {
-    if (titleSought || asking) {
-      return;
-    }
-    titleSought = true;
-    asking = true;
-    Statement chain = room.view().chain().statement();
-    room.ask(
-        Proven.request(room.id, index, chain.head().index()),
-        reply -> {
-          asking = false;
-          open(
-              key,
-              Proven.first(room.id, reply)
-                  .filter(proven -> proven.isSignedAndOn(chain, room.engine.trust))
-                  .map(Proven::entry));
-        });
   }
 }

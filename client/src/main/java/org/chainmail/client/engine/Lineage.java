@@ -3,16 +3,35 @@ package org.chainmail.client.engine;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.FetchLineage;
 
 /** The admin-signed entries that lead from a user's admission back to the founding record. */
 final class Lineage {
   private Lineage() {}
+
+  static DeviceFrame.Builder request(ConversationId id, UserId user, long through) {
+    return DeviceFrame.newBuilder()
+        .setFetchLineage(
+            FetchLineage.newBuilder()
+                .setConversation(Protos.bytes(id))
+                .setThrough(through)
+                .setUser(user.name()));
+  }
+
+  /** Whether the proofs show that a user has been an admin. */
+  static boolean traceAdmin(UserId user, List<Proven> proofs, Statement chain, Trust trust) {
+    return trace(user, proofs, chain, trust).isPresent()
+        && seats(Control.of(proofs.getFirst().entry()), user, true);
+  }
 
   /** Gives the founding record if every step holds. The proofs run from the newest to entry 0. */
   static Optional<Control.Found> trace(

@@ -136,7 +136,9 @@ public final class LocalDevice implements Device {
     EpochKey key = EpochKey.generate(Entropy.SOURCE);
     byte[] sealed =
         Sealing.sealEpoch(
-            key, new Sealing.EpochSecrets(conversation.title(), List.of()), Entropy.SOURCE);
+            key,
+            new Sealing.EpochSecrets(Optional.of(engine.device()), conversation.title(), List.of()),
+            Entropy.SOURCE);
     Control.Found founding =
         new Control.Found(
             List.copyOf(seats.values()), key.commitment(), sealed, conversation.predecessor());
@@ -155,7 +157,13 @@ public final class LocalDevice implements Device {
                   Room room =
                       engine.room(ConversationId.foundedBy(slot.getAsInt(), founding.encode()));
                   room.put(
-                      room.view().with(Keyring.of(conversation.title(), key, engine.wallMillis())));
+                      room.view()
+                          .with(
+                              Keyring.of(
+                                  conversation.title(),
+                                  key,
+                                  new Keyring.Opener(user(), engine.device(), 0),
+                                  engine.wallMillis())));
                   Ticket ticket = new Ticket(SendId.random(), conversation(room.id));
                   steps.track(List.of(ticket.queued(), ticket.settled()));
                   room.outbox.enqueue(

@@ -71,8 +71,8 @@ final class Marks {
     byte[] signature = signer.sign(Purpose.READ_MARK, digest(room.id, mark));
     byte[] signed =
         signer.certificate().write(new Encoder().version()).blob(mark).raw(signature).toBytes();
-    return Optional.ofNullable(Epochs.usable(room.view()))
-        .filter(_ -> !room.view().standing().provisional())
+    return Optional.ofNullable(Epochs.forMarks(room.view(), room.roster().cutoffs()))
+        .filter(_ -> room.view().isTrusted())
         .map(key -> Sealing.sealMark(key, signed, Entropy.SOURCE));
   }
 

@@ -62,8 +62,19 @@ final class Outbox {
     return flight != null && flight.isEchoedBy(delivery, previous);
   }
 
-  boolean isRotating() {
-    return sealer != null && sealer.rekeyer.isRotating();
+  boolean hasChores() {
+    return sealer != null && sealer.rekeyer.hasChores();
+  }
+
+  /** The view has changed, and may call for a roster entry from this device. */
+  void considerUpkeep() {
+    if (RosterUpkeep.isUrgent(room)) {
+      var _ = sealer();
+    }
+  }
+
+  boolean hasPending() {
+    return !room.engine.store.pending(room.id, 1).isEmpty();
   }
 
   boolean lacksRevocations() {
@@ -174,7 +185,7 @@ final class Outbox {
     }
     if (flight == null || mustReview || !isStillWanted(flight.run)) {
       List<Outgoing> sends = pending();
-      if (sends.isEmpty() && !isRotating()) {
+      if (sends.isEmpty() && !hasChores()) {
         return rest();
       }
       if (room.view().standing().isForked()) {
@@ -240,7 +251,7 @@ final class Outbox {
     mustReview = false;
     boolean founding = !sends.isEmpty() && Ledger.isFounding(sends.getFirst());
     boolean drives = adopted || sends.isEmpty() || ledger().hasTicket(sends.getFirst().id());
-    awaitsRelay = drives && !room.view().standing().provisional();
+    awaitsRelay = drives && room.view().isTrusted();
     if (stopAny(sends)) {
       mustReview = true;
       room.touch();

@@ -45,6 +45,10 @@ record Proven(Entry entry, PrefixProof proof) {
     return new Proven(entry, new PrefixProof(head, Protos.hashes(proven.getPathList())));
   }
 
+  Head head() {
+    return proof.earlier();
+  }
+
   long index() {
     return proof.earlier().index();
   }

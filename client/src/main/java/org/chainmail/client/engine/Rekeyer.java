@@ -8,18 +8,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.roster.Cutoffs;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.View;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
-import org.chainmail.protocol.Limits;
-import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -28,25 +27,27 @@ final class Rekeyer {
   private static final Duration EPOCH_AGE = Duration.ofDays(7);
   private static final long EPOCH_ENTRIES = 1_000_000;
   private static final long DEVICES_FRESH_MILLIS = 2000;
-  private static final long SEALING_MILLIS = 40;
 
   private record Devices(Set<UserId> of, List<Certificate> found, long atMillis) {}
 
   private final Room room;
+  private final Turn rosterTurn;
+  private final Turn epochTurn;
   private final Backoff lookups = new Backoff(150, 5000);
   private @Nullable Devices devices;
   private boolean lookingUp;
   private boolean lacksRevocations;
   private boolean rotating;
-  private long turnForClosings = -1;
-  private long turnAtMillis;
 
   Rekeyer(Room room) {
     this.room = room;
+    this.rosterTurn = new Turn(room);
+    this.epochTurn = new Turn(room);
   }
 
-  boolean isRotating() {
-    return rotating;
+  /** Whether it has something to write even if the outbox is empty. */
+  boolean hasChores() {
+    return rotating || RosterUpkeep.isUrgent(room);
   }
 
   boolean lacksRevocations() {
@@ -58,12 +59,21 @@ final class Rekeyer {
     rotating = room.isMember() && isWorn(room.view());
   }
 
-  /** True if the run now opens an epoch. */
-  boolean rotate(Run run) {
+  /** For a device with nothing to send. True if the run now holds something. */
+  boolean doChores(Run run) {
     rotating &= isWorn(room.view()) && !lacksRevocations;
-    if (!rotating) {
+    if (!hasChores()) {
       room.touch();
+      return false;
     }
+    if (isRosterUpToDate(run)) {
+      rotate(run);
+    }
+    return !run.entries.isEmpty();
+  }
+
+  private boolean rotate(Run run) {
+    rotating &= isWorn(room.view()) && !lacksRevocations;
     return rotating && isMyTurn() && openEpoch(run);
   }
 
@@ -75,49 +85,38 @@ final class Rekeyer {
                 >= EPOCH_AGE.toMillis());
   }
 
+  /** If not, sends must wait. The run may then hold what has to land before them. */
+  boolean isRosterUpToDate(Run run) {
+    List<Control> due = RosterUpkeep.due(room);
+    // An epoch follows in a run of its own, wrapped for the members as they then stand.
+    if (!due.isEmpty() && rosterTurn.hasComeFor(run.access().rosterHash())) {
+      due.forEach(run::add);
+      epochTurn.take(run.access().closings());
+    }
+    return due.isEmpty();
+  }
+
   /** Null if messages must wait. The run may then hold what has to land before them. */
   @Nullable EpochKey keyForSending(Run run) {
-    View view = room.view();
-    List<Revocation> unrecorded =
-        room.engine.revocations.unrecordedIn(view.access(), Limits.RUN_ENTRIES);
-    if (!unrecorded.isEmpty()) {
-      // The epoch follows in a run of its own, wrapped for the members as they then stand.
-      if (isMyTurn()) {
-        unrecorded.forEach(revocation -> run.add(new Control.Revoke(revocation)));
-        turnForClosings = run.access().closings();
-      }
+    if (!isRosterUpToDate(run)) {
       return null;
     }
-    EpochKey key = Epochs.usable(view);
+    Cutoffs cutoffs = room.roster().cutoffs();
+    EpochKey key = Epochs.forSealing(room.view(), cutoffs);
     if (key != null) {
-      return rotating && rotate(run) ? null : key;
+      return rotate(run) ? null : key;
     }
-    if ((view.access().openEpochs().isEmpty() || !room.keys.isWorthAwaiting()) && isMyTurn()) {
+    boolean mayCome =
+        !run.access().openEpochs().isEmpty()
+            && (room.keys.isWorthAwaiting() || room.keys.isAsking());
+    if (!mayCome && isMyTurn()) {
       openEpoch(run);
     }
     return null;
   }
 
-  /**
-   * Every waiting sender could open the epoch, and one is enough. So each waits a random time, and
-   * the chance of going doubles with every interval in which the first epoch could have landed.
-   */
   private boolean isMyTurn() {
-    Access access = room.view().access();
-    if (turnForClosings != access.closings()) {
-      turnForClosings = access.closings();
-      double rivals = access.members().size() / 2.0;
-      double doublings =
-          Math.log1p(ThreadLocalRandom.current().nextDouble() * Math.max(0, rivals - 1))
-              / Math.log(2);
-      long interval = 2 * room.engine.uplink.liveness().roundTripMillis() + SEALING_MILLIS;
-      turnAtMillis = Steps.nowMillis() + (long) (doublings * interval);
-    }
-    if (Steps.nowMillis() < turnAtMillis) {
-      room.wakeup().at(turnAtMillis);
-      return false;
-    }
-    return true;
+    return epochTurn.hasComeFor(room.view().access().closings());
   }
 
   private boolean openEpoch(Run run) {
@@ -130,12 +129,11 @@ final class Rekeyer {
       return false;
     }
     View view = room.view();
-    Keyring keyring = view.keyring();
-    List<EpochKey> earlier =
-        keyring.recent().stream().map(keyring.keys()::get).filter(Objects::nonNull).toList();
+    Sealing.EpochSecrets secrets =
+        new Sealing.EpochSecrets(
+            Optional.of(room.engine.device()), "", earlierKeys(view.keyring()));
     EpochKey key = EpochKey.generate(Entropy.SOURCE);
-    byte[] sealed =
-        Sealing.sealEpoch(key, new Sealing.EpochSecrets(keyring.title(), earlier), Entropy.SOURCE);
+    byte[] sealed = Sealing.sealEpoch(key, secrets, Entropy.SOURCE);
     if (run.add(new Control.Epoch(key.commitment(), run.access().closings(), sealed)) != null) {
       return false;
     }
@@ -143,6 +141,24 @@ final class Rekeyer {
     // A user whom this run adds gets nothing yet: the relay could keep the wrap and drop the run.
     wrap(run, key, found, user -> view.access().isMember(user) && run.access().isMember(user));
     return true;
+  }
+
+  /** The founding key goes with every epoch, so that a joiner is one step from the title. */
+  private List<EpochKey> earlierKeys(Keyring keyring) {
+    Optional<Hash> founding =
+        keyring
+            .founding()
+            .map(Keyring.Founding::epoch)
+            .or(
+                () ->
+                    room.engine.store.entries(room.id, 0, 0).stream()
+                        .findFirst()
+                        .flatMap(first -> Epochs.of(first.entry())));
+    return Stream.concat(founding.stream(), keyring.recent().stream())
+        .distinct()
+        .map(keyring::proved)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   boolean wrapFounding(Run run, EpochKey key, List<Certificate> found) {

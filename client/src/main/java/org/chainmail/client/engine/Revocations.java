@@ -3,10 +3,13 @@ package org.chainmail.client.engine;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.chainmail.client.roster.RevocationNews;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Decoder;
@@ -25,7 +28,7 @@ final class Revocations {
   private final Trust trust;
   private final DeviceStore store;
   private final LongConsumer onSigned;
-  private final Set<Hash> certificates = new HashSet<>();
+  private final Map<Hash, Revocation> byCertificate = new HashMap<>();
   private final Multimap<UserId, Revocation> byUser =
       MultimapBuilder.hashKeys(0).arrayListValues(1).build();
   private final List<Revocation> unproven = new ArrayList<>(0);
@@ -53,11 +56,19 @@ final class Revocations {
   }
 
   Set<Hash> certificates() {
-    return Set.copyOf(certificates);
+    return Set.copyOf(byCertificate.keySet());
   }
 
   boolean isRevoked(Hash certificate) {
-    return certificates.contains(certificate);
+    return byCertificate.containsKey(certificate);
+  }
+
+  Optional<Revocation> of(Hash certificate) {
+    return Optional.ofNullable(byCertificate.get(certificate));
+  }
+
+  RevocationNews news(long nowMillis) {
+    return new RevocationNews(this::isRevoked, isCurrent(nowMillis));
   }
 
   /**
@@ -129,7 +140,7 @@ final class Revocations {
 
   private void add(Revocation revocation) {
     list.add(revocation);
-    certificates.add(revocation.certificate());
+    byCertificate.put(revocation.certificate(), revocation);
     byUser.put(revocation.subject(), revocation);
     listHash = revocation.appendTo(listHash);
   }

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.chainmail.client.Alarm;
+import org.chainmail.client.roster.RevocationNews;
+import org.chainmail.client.roster.RosterLog;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Access;
@@ -36,6 +38,7 @@ final class Room {
   final Announcer announcer = new Announcer(this);
   private @Nullable Grants grants;
   private @Nullable Backfill backfill;
+  private @Nullable RosterCheck rosterCheck;
   private @Nullable Wakeup wakeup;
 
   /** Each is tried at every advance, until it returns true. */
@@ -67,6 +70,23 @@ final class Room {
     view = next;
     viewChanged = true;
     changed = true;
+  }
+
+  /** The view's roster log, brought up to date with the revocation list. */
+  RosterLog roster() {
+    put(view().roster().reviewed(revocationNews()));
+    return view().roster();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A log is the same object until it changes.
+  void put(RosterLog next) {
+    if (next != view().roster()) {
+      put(view().with(next));
+    }
+  }
+
+  RevocationNews revocationNews() {
+    return engine.revocations.news(engine.time.nowMillis());
   }
 
   void forget() {
@@ -136,7 +156,7 @@ final class Room {
 
   /** Whether the device may send and wrap keys on the strength of its view. */
   boolean mayAct() {
-    return isCurrent() && !view().standing().provisional();
+    return isCurrent() && view().isTrusted();
   }
 
   /** As {@link #mayAct}, but a device that has only changed nodes need not wait for its sync. */
@@ -145,7 +165,7 @@ final class Room {
     return engine.sync.isInStep(id.slot())
         && fetcher.isLevel()
         && !standing.isForked()
-        && !standing.provisional();
+        && view().isTrusted();
   }
 
   /** As of the last advance. */
@@ -163,7 +183,7 @@ final class Room {
 
   /** Whether closing the device now would leave other members' keys undone. */
   boolean isServingOthers() {
-    return outbox.isRotating() || (grants != null && !grants.isIdle());
+    return outbox.hasChores() || (grants != null && !grants.isIdle());
   }
 
   @Nullable Hash hashAt(long index) {
@@ -227,6 +247,7 @@ final class Room {
       again = false;
       busy = fetcher.advance();
       busy |= backfill != null && backfill.advance();
+      busy |= advanceRoster();
       busy |= keys.advance();
       busy |= announcer.advance();
       busy |= outbox.advance();
@@ -258,6 +279,16 @@ final class Room {
     viewChanged = false;
     changed = false;
     return busy;
+  }
+
+  private boolean advanceRoster() {
+    if (fetcher.isLevel() && !view().chain().isEmpty()) {
+      put(view().roster().following());
+    }
+    if (rosterCheck == null && RosterCheck.isNeeded(this)) {
+      rosterCheck = new RosterCheck(this);
+    }
+    return rosterCheck != null && rosterCheck.advance();
   }
 
   private boolean doChores() {

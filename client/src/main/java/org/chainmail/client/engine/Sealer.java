@@ -40,13 +40,15 @@ final class Sealer {
   @Nullable Run seal(List<Outgoing> sends) {
     Run run = new Run(room);
     if (sends.isEmpty()) {
-      return rekeyer.rotate(run) ? run : null;
+      return rekeyer.doChores(run) ? run : null;
     }
     Outgoing first = sends.getFirst();
     if (first.doom() != null) {
       addVoid(run, sends);
     } else if (first.intent() instanceof Outgoing.Change(Control control)) {
-      addChange(run, sends, control);
+      if (control instanceof Control.Voided || rekeyer.isRosterUpToDate(run)) {
+        addChange(run, sends, control);
+      }
     } else {
       EpochKey key = rekeyer.keyForSending(run);
       if (key != null) {

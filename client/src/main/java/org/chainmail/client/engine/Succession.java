@@ -39,7 +39,7 @@ final class Succession {
       steps.fail(result, "only an admin can continue a conversation in a successor");
     } else if (removed.contains(self)) {
       steps.fail(result, "you were removed on another branch, so another admin must continue it");
-    } else if (view.standing().provisional()) {
+    } else if (!view.isTrusted()) {
       steps.fail(result, "nobody has confirmed this device's list of members: use another device");
     } else {
       List<Control.Seat> seats = new ArrayList<>();

@@ -22,6 +22,7 @@ final class Summaries {
         room.id,
         view.keyring().title(),
         view.access().members(),
+        room.roster().cutoffs().unconfirmed(),
         Partners.in(view, room.engine.user(), room.engine.store),
         view.head(),
         Optional.ofNullable(view.receipt()),
@@ -55,7 +56,7 @@ final class Summaries {
       state = Status.State.BEHIND;
     } else {
       state =
-          confirmation.isPresent() && !standing.provisional()
+          confirmation.isPresent() && view.isTrusted()
               ? Status.State.CONFIRMED
               : Status.State.UNCONFIRMED;
     }
@@ -78,6 +79,9 @@ final class Summaries {
     }
     if (view.standing().provisional() && room.isMember()) {
       waits.add(Status.Wait.CONFIRMATION);
+    }
+    if (RosterCheck.isNeeded(room)) {
+      waits.add(Status.Wait.ROSTER);
     }
     if (room.outbox.lacksRevocations()) {
       waits.add(Status.Wait.REVOCATION_LIST);

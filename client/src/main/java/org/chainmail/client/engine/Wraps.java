@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.WrappingKey;
+import org.chainmail.client.roster.Cutoffs;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
@@ -17,7 +18,7 @@ final class Wraps {
   private Wraps() {}
 
   /**
-   * Wraps a key to those of the devices that belong to members and are not revoked.
+   * Wraps a key to those of the devices that belong to confirmed members and are not revoked.
    *
    * @param signedHead this device's signed head, or no bytes
    */
@@ -29,9 +30,12 @@ final class Wraps {
       Predicate<UserId> isMember) {
     Engine engine = room.engine;
     Set<Hash> revokedHere = room.view().access().revoked();
+    Cutoffs cutoffs = room.roster().cutoffs();
     List<Certificate> entitled =
         devices.stream()
-            .filter(device -> isMember.test(device.subject()))
+            .filter(
+                device ->
+                    isMember.test(device.subject()) && !cutoffs.isUnconfirmed(device.subject()))
             .filter(
                 device ->
                     !revokedHere.contains(device.id())

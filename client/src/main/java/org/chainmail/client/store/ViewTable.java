@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.chainmail.client.roster.RosterLog;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -17,6 +18,7 @@ final class ViewTable {
   private static final int CACHED = 256;
   private static final String CHAIN = "chain";
   private static final String KEYRING = "keyring";
+  private static final String ROSTER = "roster";
   private static final String PARTICULARS = "particulars";
 
   private final Database db;
@@ -100,13 +102,23 @@ final class ViewTable {
     Records.Particulars rest =
         Records.decodeParticulars(parts.getOrDefault(PARTICULARS, new byte[0]));
     byte[] keyring = key.unlock(parts.getOrDefault(KEYRING, new byte[0]), id.encode());
+    ChainState state = chain == null ? ChainState.empty(id) : ChainState.decode(chain);
+    byte[] roster = parts.get(ROSTER);
     return new View(
-        chain == null ? ChainState.empty(id) : ChainState.decode(chain),
+        state,
         rest.receipt(),
         rest.shown(),
         Decoder.whole(keyring, KEYRING, Keyring::read),
         rest.standing(),
-        rest.origin());
+        rest.origin(),
+        roster == null ? rosterOfVersionOne(state, rest.origin()) : RosterLog.decode(roster));
+  }
+
+  /** Version 1 kept no steps, and took a joiner's roster from its checkpoint. */
+  private static RosterLog rosterOfVersionOne(ChainState state, Origin origin) {
+    RosterLog.Proof proof =
+        origin.joined().size() == 0 ? RosterLog.Proof.LOCAL : RosterLog.Proof.NONE;
+    return state.isEmpty() ? RosterLog.EMPTY : RosterLog.at(state, proof);
   }
 
   @SuppressWarnings("ReferenceEquality") // A shortcut: a large part is written only if replaced.
@@ -128,6 +140,9 @@ final class ViewTable {
     }
     if (before == null || before.keyring() != view.keyring()) {
       putPart(id, KEYRING, key.lock(view.keyring().write(new Encoder()).toBytes(), id));
+    }
+    if (before == null || before.roster() != view.roster()) {
+      putPart(id, ROSTER, view.roster().encode());
     }
     remember(view);
   }

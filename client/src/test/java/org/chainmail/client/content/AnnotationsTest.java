@@ -149,6 +149,7 @@ class AnnotationsTest {
             false,
             false,
             false,
+            false,
             Optional.of(new Arrival(NOW, false)).filter(it -> !it.bearsOut(writtenAtMillis)));
     chain.put(index, message);
     return message;

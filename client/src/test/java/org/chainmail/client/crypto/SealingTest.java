@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -55,11 +56,11 @@ class SealingTest {
   @Test
   void epochSecretsHaveTheDocumentedLayout() throws Exception {
     Sealing.EpochSecrets secrets =
-        new Sealing.EpochSecrets("W", List.of(new EpochKey(new byte[32])));
+        new Sealing.EpochSecrets(Optional.of(ann.id()), "W", List.of(new EpochKey(new byte[32])));
     byte[] box = Sealing.sealEpoch(key, secrets, Entropy.SOURCE);
 
     assertThat(HEX.formatHex(decrypt(box, 0, ascii("chainmail/1/sealed-epoch\0"))))
-        .isEqualTo("01" + "0000000157" + "00000001" + "00".repeat(32));
+        .isEqualTo("02" + ann.id() + "0000000157" + "00000001" + "00".repeat(32));
     assertThat(Sealing.openEpoch(key, box)).contains(secrets);
   }
 

@@ -19,6 +19,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Spans;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.roster.RosterLog;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -89,8 +90,16 @@ class SqliteStoreTest {
             990,
             Set.of(new UserId("ann")),
             Optional.of(new Control.Predecessor(ward, Head.ZERO, Hash.ZERO)));
-    Keyring keyring = Keyring.of("Ward 7", new EpochKey(KEY), 13).withNewest(Hash.ZERO, 2, 14);
-    View view = new View(ChainState.empty(ward), receipt(1), -1, keyring, standing, origin);
+    Keyring keyring =
+        Keyring.of(
+                "Ward 7",
+                new EpochKey(KEY),
+                new Keyring.Opener(new UserId("ann"), Hash.ZERO, 0),
+                13)
+            .withNewest(Hash.ZERO, 2, 14);
+    View view =
+        new View(
+            ChainState.empty(ward), receipt(1), -1, keyring, standing, origin, RosterLog.EMPTY);
     try (SqliteStore store = open()) {
       store.put(view);
     }

@@ -16,6 +16,7 @@ import org.chainmail.wire.relay.Done;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.FetchCheckpoint;
 import org.chainmail.wire.relay.FetchLineage;
+import org.chainmail.wire.relay.FetchRoster;
 import org.chainmail.wire.relay.Proofs;
 import org.chainmail.wire.relay.RelayFrame;
 
@@ -82,6 +83,20 @@ final class Answers {
       }
     }
     return proofs(branch, indexes, request.getThrough());
+  }
+
+  static RelayFrame.Builder roster(Branch branch, FetchRoster request) {
+    Proofs.Builder proofs = Proofs.newBuilder();
+    long through = Math.min(request.getThrough(), branch.head());
+    for (long index = request.getFrom(); index <= through; index++) {
+      if (branch.entryAt(index).header().isLinked()) {
+        if (proofs.getEntriesCount() == 0 && request.getFrom() == 0) {
+          proofs.setRoster(Protos.bytes(branch.stateAt(index - 1).access().encodeRoster()));
+        }
+        proofs.addEntries(branch.prove(index, index).toBuilder().clearPath());
+      }
+    }
+    return RelayFrame.newBuilder().setProofs(proofs);
   }
 
   private static boolean admits(Entry entry, UserId user) {

@@ -84,18 +84,25 @@ public final class Branch {
 
   /** The same entries, but the state at the head, which must be a checkpoint, is false. */
   public Branch withFalseCheckpoint(UnaryOperator<Access> falsify) {
+    return withState(ChainState.fromSnapshot(withFalseState(falsify).state().snapshot()));
+  }
+
+  /** The same entries, with a state that they do not give, for later ones to be judged by. */
+  public Branch withFalseState(UnaryOperator<Access> falsify) {
     ChainState real = state();
-    ChainState claimed =
+    return withState(
         new ChainState(
             conversation,
             real.head(),
             real.frontier(),
             falsify.apply(real.access()),
             real.seqs(),
-            real.checkpoints());
+            real.checkpoints()));
+  }
+
+  private Branch withState(ChainState claimed) {
     Position last = at(head());
-    return through(head() - 1)
-        .plus(new Position(last.entry, last.link, ChainState.fromSnapshot(claimed.snapshot())));
+    return through(head() - 1).plus(new Position(last.entry, last.link, claimed));
   }
 
   /** The entry at an index, with its inclusion proof in the tree through another. */

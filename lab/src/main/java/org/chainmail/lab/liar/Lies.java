@@ -91,6 +91,20 @@ public final class Lies {
     return inDeliveries(delivery -> delivery.setReceipt(damaged(delivery.getReceipt())));
   }
 
+  /** Leaves one entry out of the roster's links. */
+  public static UnaryOperator<RelayFrame> withoutRosterLink(long index) {
+    return frame -> {
+      RelayFrame.Builder lie = frame.toBuilder();
+      for (int i = frame.getProofs().getEntriesCount() - 1; i >= 0; i--) {
+        ProvenEntry entry = frame.getProofs().getEntries(i);
+        if (entry.getIndex() == index && entry.getPathCount() == 0) {
+          lie.getProofsBuilder().removeEntries(i);
+        }
+      }
+      return lie.build();
+    };
+  }
+
   public static UnaryOperator<RelayFrame> noProofs() {
     return frame ->
         frame.hasProofs()

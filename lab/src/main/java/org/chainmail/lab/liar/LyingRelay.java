@@ -68,6 +68,11 @@ public final class LyingRelay implements AutoCloseable {
     return ask(() -> stage.annex(conversation).wraps());
   }
 
+  /** Stores a wrap that no device sent. */
+  public void store(ConversationId conversation, Wrap wrap) {
+    run(() -> stage.annex(conversation).store(List.of(wrap)));
+  }
+
   /** The node will sign anything. */
   public Receipt receiptFor(Branch branch) {
     return Receipt.sign(branch.state().statement(), identity.signer());

@@ -27,6 +27,7 @@ import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.FetchCheckpoint;
 import org.chainmail.wire.relay.FetchLineage;
+import org.chainmail.wire.relay.FetchRoster;
 import org.chainmail.wire.relay.Grant;
 import org.chainmail.wire.relay.Heads;
 import org.chainmail.wire.relay.KeysGranted;
@@ -192,6 +193,10 @@ final class Stage {
       case FETCH_LINEAGE -> {
         FetchLineage fetch = frame.getFetchLineage();
         yield Answers.lineage(shownTo(viewer, fetch.getConversation()), fetch);
+      }
+      case FETCH_ROSTER -> {
+        FetchRoster fetch = frame.getFetchRoster();
+        yield Answers.roster(shownTo(viewer, fetch.getConversation()), fetch);
       }
       case FETCH_KEYS ->
           annex(frame.getFetchKeys().getConversation()).keys(viewer.device, frame.getFetchKeys());

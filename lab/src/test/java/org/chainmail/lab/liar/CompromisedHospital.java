@@ -127,7 +127,11 @@ public final class CompromisedHospital implements AutoCloseable {
 
   /** The keys of a device, for playing a hostile member. */
   public Signer signerOf(Device device) {
-    return Objects.requireNonNull(devices.get(device)).signer();
+    return credentialsOf(device).signer();
+  }
+
+  public Credentials credentialsOf(Device device) {
+    return Objects.requireNonNull(devices.get(device));
   }
 
   /** A folder name that it has not had before gives it an empty disk. */

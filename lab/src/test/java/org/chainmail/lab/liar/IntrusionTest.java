@@ -189,13 +189,7 @@ class IntrusionTest extends Story {
   }
 
   private Branch signedBy(Device device, Branch branch, Control control) {
-    ChainState state = branch.state();
-    long seq = state.lastSeq(device.certificate().id()) + 1;
-    Entry entry =
-        Entry.unsigned(
-            state, device.certificate(), seq, control.kind(), Hash.ZERO, control.encode());
-    return branch.forcing(
-        List.of(entry.signedAfter(state.head(), hospital.signerOf(device).key())));
+    return new Forger(hospital.credentialsOf(device)).post(branch, control);
   }
 
   private static Control seating(Device device) {

@@ -62,6 +62,7 @@ final class Screening {
         yield slot(frame.getProve().getConversation());
       }
       case FETCH_LINEAGE -> slot(frame.getFetchLineage().getConversation());
+      case FETCH_ROSTER -> slot(frame.getFetchRoster().getConversation());
       case PUT_CHUNK -> {
         requireAtMost(frame.getPutChunk().getData().size(), Limits.CHUNK_BYTES, "a chunk's size");
         yield slot(frame.getPutChunk().getConversation());

@@ -133,6 +133,7 @@ final class Leadership {
       case PROVE -> stored(caller.ifRoom(() -> reads.prove(user, frame.getProve())));
       case FETCH_LINEAGE ->
           stored(caller.ifRoom(() -> reads.lineage(user, frame.getFetchLineage())));
+      case FETCH_ROSTER -> stored(caller.ifRoom(() -> reads.roster(user, frame.getFetchRoster())));
       case GET_CHUNK -> stored(caller.ifRoom(() -> reads.chunk(user, frame.getGetChunk())));
       case GET_MARKS -> stored(caller.ifRoom(() -> reads.marks(user, frame.getGetMarks())));
       case PUT_CHUNK -> upload(caller, frame.getPutChunk());

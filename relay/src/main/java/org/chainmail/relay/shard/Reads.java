@@ -3,7 +3,9 @@ package org.chainmail.relay.shard;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
@@ -24,6 +26,7 @@ import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.FetchCheckpoint;
 import org.chainmail.wire.relay.FetchKeys;
 import org.chainmail.wire.relay.FetchLineage;
+import org.chainmail.wire.relay.FetchRoster;
 import org.chainmail.wire.relay.GetChunk;
 import org.chainmail.wire.relay.GetMarks;
 import org.chainmail.wire.relay.Keys;
@@ -129,6 +132,32 @@ final class Reads {
     return proofs(view, through, indexes);
   }
 
+  RelayFrame roster(UserId user, FetchRoster request) {
+    View view = view(user, request.getConversation());
+    NavigableMap<Long, byte[]> links =
+        store
+            .rosterLinks(view.id(), Protos.index(request.getFrom()), READ_ENTRIES)
+            .headMap(within(view.through, request.getThrough()), true);
+    Proofs.Builder proofs = Proofs.newBuilder();
+    if (!links.isEmpty()) {
+      proofs.setRoster(Protos.bytes(links.firstEntry().getValue()));
+    }
+    long bytes = 0;
+    for (Iterator<Long> next = links.keySet().iterator(); next.hasNext() && bytes < READ_BYTES; ) {
+      ProvenEntry link = placed(view, next.next()).build();
+      bytes += link.getSerializedSize();
+      proofs.addEntries(link);
+    }
+    return RelayFrame.newBuilder().setProofs(proofs).build();
+  }
+
+  private ProvenEntry.Builder placed(View view, long index) {
+    return ProvenEntry.newBuilder()
+        .setIndex(index)
+        .setPrevious(Protos.bytes(store.hashBefore(view.id(), index)))
+        .setEntry(store.served(view.state, index));
+  }
+
   private RelayFrame proofs(View view, long through, List<Long> indexes) {
     Merkle.Subtrees tree = store.tree(view.id());
     Proofs.Builder proofs = Proofs.newBuilder();
@@ -136,12 +165,7 @@ final class Reads {
     for (long index : indexes) {
       List<Hash> path = Merkle.path(tree, within(through, index), through + 1);
       ProvenEntry proven =
-          ProvenEntry.newBuilder()
-              .setIndex(index)
-              .setPrevious(Protos.bytes(store.hashBefore(view.id(), index)))
-              .setEntry(store.served(view.state, index))
-              .addAllPath(Lists.transform(path, Protos::bytes))
-              .build();
+          placed(view, index).addAllPath(Lists.transform(path, Protos::bytes)).build();
       bytes += proven.getSerializedSize();
       MalformedException.requireAtMost(bytes, PROOF_BYTES, "the size of the proofs in bytes");
       proofs.addEntries(proven);

@@ -137,6 +137,10 @@ final class ChainEdit {
     if (entry.header().kind() == Kind.MESSAGE) {
       return List.of();
     }
+    if (entry.header().isLinked()) {
+      byte[] roster = earlier.isLinked() ? Changes.NOTHING : earlier.encodeRoster();
+      changes.put(Table.ROSTER_LINK, Table.ROSTER_LINK.key(conversation, index), roster);
+    }
     switch (Control.of(entry)) {
       case Control.Found found -> seat(found.members(), index);
       case Control.Members change -> {

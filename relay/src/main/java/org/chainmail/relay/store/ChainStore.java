@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.chainmail.protocol.ChainRules;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
@@ -235,6 +237,21 @@ public final class ChainStore implements AutoCloseable {
     return database
         .floorKey(Table.SEAT, prefix, limit)
         .map(key -> number(Arrays.copyOfRange(key, prefix.length, key.length)));
+  }
+
+  /** The first linked entries from an index on, each with the roster before it or no bytes. */
+  public NavigableMap<Long, byte[]> rosterLinks(ConversationId conversation, long from, int limit) {
+    byte[] prefix = Table.ROSTER_LINK.key(conversation).toBytes();
+    NavigableMap<Long, byte[]> links = new TreeMap<>();
+    database.scan(
+        Table.ROSTER_LINK,
+        prefix,
+        Table.ROSTER_LINK.key(conversation, from),
+        (key, roster) -> {
+          links.put(number(Arrays.copyOfRange(key, prefix.length, key.length)), roster);
+          return links.size() < limit;
+        });
+    return links;
   }
 
   /** What is stored beside the chains. */

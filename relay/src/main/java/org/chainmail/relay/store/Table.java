@@ -22,6 +22,8 @@ enum Table implements KeySpace {
   READER('u', false),
   /** Conversation, user, index of an entry that seats the user: nothing. */
   SEAT('a', false),
+  /** Conversation, index of a linked entry: for the first, the roster before it. */
+  ROSTER_LINK('r', false),
   /** Conversation, device, epoch, granter: a wrapped key. */
   WRAP('w', false),
   /** Conversation, device: its wish for keys. */

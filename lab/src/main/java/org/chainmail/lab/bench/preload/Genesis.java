@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.crypto.MessageBody;
@@ -114,6 +116,7 @@ public final class Genesis {
     private final byte[] foundingBody;
     private final Map<Integer, Certificate> senders = new HashMap<>();
     private int @Nullable [] devices;
+    private final EpochKey firstKey;
     private EpochKey key;
     private Keyring keyring;
     private ChainState state;
@@ -126,13 +129,16 @@ public final class Genesis {
       members = population.members(conversation);
       undoSwaps();
       key = EpochKey.generate(random);
-      keyring = Keyring.of(title, key, assignment.getCreatedMillis());
+      firstKey = key;
+      Certificate founder = cast.certificate(population.firstDevice(members[0]));
+      keyring = Keyring.of(title, key, opener(founder, 0), assignment.getCreatedMillis());
       // A cipher refuses the key and nonce that it used last, as it would if this thread had just
       // derived the same conversation. So it first seals something else.
-      var _ = sealEpoch(List.of());
+      var _ = sealEpoch(founder, title, List.of());
       List<Control.Seat> seats = Arrays.stream(members).mapToObj(this::seat).toList();
       foundingBody =
-          new Control.Found(seats, key.commitment(), sealEpoch(List.of()), Optional.empty())
+          new Control.Found(
+                  seats, key.commitment(), sealEpoch(founder, title, List.of()), Optional.empty())
               .encode();
       id = ConversationId.foundedBy(random.nextInt(assignment.getSlots()), foundingBody);
       state = ChainState.empty(id);
@@ -182,16 +188,23 @@ public final class Genesis {
       members[Ints.indexOf(members, swap.removed)] = swap.added;
       devices = null;
 
-      List<EpochKey> earlier = keyring.recent().stream().map(keyring.keys()::get).toList();
+      List<EpochKey> earlier =
+          Stream.concat(Stream.of(firstKey), keyring.recent().stream().map(keyring.keys()::get))
+              .distinct()
+              .toList();
+      Certificate opener = cast.certificate(device);
       key = EpochKey.generate(random);
       Hash epoch = key.commitment();
       keyring =
           keyring
               .with(key)
               .withNewest(epoch, state.head().index() + 1, assignment.getCreatedMillis())
-              .afterOpening(epoch, title);
+              .afterOpening(epoch)
+              .withOpener(epoch, opener(opener, state.head().index()), Set.of());
       sink.accept(
-          append(device, new Control.Epoch(epoch, state.access().closings(), sealEpoch(earlier))));
+          append(
+              device,
+              new Control.Epoch(epoch, state.access().closings(), sealEpoch(opener, "", earlier))));
     }
 
     private Step append(int device, Control control) {
@@ -219,8 +232,13 @@ public final class Genesis {
       return devices[random.nextInt(devices.length)];
     }
 
-    private byte[] sealEpoch(List<EpochKey> earlier) {
-      return Sealing.sealEpoch(key, new Sealing.EpochSecrets(title, earlier), random);
+    private static Keyring.Opener opener(Certificate device, long base) {
+      return new Keyring.Opener(device.subject(), device.id(), base);
+    }
+
+    private byte[] sealEpoch(Certificate maker, String named, List<EpochKey> earlier) {
+      return Sealing.sealEpoch(
+          key, new Sealing.EpochSecrets(Optional.of(maker.id()), named, earlier), random);
     }
 
     private Control.Seat seat(int user) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.chainmail.client.roster.RosterLog;
 import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.StoredEntry;
@@ -78,7 +79,14 @@ record Seed(
 
     private static View view(Genesis.Step step, Origin origin) {
       long head = step.state().head().index();
-      return new View(step.state(), null, head, step.keyring(), Standing.CLEAN, origin);
+      return new View(
+          step.state(),
+          null,
+          head,
+          step.keyring(),
+          Standing.CLEAN,
+          origin,
+          RosterLog.at(step.state(), RosterLog.Proof.WHOLE));
     }
   }
 }

@@ -85,6 +85,7 @@ public final class SharedChain {
     return one.shown() == other.shown()
         && isSame(one.keyring(), other.keyring())
         && isSame(one.standing(), other.standing())
+        && isSame(one.roster(), other.roster())
         && isSame(one.origin(), other.origin());
   }
 

@@ -95,6 +95,7 @@ class ViolationsTest {
             false,
             false,
             false,
+            false,
             Optional.empty()));
   }
 

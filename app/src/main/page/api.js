@@ -82,6 +82,8 @@ export const device = {
   people: (text) => get("people", { text }),
   /** @param {string} text @param {number} seconds @returns {Promise<SearchResults>} */
   search: (text, seconds) => get("search", { text, seconds }),
+  /** Takes in what the user has read on their other devices. */
+  refreshRead: () => post("refresh-read"),
   /** @returns {Promise<OwnDevices>} */
   devices: () => get("devices"),
   /** @param {string} current @param {string} next */
@@ -102,8 +104,8 @@ export function conversation(id) {
     cancel: (send) => post(`${at}/cancel`, { send }),
     /** @param {string} send */
     discard: (send) => post(`${at}/discard`, { send }),
-    /** @param {string} send @param {number} seen */
-    resend: (send, seen) => post(`${at}/resend`, { send, seen }),
+    /** @param {string} send @param {Seen} seen */
+    resend: (send, seen) => post(`${at}/resend`, { send, ...seen }),
     /** @param {string} draft */
     keepDraft: (draft) =>
       call(`${at}/draft`, {
@@ -112,8 +114,10 @@ export function conversation(id) {
         keepalive: draft.length < KEEPALIVE_CHARS,
       }),
     catchUp: () => post(`${at}/catch-up`),
-    /** @param {number} index */
-    markRead: (index) => post(`${at}/read`, { index }),
+    /** @param {Span[]} saw */
+    markRead: (saw) => post(`${at}/read`, { saw }),
+    /** @param {number} through */
+    skip: (through) => post(`${at}/skip`, { through }),
     /** @returns {Promise<Reader[]>} */
     readers: () => get(`${at}/readers`),
     /** @param {string[]} users @param {boolean} admin */

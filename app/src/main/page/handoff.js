@@ -30,7 +30,7 @@ export class Handoff {
     this.#api = api.conversation(conversation);
   }
 
-  /** @param {number} seen */
+  /** @param {Seen} seen */
   start(seen) {
     const [file] = this.writing.files;
     const queue = file ? "files" : "text";
@@ -56,7 +56,7 @@ export class Handoff {
     this.drop();
   }
 
-  /** @param {number} seen */
+  /** @param {Seen} seen */
   async #deliver(seen) {
     const { text, urgent, strict, cites, files } = this.writing;
     try {
@@ -65,10 +65,11 @@ export class Handoff {
       this.stage = "handing";
       redraw();
       await this.#api.send({
+        id: this.id,
         text: withoutBlankEnds(text),
         urgent,
         strict,
-        seen,
+        ...seen,
         cites: cites && { kind: cites.kind, index: cites.index },
         upload: this.#upload,
       });
@@ -94,7 +95,7 @@ const withoutBlankEnds = (text) => text.trimEnd().replace(/^\s*\n/, "");
 
 /**
  * A message holds one file, so further files follow in messages of their own.
- * @param {string} conversation @param {Writing} writing @param {number} seen
+ * @param {string} conversation @param {Writing} writing @param {Seen} seen
  */
 export function handOver(conversation, writing, seen) {
   new Handoff(conversation, { ...writing, files: writing.files.slice(0, 1) }).start(seen);
@@ -110,6 +111,10 @@ export const handoffsIn = (id) => [...handoffs].filter(({ conversation }) => con
 /** How many of my messages wait for me to decide about them. @param {Summary} summary */
 export const unsentIn = ({ id, refused }) =>
   refused + handoffsIn(id).filter(({ problem }) => problem).length;
+
+/** @param {Summary} summary */
+export const hasUrgentUnsent = ({ id, urgentUnsent }) =>
+  urgentUnsent > 0 || handoffsIn(id).some(({ problem, writing }) => problem && writing.urgent);
 
 addEventListener("beforeunload", (event) => {
   if (handoffs.size > 0) event.preventDefault();

@@ -1,4 +1,4 @@
-import { ApiError, connect, disconnect, updates } from "./api.js";
+import { ApiError, connect, device, disconnect, updates } from "./api.js";
 import { restoreDrafts, saveDrafts } from "./draft.js";
 import { makeRoomForKeyboard } from "./keyboard.js";
 import { render } from "./lit.js";
@@ -15,16 +15,15 @@ const LOAD_MS = 100;
 /** @param {Update} update */
 function apply(update) {
   const first = state.me.user === "";
-  const { me, online, whyOffline = "" } = update;
+  const { me, online, whyOffline = "", clockError } = update;
   if (online && (!state.online || state.link !== "up")) {
     void state.open?.catchUp();
     state.open?.downloads.retryPhotos();
   }
-  Object.assign(state, { me, online, whyOffline, link: "up" });
+  Object.assign(state, { me, online, whyOffline, clockError, link: "up" });
   for (const summary of update.conversations) {
     const before = state.conversations.get(summary.id);
     state.conversations.set(summary.id, summary);
-    if (!first && !before) state.listedAt.set(summary.id, Date.now());
     if (!first) alertAbout(summary, before);
   }
   if (first) followHistory();
@@ -91,9 +90,11 @@ document.addEventListener("visibilitychange", () => {
   saveDrafts();
   redraw();
 });
+addEventListener("focus", () => device.refreshRead().catch(() => {}));
 setInterval(() => {
   alertAboutSilence();
   saveDrafts();
+  void state.open?.sight.report();
   state.open?.refresh();
   if (state.online) state.open?.downloads.retryPhotos();
   redraw();

@@ -1,10 +1,12 @@
 // Getting the user's attention: the tab's title, a screen reader's voice and the desktop.
 
 import { go } from "./navigation.js";
-import { isMe, redraw, state, unreadIn } from "./state.js";
+import { isMe, now, redraw, state, unreadIn } from "./state.js";
 
 /** How long an urgent message may go unacknowledged before its sender is warned. */
 const SILENCE_MS = 2 * 60_000;
+/** The one topic whose notifications go away by themselves. */
+const ROUTINE = "message";
 
 /** @param {Summary} summary @param {Excerpt} message */
 const keyOf = ({ id }, { index }) => `${id} ${index}`;
@@ -13,7 +15,7 @@ const keyOf = ({ id }, { index }) => `${id} ${index}`;
 export const overdue = (summary) =>
   summary.unanswered.filter(
     (message) =>
-      Date.now() - message.at > SILENCE_MS && !sessionStorage.getItem(keyOf(summary, message)),
+      now() - message.at > SILENCE_MS && !sessionStorage.getItem(keyOf(summary, message)),
   );
 
 /** Ends the warning in this tab. @param {Summary} summary @param {Excerpt} message */
@@ -35,16 +37,16 @@ export async function askToNotify() {
 /**
  * A notification never holds a message or a title: the desktop stores it and shows it on a locked
  * screen.
- * @param {Summary} summary @param {string} headline @param {boolean} insistent
+ * @param {Summary} summary @param {string} headline @param {string} topic a notification silently replaces one on the same
  */
-function notify(summary, headline, insistent) {
+function notify(summary, headline, topic) {
   const watching = document.hasFocus() && state.open?.id === summary.id;
   if (watching || !("Notification" in window) || Notification.permission !== "granted") return;
-  const tag = `${summary.id} ${insistent}`;
+  const tag = `${summary.id} ${topic}`;
   const notification = new Notification(headline, {
     tag,
     icon: "/icon.svg",
-    requireInteraction: insistent,
+    requireInteraction: topic !== ROUTINE,
   });
   notification.onclick = () => {
     focus();
@@ -52,21 +54,22 @@ function notify(summary, headline, insistent) {
   };
 }
 
-/** @param {Summary} now @param {Summary | undefined} before */
-export function alertAbout(now, before) {
-  const { last } = now;
-  const urgent = now.toAcknowledge.find(
+/** @param {Summary} summary @param {Summary | undefined} before */
+export function alertAbout(summary, before) {
+  const { last } = summary;
+  const urgent = summary.toAcknowledge.findLast(
     ({ index }) => !before?.toAcknowledge.some((old) => old.index === index),
   );
-  if (now.alarm && !before?.alarm) {
-    notify(now, "Tampering detected in a conversation", true);
-  } else if (urgent) {
-    notify(now, `Urgent message from ${urgent.sender.name}`, true);
-  } else if (now.refused > (before?.refused ?? 0)) {
-    alertAboutUnsent(now.id);
+  if (summary.alarm && !before?.alarm)
+    notify(summary, "Tampering detected in a conversation", "alarm");
+  if (summary.refused > (before?.refused ?? 0)) alertAboutUnsent(summary.id);
+  if (summary.went > (before?.went ?? 0))
+    notify(summary, "Your message was sent after all", "went");
+  if (urgent) {
+    notify(summary, `Urgent message from ${urgent.sender.name}`, `urgent ${urgent.index}`);
   } else if (last && !isMe(last.sender) && last.index > (before?.last?.index ?? -1)) {
-    notify(now, `Message from ${last.sender.name}`, false);
-    if (state.open?.id === now.id) state.announcement = `${last.sender.name}: ${last.text}`;
+    notify(summary, `Message from ${last.sender.name}`, ROUTINE);
+    if (state.open?.id === summary.id) state.announcement = `${last.sender.name}: ${last.text}`;
   }
 }
 
@@ -74,7 +77,7 @@ export function alertAbout(now, before) {
 export function alertAboutUnsent(id) {
   const summary = state.conversations.get(id);
   if (!summary) return;
-  notify(summary, "Your message was not sent", true);
+  notify(summary, "Your message was not sent", "unsent");
   state.announcement = `Your message in ${summary.title} was not sent.`;
 }
 
@@ -84,7 +87,12 @@ export function alertAboutSilence() {
   for (const summary of state.conversations.values()) {
     for (const message of overdue(summary)) {
       const key = keyOf(summary, message);
-      if (!warned.has(key)) notify(summary, "Nobody has acknowledged your urgent message", true);
+      if (!warned.has(key))
+        notify(
+          summary,
+          "Your urgent message still waits to be acknowledged",
+          `silence ${message.index}`,
+        );
       warned.add(key);
     }
   }

@@ -1,20 +1,16 @@
 import * as api from "./api.js";
 import { Downloads } from "./downloads.js";
-import { draftFor, isBlank } from "./draft.js";
+import { citationOf, draftFor, isBlank } from "./draft.js";
 import { handOver } from "./handoff.js";
 import { Readers } from "./readers.js";
+import { Sight } from "./sight.js";
 import { attempt, explain, redraw, state } from "./state.js";
 import { Viewport } from "./viewport.js";
 
 const SLOW_MS = 400;
-/** What is seen within this time is marked as read in one call. */
-const MARK_MS = 300;
 const STEP = 60;
 /** However long the history, the document holds the rows of this many entries at most. */
 const WINDOW = 4 * STEP;
-
-/** With more than this unread, a conversation opens this far back and not at the first of them. */
-const CATCH_UP = 1000;
 
 /**
  * The conversation on screen: a window that slides over its chain. While a load is under way the
@@ -41,8 +37,6 @@ export class OpenConversation {
   /** @type {Promise<unknown>} */
   #loads = Promise.resolve();
   #waiting = new Set();
-  /** @type {number | undefined} */
-  #marking;
 
   /** @param {string} id @param {number} [index] the message to open at */
   constructor(id, index) {
@@ -52,9 +46,7 @@ export class OpenConversation {
     this.downloads = new Downloads(this);
     this.readers = new Readers(this);
     this.viewport = new Viewport(this);
-    const { read } = this.summary;
-    /** The newest entry that has been before the user's eyes. What they write says so. */
-    this.seen = read;
+    this.sight = new Sight(this);
     this.newAfter = Infinity;
     this.#openAt = index;
     this.refresh();
@@ -84,15 +76,32 @@ export class OpenConversation {
     );
   }
 
-  /** What came in the user's absence must not scroll by, or it would count as seen. */
+  /** What came in the user's absence must not scroll by unread. */
   get holdsStill() {
     return this.away || this.#catchUps > 0;
+  }
+
+  /** The stretch from the first unread message to the top of the screen, if it begins above that. */
+  get unreadAbove() {
+    const { firstVisible, firstIsCut } = this.viewport;
+    const cutOff = firstIsCut && !this.sight.hasBegun(firstVisible);
+    const last = cutOff ? firstVisible : firstVisible - 1;
+    for (const { from, through } of this.summary.unreadSpans) {
+      for (let index = from; index <= Math.min(through, last); index++)
+        if (!this.sight.has(index)) return { from: index, through: last };
+    }
+    return undefined;
+  }
+
+  /** Whether whatever is unread is on screen, or is about to be. */
+  get upToDate() {
+    return !state.dialog && this.viewport.watchingEnd && !this.viewport.missed;
   }
 
   close() {
     this.readers.stop();
     this.downloads.close();
-    if (this.#marking !== undefined) this.#markRead();
+    void this.sight.report();
   }
 
   /** Takes in whatever changed. A burst costs one request at a time, however many updates come. */
@@ -117,13 +126,13 @@ export class OpenConversation {
       } finally {
         this.away = document.hidden || this.#waiting.has("resume");
       }
-      this.#markMissed(this.seen, this.#leftAtBottom);
+      this.#markMissed(this.sight.newest, this.#leftAtBottom);
     });
   }
 
   /** The connection is back, and will bring whatever was sent during the outage. */
   async catchUp() {
-    const { seen } = this;
+    const seen = this.sight.newest;
     const { pinned } = this.viewport;
     this.#catchUps++;
     // If it fails, a banner or a panel says why.
@@ -141,6 +150,12 @@ export class OpenConversation {
   /** @param {number} index */
   jumpTo(index) {
     this.#enqueue(`jump ${index}`, () => this.#show(index, true));
+  }
+
+  /** @param {number} index */
+  showUnreadFrom(index) {
+    this.newAfter = index - 1;
+    this.#enqueue(`unread ${index}`, () => this.#show(index, false));
   }
 
   loadOlder() {
@@ -161,31 +176,31 @@ export class OpenConversation {
     });
   }
 
-  /** @param {number} index */
-  sawThrough(index) {
-    if (index <= this.seen) return;
-    this.seen = index;
-    this.#marking ??= setTimeout(() => this.#markRead(), MARK_MS);
-    redraw();
-  }
-
-  #markRead() {
-    clearTimeout(this.#marking);
-    this.#marking = undefined;
-    this.api.markRead(this.seen).catch(() => {});
-  }
-
   send() {
     if (isBlank(this.draft.writing)) return;
-    handOver(this.id, this.draft.take(), this.seen);
+    handOver(this.id, this.draft.take(), this.sight.testify());
     this.newAfter = Infinity;
     this.showNewest();
+  }
+
+  /** Starts from the message's current version, so that a withdrawn dose cannot come back. @param {number} index */
+  async correct(index) {
+    /** @param {number} at */
+    const find = async (at) =>
+      this.rows.find((row) => row.index === at) ?? (await this.api.page(at, at)).rows[0];
+    let row = await find(index);
+    if (row?.current) row = await find(row.current.index);
+    if (row) this.draft.correct(citationOf(row), row.text, row.urgent);
   }
 
   /** @param {number} index */
   acknowledge(index) {
     return attempt(() =>
-      this.api.send({ text: "", seen: this.seen, cites: { kind: "acknowledgement", index } }),
+      this.api.send({
+        text: "",
+        ...this.sight.testify(),
+        cites: { kind: "acknowledgement", index },
+      }),
     );
   }
 
@@ -209,11 +224,11 @@ export class OpenConversation {
   }
 
   async #start() {
-    const { head, unread } = this.summary;
-    if (unread > 0) this.newAfter = this.seen;
+    const { read, unread } = this.summary;
+    if (unread > 0) this.newAfter = read;
     if (this.#openAt !== undefined) return this.#show(this.#openAt, true);
     if (unread === 0) return this.#showNewest();
-    return this.#show(Math.max(this.seen + 1, head - CATCH_UP), false);
+    return this.#show(read + 1, false);
   }
 
   async #showNewest() {
@@ -265,6 +280,7 @@ export class OpenConversation {
   #hold(from, through, rows, detail) {
     Object.assign(this, { from, through, detail, trouble: "" });
     this.rows = rows.filter(({ index }) => index >= from && index <= through);
+    this.sight.keepOnly(from, through);
     this.downloads.keepOnly(from, through);
   }
 

@@ -26,7 +26,10 @@ export class Readers {
   /** The people other than its author who have read a message. @param {Row} row */
   of(row) {
     return this.all
-      .filter(({ person, index }) => index >= row.index && person.user !== row.sender.user)
+      .filter(({ person }) => person.user !== row.sender.user)
+      .filter(({ saw }) =>
+        saw.some(({ from, through }) => from <= row.index && row.index <= through),
+      )
       .map(({ person }) => person);
   }
 
@@ -40,8 +43,10 @@ export class Readers {
 
   #poll() {
     const { rows, detail } = this.#conversation;
-    const mine = rows.findLast((row) => row.kind === "message" && isMe(row.sender));
+    const mine = rows.filter(
+      (row) => row.kind === "message" && row.cites?.kind !== "acknowledgement" && isMe(row.sender),
+    );
     const others = (detail?.members.length ?? 0) - 1;
-    if (!document.hidden && mine && this.of(mine).length < others) void this.load();
+    if (!document.hidden && mine.some((row) => this.of(row).length < others)) void this.load();
   }
 }

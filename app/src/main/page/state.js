@@ -11,10 +11,9 @@ export const state = {
   /** The device's link to the relay. */
   online: false,
   whyOffline: "",
+  clockError: 0,
   /** @type {Map<string, Summary>} */
   conversations: new Map(),
-  /** When each conversation that is newer than the page was first listed. @type {Map<string, number>} */
-  listedAt: new Map(),
   /** @type {OpenConversation | undefined} */
   open: undefined,
   /** @type {Dialog | undefined} */
@@ -70,8 +69,11 @@ export async function attempt(action) {
 }
 
 /** The device's process learns a moment after the page what has been seen. @param {Summary} summary */
-export const unreadIn = ({ id, head, unread }) =>
-  state.open?.id === id && state.open.seen >= head ? 0 : unread;
+export const unreadIn = ({ id, unread }) =>
+  state.open?.id === id && state.open.upToDate ? 0 : unread;
+
+/** By the hospital's clock, which this device's may differ from. */
+export const now = () => Date.now() - state.clockError;
 
 /** @param {Person} person */
 export const isMe = (person) => person.user === state.me.user;

@@ -17,6 +17,27 @@ interface Excerpt {
   sender: Person;
   text: string;
   at: number;
+  /** Its one current version, if it has been corrected. */
+  current?: Excerpt;
+}
+
+/** Indexes of entries, both ends included. */
+interface Span {
+  from: number;
+  through: number;
+}
+
+/** What was on screen when a message was written. */
+interface Seen {
+  /** The newest entry that could have been. */
+  seen: number;
+  /** The rows that were, of which the device's process has not been told yet. */
+  saw: Span[];
+}
+
+interface Unanswered extends Excerpt {
+  acknowledged: number;
+  outstanding: Person[];
 }
 
 /** A conversation's line in the list. */
@@ -25,15 +46,26 @@ interface Summary {
   title: string;
   direct: boolean;
   head: number;
+  /** The entry before the first unread message. */
   read: number;
   unread: number;
+  /** Oldest first. */
+  unreadSpans: Span[];
+  /** How many entries were not examined for unread and urgent messages. */
+  unchecked: number;
+  /** The list's order. */
+  activeAt: number;
   last?: Excerpt;
   /** Others' urgent messages that I have not acknowledged. */
   toAcknowledge: Excerpt[];
-  /** My urgent messages that nobody has acknowledged. */
-  unanswered: Excerpt[];
+  /** My urgent messages that somebody has yet to acknowledge. */
+  unanswered: Unanswered[];
   pending: number;
   refused: number;
+  /** How many of the refused are urgent. */
+  urgentUnsent: number;
+  /** How many landed although they were cancelled or had expired. */
+  went: number;
   /** Tampering that the user has not yet said that they reported. */
   alarm: boolean;
   hindrance?: "frozen" | "withheld" | "closed" | "locked";
@@ -51,7 +83,9 @@ interface Standing {
 
 interface Outgoing {
   id: string;
-  state: "pending" | "stopping" | "refused";
+  state: "pending" | "stopping" | "refused" | "went";
+  /** Where it landed, if it went. */
+  index?: number;
   reason?: string;
   text: string;
   urgent: boolean;
@@ -82,7 +116,6 @@ interface Citation {
   index: number;
   /** Absent unless the device holds that entry, under the cited hash. */
   original?: Excerpt;
-  corrected: boolean;
 }
 
 interface Row {
@@ -97,8 +130,16 @@ interface Row {
   cites?: Citation;
   /** How many messages its author had not seen (0 if not known), and the last few of them. */
   crossed?: { count: number; latest: Excerpt[] };
-  corrections: Excerpt[];
+  /** Its one current version, if it has been corrected. */
+  current?: Excerpt;
   acknowledgements: Excerpt[];
+  outstanding: Person[];
+  /** Whether I have yet to acknowledge it. */
+  owed: boolean;
+  /** If its sender's clock disagrees with its arrival, which is then what `at` gives. */
+  timing?: { kind: "late" | "ahead"; writtenAt: number };
+  /** Why its sender did not expect it to land. */
+  stopped?: "cancelled" | "expired";
 }
 
 /** The rows among the entries `from` to `through`. Some entries, such as key changes, make none. */
@@ -111,19 +152,22 @@ interface Page {
 
 interface Reader {
   person: Person;
-  index: number;
+  saw: Span[];
 }
 
 interface Update {
   me: Person;
   online: boolean;
   whyOffline?: string;
+  /** How far this device's clock is ahead of the hospital's. */
+  clockError: number;
   conversations: Summary[];
 }
 
-interface NewMessage {
+interface NewMessage extends Seen {
+  /** The same id never posts twice. */
+  id?: string;
   text: string;
-  seen: number;
   urgent?: boolean;
   strict?: boolean;
   cites?: { kind: CitationKind; index: number };

@@ -1,13 +1,16 @@
 /** @import { OpenConversation } from "./open-conversation.js" */
-import { redraw } from "./state.js";
+/** @import { Glimpse } from "./sight.js" */
+import { redraw, state } from "./state.js";
 
 const BOTTOM_SLACK_PX = 24;
 /** Loading starts this far from an edge, so that scrolling seldom reaches it. */
 const PRELOAD_PX = 900;
 
-/** The timeline's scroll position: it stays put as rows come and go, and tells what was seen. */
+/** The timeline's scroll position: it stays put as rows come and go, and tells what is in sight. */
 export class Viewport {
   atBottom = true;
+  /** The conversation's unreadAbove, as last measured. @type {Span | undefined} */
+  missed;
   /** @type {HTMLElement | undefined} */
   #scroller;
   /** @type {{ row: HTMLElement, top: number } | undefined} */
@@ -21,9 +24,10 @@ export class Viewport {
   #drawnToEnd = false;
   #conversation;
   /** An on-screen keyboard or a rotation must not hide the newest message. */
-  #resizes = new ResizeObserver(
-    () => this.pinned && this.#scroller?.scrollTo(0, this.#scroller.scrollHeight),
-  );
+  #resizes = new ResizeObserver(() => {
+    if (this.pinned) this.#scroller?.scrollTo(0, this.#scroller.scrollHeight);
+    this.onScroll();
+  });
 
   /** @param {OpenConversation} conversation */
   constructor(conversation) {
@@ -40,11 +44,45 @@ export class Viewport {
   /** Whether the user is watching the end, so that what arrives scrolls into view. */
   get pinned() {
     this.#measure();
+    return this.watchingEnd;
+  }
+
+  /** As pinned, but as last measured. */
+  get watchingEnd() {
     return this.atBottom && !this.#conversation.holdsStill;
   }
 
   get firstVisible() {
     return indexOf(this.#firstVisibleRow());
+  }
+
+  /** Whether the first visible row begins above the screen. */
+  get firstIsCut() {
+    const row = this.#firstVisibleRow();
+    const top = this.#scroller?.getBoundingClientRect().top ?? 0;
+    return row !== undefined && wordsOf(row).top < top - 1;
+  }
+
+  /** What is in sight of each row, by its index. Whatever floats over the timeline hides its height of it. */
+  glimpses() {
+    /** @type {Map<number, Glimpse>} */
+    const glimpses = new Map();
+    const frame = this.#scroller?.parentElement;
+    if (!frame || this.#conversation.away || state.dialog) return glimpses;
+    const top =
+      frame.querySelector(".missed")?.getBoundingClientRect().bottom ??
+      frame.getBoundingClientRect().top;
+    const bottom =
+      frame.querySelector(".to-newest")?.getBoundingClientRect().top ??
+      frame.getBoundingClientRect().bottom;
+    for (const row of this.#rows.slice(this.#countRows((box) => box.bottom <= top))) {
+      const box = wordsOf(row);
+      if (box.top >= bottom) break;
+      const start = Math.max(0, top - box.top);
+      const end = Math.min(box.height, bottom - box.top);
+      if (start < end) glimpses.set(indexOf(row), { start, end, height: box.height });
+    }
+    return glimpses;
   }
 
   aimAtBottom() {
@@ -93,7 +131,10 @@ export class Viewport {
       if (scrollTop < PRELOAD_PX && conversation.from > 0) conversation.loadOlder();
       else if (below < PRELOAD_PX && !conversation.following) conversation.loadNewer();
     }
-    this.#reportSeen();
+    const missed = conversation.unreadAbove;
+    if ((missed === undefined) !== (this.missed === undefined)) redraw();
+    this.missed = missed;
+    conversation.sight.look();
   };
 
   /**
@@ -112,20 +153,11 @@ export class Viewport {
     this.#scrollTop = scrollTop;
   }
 
-  #reportSeen() {
-    const conversation = this.#conversation;
-    const last = this.atBottom ? conversation.through : indexOf(this.#lastVisibleRow());
-    // A message that still waits for its key has not been read, though its place is on screen.
-    const locked = conversation.rows.find(
-      (row) => row.kind === "locked" && row.index > conversation.seen,
-    );
-    conversation.sawThrough(locked ? Math.min(last, locked.index - 1) : last);
-  }
-
   /** @param {number} index @param {boolean} highlight */
   #reveal(index, highlight) {
     const row = this.#rows.find((each) => indexOf(each) >= index) ?? this.#rows.at(-1);
-    row?.scrollIntoView({ block: "center" });
+    const fits = (row?.offsetHeight ?? 0) < (this.#scroller?.clientHeight ?? 0) / 2;
+    row?.scrollIntoView({ block: highlight && fits ? "center" : "start" });
     if (!highlight) return;
     row?.focus({ preventScroll: true });
     row?.animate([{ backgroundColor: "#f5b80055" }, {}], 1800);
@@ -166,6 +198,9 @@ export class Viewport {
 
 /** @param {HTMLElement | undefined} row */
 const indexOf = (row) => Number(row?.dataset.index ?? -1);
+
+/** Without the sender's name and the notes around them. @param {HTMLElement} row */
+const wordsOf = (row) => (row.querySelector(".bubble") ?? row).getBoundingClientRect();
 
 /** @param {Element} element @returns {element is HTMLElement} */
 const isRow = (element) => element.hasAttribute("data-index");

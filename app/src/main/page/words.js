@@ -1,6 +1,6 @@
 // Numbers, times and names as people say them.
 
-import { isMe } from "./state.js";
+import { isMe, now } from "./state.js";
 
 const DAY_MS = 86_400_000;
 const clock = new Intl.DateTimeFormat("en-GB", { hour: "2-digit", minute: "2-digit" });
@@ -15,12 +15,25 @@ export const time = (at) => clock.format(at);
 export const sameDay = (a, b) => new Date(a).toDateString() === new Date(b).toDateString();
 
 /** @param {number} at */
-export const timeOrDate = (at) => (sameDay(at, Date.now()) ? time(at) : shortDate.format(at));
+export const timeOrDate = (at) => (sameDay(at, now()) ? time(at) : shortDate.format(at));
+
+/** The time, with the date unless it is today. @param {number} at */
+export const moment = (at) =>
+  sameDay(at, now()) ? time(at) : `${shortDate.format(at)} ${time(at)}`;
+
+/** @param {number} ms */
+export function duration(ms) {
+  const minutes = Math.round(ms / 60_000);
+  if (minutes < 120) return counted(minutes, "minute");
+  return ms < 2 * DAY_MS
+    ? counted(Math.round(minutes / 60), "hour")
+    : counted(Math.round(ms / DAY_MS), "day");
+}
 
 /** @param {number} at */
 export function day(at) {
-  if (sameDay(at, Date.now())) return "Today";
-  return sameDay(at, Date.now() - DAY_MS) ? "Yesterday" : longDate.format(at);
+  if (sameDay(at, now())) return "Today";
+  return sameDay(at, now() - DAY_MS) ? "Yesterday" : longDate.format(at);
 }
 
 /** @param {number} count @param {string} noun */

@@ -27,12 +27,22 @@ export function messageInfo(open, index) {
           ${
             row.at > 0
               ? html`<dt>Written</dt>
-                  <dd>${day(row.at)} at ${time(row.at)}, by the sender's clock</dd>`
+                  <dd>${dated(row.timing?.writtenAt ?? row.at)}, by the sender's clock</dd>
+                  ${
+                    row.timing
+                      ? html`<dt>Arrived</dt>
+                          <dd>${dated(row.at)}</dd>`
+                      : nothing
+                  }`
               : nothing
           }
           <dt>Fingerprint</dt>
           <dd class="code">${row.hash}</dd>
         </dl>
+        ${section(
+          "Yet to acknowledge it",
+          row.outstanding.map((person) => personLine(person)),
+        )}
         ${section("Acknowledged by", signed)}
         ${section(
           "Read by",
@@ -46,6 +56,9 @@ export function messageInfo(open, index) {
     },
   });
 }
+
+/** @param {number} at */
+const dated = (at) => `${day(at)} at ${time(at)}`;
 
 /** @param {string} heading @param {unknown[]} lines */
 const section = (heading, lines) =>

@@ -1,34 +1,38 @@
 // What must be seen whichever conversation is open. Red is kept for tampering alone: an outage is
 // grey and urgency is orange, so that neither can be taken for it.
 
-import { unsentIn } from "../handoff.js";
+import { hasUrgentUnsent, unsentIn } from "../handoff.js";
 import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
 import { overdue, settleByPhone } from "../notifications.js";
 import { state } from "../state.js";
-import { nameOf, time } from "../words.js";
+import { duration, moment, nameOf, names } from "../words.js";
 import { icon } from "./parts.js";
 
 /** @import { IconName } from "./parts.js" */
 
 export function banners() {
   const all = [...state.conversations.values()];
-  const alarmed = all.filter((summary) => summary.alarm && summary.id !== state.open?.id);
-  const lacking = all.filter(
-    ({ id, hindrance }) => hindrance === "withheld" && id !== state.open?.id,
-  );
+  const elsewhere = all.filter(({ id }) => id !== state.open?.id);
   const writable = all.filter(({ hindrance }) => hindrance !== "frozen" && hindrance !== "closed");
-  const asking = writable.filter((summary) => summary.toAcknowledge.length > 0);
-  const ignored = writable.filter((summary) => overdue(summary).length > 0);
-  const stuck = all.filter((summary) => unsentIn(summary) > 0 && summary.id !== state.open?.id);
+  const ignored = writable.flatMap((summary) =>
+    overdue(summary).map((message) => ({ summary, message })),
+  );
+  const stuck = elsewhere
+    .filter((summary) => unsentIn(summary) > 0)
+    .sort((a, b) => Number(hasUrgentUnsent(b)) - Number(hasUrgentUnsent(a)));
+  const alarmed = elsewhere.filter((summary) => summary.alarm);
+  const escaped = elsewhere.filter((summary) => summary.went > 0);
+  const lacking = elsewhere.filter(({ hindrance }) => hindrance === "withheld");
   return html`<div class="banners">
-    ${first(alarmed, alarm)}${first(asking, urgent)}${first(ignored, silence)}${first(stuck, unsent)}${first(lacking, withheld)}${outage()}
+    ${first(alarmed, alarm)} ${urgent(writable)} ${first(ignored, silence)} ${first(stuck, unsent)}
+    ${first(escaped, went)} ${first(lacking, withheld)} ${outage()} ${wrongClock()}
   </div>`;
 }
 
-/** @param {Summary[]} summaries @param {(summary: Summary, more: string) => unknown} view */
-function first([summary, ...rest], view) {
-  return summary ? view(summary, rest.length > 0 ? ` (and ${rest.length} more)` : "") : nothing;
+/** @template T @param {T[]} items @param {(item: T, more: string) => unknown} view */
+function first([item, ...rest], view) {
+  return item ? view(item, rest.length > 0 ? ` (and ${rest.length} more)` : "") : nothing;
 }
 
 /** @param {string} tone @param {IconName} symbol @param {unknown} words @param {() => void} [show] */
@@ -44,36 +48,65 @@ const alarm = ({ id, title }, more) =>
     go(id),
   );
 
-/** @param {Summary} summary @param {string} more */
-function urgent({ id, title, direct, toAcknowledge: [message] }, more) {
-  if (!message) return nothing;
-  const where = direct ? nothing : html` in <bdi>${title}</bdi>`;
-  const words = html`<b>Urgent</b> from ${nameOf(message.sender)}${where}${more}. Please
-    acknowledge.`;
-  return banner("urgent", "urgent", words, () => go(id, message.index));
+/** Names the newest, so that each one changes the banner, and leads to the oldest. @param {Summary[]} summaries */
+function urgent(summaries) {
+  const owed = summaries
+    .flatMap((summary) => summary.toAcknowledge.map((message) => ({ summary, message })))
+    .sort((a, b) => a.message.at - b.message.at);
+  const [oldest, newest] = [owed[0], owed.at(-1)];
+  if (!oldest || !newest) return nothing;
+  const { title, direct } = newest.summary;
+  const source = html`from
+  ${nameOf(newest.message.sender)}${direct ? nothing : html` in <bdi>${title}</bdi>`}`;
+  const words =
+    owed.length === 1
+      ? html`<b>Urgent</b> ${source}. Please acknowledge.`
+      : html`<b>${owed.length} urgent messages</b>, the newest ${source}. Please acknowledge each.`;
+  return banner("urgent", "urgent", words, () => go(oldest.summary.id, oldest.message.index));
 }
 
-/** @param {Summary} summary @param {string} more */
-function silence(summary, more) {
-  const { id, title } = summary;
-  const [message] = overdue(summary);
-  if (!message) return nothing;
-  const words = html`<b>Nobody has acknowledged</b> your urgent message of ${time(message.at)} to
-    <bdi>${title}</bdi>${more}. Phone or page them.
+/** @param {{ summary: Summary, message: Unanswered }} late @param {string} more */
+function silence({ summary, message }, more) {
+  const { acknowledged, outstanding } = message;
+  const who =
+    acknowledged === 0
+      ? "Nobody has"
+      : `Only ${acknowledged} of ${acknowledged + outstanding.length}`;
+  const words = html`<b>${who} acknowledged</b> your urgent message of ${moment(message.at)} to
+    <bdi>${summary.title}</bdi>${more}. Phone or page ${names(outstanding) || "them"}.
     <button class="link" @click=${() => settleByPhone(summary, message)}>
       I have reached them
     </button>`;
-  return banner("urgent", "clock", words, () => go(id, message.index));
+  return banner("urgent", "clock", words, () => go(summary.id, message.index));
 }
 
 /** @param {Summary} summary @param {string} more */
-const unsent = ({ id, title }, more) =>
+function unsent(summary, more) {
+  const urgent = hasUrgentUnsent(summary);
+  const words = html`<b>Your ${urgent ? "urgent " : ""}message was not sent</b> in
+    <bdi>${summary.title}</bdi>${more}`;
+  return banner(urgent ? "urgent" : "caution", "info", words, () => go(summary.id));
+}
+
+/** @param {Summary} summary @param {string} more */
+const went = ({ id, title }, more) =>
   banner(
-    "caution",
+    "urgent",
     "info",
-    html`<b>Your message was not sent</b> in <bdi>${title}</bdi>${more}`,
+    html`<b>A message that was being stopped was sent after all</b> in <bdi>${title}</bdi>${more}`,
     () => go(id),
   );
+
+function wrongClock() {
+  const { clockError } = state;
+  if (clockError === 0) return nothing;
+  const words = html`<b
+      >This device's clock is ${duration(Math.abs(clockError))}
+      ${clockError > 0 ? "fast" : "slow"}.</b
+    >
+    Set it right, or tell IT.`;
+  return banner("caution", "clock", words);
+}
 
 /** @param {Summary} summary @param {string} more */
 const withheld = ({ id, title }, more) =>

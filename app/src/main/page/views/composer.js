@@ -7,7 +7,7 @@ import { html, live, nothing, ref, repeat } from "../lit.js";
 import { nameOf } from "../words.js";
 import { fileLabel } from "./attachment.js";
 import { icon, iconButton, inputOf, submitting } from "./parts.js";
-import { directed } from "./text.js";
+import { quoted } from "./quotation.js";
 
 /** @param {OpenConversation} open */
 export function composer(open) {
@@ -33,7 +33,7 @@ export function composer(open) {
       @submit=${submitting(() => open.send())}
     >
       <div class="extras">
-        ${writing.cites ? citing(draft, writing.cites) : nothing}
+        ${writing.cites ? citing(open, writing.cites) : nothing}
         ${repeat(
           writing.files,
           (file) => file,
@@ -95,14 +95,14 @@ function toggle(draft, option, symbol, label, hint) {
   </button>`;
 }
 
-/** @param {Draft} draft @param {Cited} cites */
-const citing = (draft, { kind, index, sender, text }) => html`
+/** @param {OpenConversation} open @param {Cited} cites */
+const citing = ({ draft, rows }, { kind, index, sender, text, current }) => html`
   <div class="extra">
     <p class="quote">
       <b
         >${kind === "correction" ? `Correcting #${index}. The original stays visible.` : `Replying to ${nameOf(sender)}`}</b
       >
-      <span class="quoted">${directed(text)}</span>
+      ${quoted({ text, current: rows.find((row) => row.index === index)?.current ?? current })}
     </p>
     ${iconButton("close", `Cancel the ${kind}`, () => draft.stopCiting())}
   </div>

@@ -1,11 +1,13 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { messageInfo } from "../dialogs/message-info.js";
+import { citationOf } from "../draft.js";
 import { focusComposer } from "../keyboard.js";
 import { html, nothing } from "../lit.js";
-import { isMe } from "../state.js";
-import { counted, nameOf, names, time } from "../words.js";
+import { attempt, isMe } from "../state.js";
+import { counted, moment, nameOf, names, time } from "../words.js";
 import { attachment } from "./attachment.js";
 import { fullName, icon, iconButton, personAvatar } from "./parts.js";
+import { quotation, quoted } from "./quotation.js";
 import { directed, linked } from "./text.js";
 
 /** @typedef {{ continues: boolean, crossedAlike: boolean, disputed: boolean, acknowledging: boolean }} Look */
@@ -25,7 +27,7 @@ export function message(open, row, look) {
     urgent: row.urgent,
     continues: look.continues,
     disputed: look.disputed,
-    corrected: row.corrections.length > 0,
+    corrected: row.current !== undefined,
   };
   const classes = Object.entries(marks).flatMap(([name, on]) => (on ? name : []));
   return html`
@@ -40,7 +42,7 @@ export function message(open, row, look) {
           ${row.urgent ? acknowledgements(open, row, look) : nothing} ${footer(open, row, look)}
           ${actions(open, row)}
         </div>
-        ${row.crossed ? crossed(open, row.sender, row.crossed, look) : nothing}
+        ${untimely(row)} ${row.crossed ? crossed(open, row.sender, row.crossed, look) : nothing}
       </div>
     </article>
   `;
@@ -53,34 +55,46 @@ export const urgentLabel = () => html`<p class="label urgent">${icon("urgent")} 
 
 /** @param {OpenConversation} open @param {Row} row */
 function contents(open, row) {
-  const correction = row.corrections.at(-1);
+  const { current } = row;
   return html`
     ${row.urgent ? urgentLabel() : nothing} ${row.cites ? citation(open, row.cites) : nothing}
     ${row.file ? attachment(open, row.index, row.file) : nothing} ${words(row.text)}
-    ${correction ? quote(open, correction, `Corrected in #${correction.index} to`) : nothing}
+    ${current ? quotation(open, current.index, `Corrected in #${current.index} to`, quoted(current)) : nothing}
   `;
 }
 
 /** @param {OpenConversation} open @param {Citation} cites */
-function citation(open, { kind, index, original, corrected }) {
+function citation(open, { kind, index, original }) {
   const verb = kind === "correction" ? "Corrects" : "Replying to";
-  if (!original)
-    return quote(
+  if (!original) {
+    const excuse = quoted({ text: "The original could not be checked on this device" });
+    return quotation(open, index, `${verb} #${index}`, excuse);
+  }
+  if (kind === "reply")
+    return quotation(
       open,
-      { index, text: "The original could not be checked on this device" },
-      `${verb} #${index}`,
+      index,
+      `${verb} ${nameOf(original.sender)} · #${index}`,
+      quoted(original),
     );
-  if (kind === "correction") return quote(open, original, `${verb} #${index}`, true);
-  const heading = `${verb} ${nameOf(original.sender)} · #${index}`;
-  return quote(open, original, corrected ? `${heading}, since corrected` : heading, corrected);
+  const withdrawn = html`<s class="quoted">${directed(original.text)}</s>`;
+  return quotation(open, original.index, `${verb} #${original.index}`, withdrawn);
 }
 
-/** @param {OpenConversation} open @param {{ index: number, text: string }} cited @param {string} heading */
-const quote = (open, { index, text }, heading, struck = false) =>
-  html`<button class="quote" tabindex="-1" @click=${() => open.jumpTo(index)}>
-    <b>${heading}</b
-    ><span class="quoted">${struck ? html`<s>${directed(text)}</s>` : directed(text)}</span>
-  </button>`;
+/** @param {Row} row */
+function untimely({ timing, stopped }) {
+  const notes = [
+    stopped === "cancelled" && "Its sender cancelled this, but too late. Check that it applies.",
+    stopped === "expired" && "This went after its time had run out. Check that it applies.",
+    timing?.kind === "late" &&
+      `Arrived late, or its sender's clock is wrong: written ${moment(timing.writtenAt)} by that clock.`,
+    timing?.kind === "ahead" && `Its sender's clock is wrong: it said ${moment(timing.writtenAt)}.`,
+  ].filter(Boolean);
+  if (notes.length === 0) return nothing;
+  return html`<div class="untimely" role="note">
+    ${notes.map((note) => html`<p>${icon("clock")}${note}</p>`)}
+  </div>`;
+}
 
 /** @param {OpenConversation} open @param {Person} sender @param {NonNullable<Row["crossed"]>} crossing @param {Look} look */
 function crossed(open, sender, { count, latest }, { crossedAlike }) {
@@ -101,7 +115,7 @@ function crossed(open, sender, { count, latest }, { crossedAlike }) {
       <p>
         ${icon("crossed")}<b>${isMe(sender) ? "You" : nameOf(sender)} wrote this before seeing:</b>
       </p>
-      ${latest.map((each) => quote(open, each, `${isMe(each.sender) ? "You" : nameOf(each.sender)} · #${each.index}`))}
+      ${latest.map((each) => quotation(open, each.index, `${isMe(each.sender) ? "You" : nameOf(each.sender)} · #${each.index}`, quoted(each)))}
       ${unlisted > 0 ? html`<p>and ${counted(unlisted, "earlier message")}</p>` : nothing}
     </div>
   `;
@@ -109,8 +123,7 @@ function crossed(open, sender, { count, latest }, { crossedAlike }) {
 
 /** @param {OpenConversation} open @param {Row} row @param {Look} look */
 function acknowledgements(open, row, { acknowledging }) {
-  const signers = row.acknowledgements.map(({ sender }) => sender);
-  const canSign = open.canWrite && !isMe(row.sender) && !signers.some(isMe);
+  const canSign = open.canWrite && row.owed;
   return html`
     <div class="acknowledgements">
       ${
@@ -125,13 +138,27 @@ function acknowledgements(open, row, { acknowledging }) {
             </button>`
           : nothing
       }
-      ${
-        signers.length > 0
-          ? html`<span class="signed">${icon("check")} Acknowledged by ${names(signers)}</span>`
-          : html`<span>Nobody has acknowledged this yet</span>`
-      }
+      ${tally(row)}
     </div>
   `;
+}
+
+/** Green only when nobody is left to wait for. @param {Row} row */
+function tally({ acknowledgements, outstanding, current }) {
+  const signers = names(acknowledgements.map(({ sender }) => sender));
+  const signed = acknowledgements.length;
+  if (current)
+    return signed > 0
+      ? html`<span>Acknowledged by ${signers}, before it was corrected</span>`
+      : nothing;
+  if (signed > 0 && outstanding.length === 0)
+    return html`<span class="signed">${icon("check")} Acknowledged by ${signers}</span>`;
+  return html`<span>
+    <b
+      >${signed > 0 ? `${signed} of ${signed + outstanding.length} acknowledged.` : "Nobody has acknowledged this yet."}</b
+    >
+    ${outstanding.length > 0 ? `Waiting for ${names(outstanding)}.` : nothing}
+  </span>`;
 }
 
 /** @param {OpenConversation} open @param {Row} row @param {Look} look */
@@ -150,18 +177,14 @@ function footer(open, row, { disputed }) {
 
 /** @param {OpenConversation} open @param {Row} row */
 function actions(open, row) {
-  const original = {
-    index: row.index,
-    sender: row.sender,
-    text: row.text || (row.file?.name ?? ""),
-  };
   const reply = () => {
-    open.draft.replyTo(original);
+    open.draft.replyTo(citationOf(row));
     focusComposer();
   };
   const correct = () => {
-    open.draft.correct(original, row.text, row.urgent);
+    // At once, since a phone raises its keyboard only in answer to a touch.
     focusComposer();
+    void attempt(() => open.correct(row.index));
   };
   const citable = open.canWrite && row.kind === "message";
   return html`

@@ -5,11 +5,14 @@
 /** @import { Handoff } from "../handoff.js" */
 import { isBlank } from "../draft.js";
 import { handoffsIn } from "../handoff.js";
+import { focusComposer } from "../keyboard.js";
 import { html, nothing, repeat } from "../lit.js";
 import { attempt, state } from "../state.js";
 import { fileLabel } from "./attachment.js";
 import { urgentLabel, words } from "./message.js";
 import { icon } from "./parts.js";
+
+const VIEWS = { pending, stopping, refused, went };
 
 /** Keyed, so that a button never comes to stand for another message. @param {OpenConversation} open */
 export function outbox(open) {
@@ -24,7 +27,7 @@ export function outbox(open) {
       ${repeat(
         outgoing,
         ({ id }) => id,
-        (send) => (send.state === "refused" ? refused(open, send) : pending(open, send)),
+        (send) => VIEWS[send.state](open, send),
       )}
       ${repeat(
         handoffs,
@@ -53,14 +56,34 @@ const unsaved = (look, { text, urgent, file, acknowledges }, status) => html`
   </article>
 `;
 
+/** @param {OpenConversation} _ @param {Outgoing} send */
+function stopping(_, send) {
+  return unsaved(
+    "pending",
+    send,
+    html`${icon("clock")} Stopping. It may still turn out to have been sent.`,
+  );
+}
+
+/** @param {OpenConversation} open @param {Outgoing} send */
+function went(open, send) {
+  const { id, index = 0, reason } = send;
+  const correct = async () => {
+    focusComposer();
+    await open.correct(index);
+    await open.api.discard(id);
+  };
+  return unsaved(
+    "refused",
+    send,
+    html`<span role="alert"><b>This was sent after all, as #${index}.</b> ${reason}</span>
+      ${open.canWrite && send.acknowledges === undefined ? choice("Correct it", correct) : nothing}
+      ${choice("Let it stand", () => open.api.discard(id))}`,
+  );
+}
+
 /** @param {OpenConversation} open @param {Outgoing} send */
 function pending(open, send) {
-  if (send.state === "stopping")
-    return unsaved(
-      "pending",
-      send,
-      html`${icon("clock")} Stopping. It may still turn out to have been sent.`,
-    );
   return unsaved(
     "pending",
     send,
@@ -81,7 +104,7 @@ function progress(waitingFor) {
 /** @param {OpenConversation} open @param {Outgoing} send */
 function refused(open, send) {
   const again = open.canWrite
-    ? choice("Send again", () => open.api.resend(send.id, open.seen))
+    ? choice("Send again", () => open.api.resend(send.id, open.sight.testify()))
     : nothing;
   return unsaved(
     "refused",
@@ -114,7 +137,7 @@ function failed(open, handoff) {
     "refused",
     contentsOf(handoff),
     html`<span role="alert">${verdict}</span>
-      ${open.canWrite ? choice("Send again", () => handoff.start(open.seen)) : nothing}
+      ${open.canWrite ? choice("Send again", () => handoff.start(open.sight.testify())) : nothing}
       ${editable ? choice("Edit", () => handoff.edit()) : nothing}
       ${choice("Discard", () => handoff.drop())}`,
   );

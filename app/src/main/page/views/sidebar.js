@@ -8,6 +8,7 @@ import { askToNotify, canAskToNotify } from "../notifications.js";
 import { attempt, isMe, redraw, state, unreadIn } from "../state.js";
 import { timeOrDate } from "../words.js";
 import { conversationAvatar, fullName, icon, iconButton, personAvatar } from "./parts.js";
+import { quoted } from "./quotation.js";
 import { search, searchBox, searchResults } from "./search.js";
 import { directed } from "./text.js";
 
@@ -28,7 +29,7 @@ export function sidebar() {
   const wanted = search.text.trim().toLowerCase();
   const listed = [...state.conversations.values()]
     .filter(({ title }) => title.toLowerCase().includes(wanted))
-    .sort((a, b) => Number(b.alarm) - Number(a.alarm) || activeAt(b) - activeAt(a));
+    .sort((a, b) => Number(b.alarm) - Number(a.alarm) || b.activeAt - a.activeAt);
   const today = new Date().toDateString();
   return html`
     <nav class="sidebar" aria-label="Conversations">
@@ -65,9 +66,6 @@ export function sidebar() {
     </nav>
   `;
 }
-
-/** A conversation that has just begun comes first, though it has no message yet. @param {Summary} summary */
-const activeAt = ({ id, last }) => last?.at || (state.listedAt.get(id) ?? 0);
 
 /** @param {Event} event */
 function drawWhatIsNear(event) {
@@ -113,7 +111,7 @@ const line = (summary, { open, tabStop, unread, unsent, draft }) => html`
 
 /** @param {Summary} summary @param {number} unsent @param {string | undefined} draft */
 function preview(
-  { alarm, hindrance, pending, toAcknowledge: [urgent], last, direct },
+  { alarm, hindrance, pending, went, toAcknowledge: [urgent], last, direct },
   unsent,
   draft,
 ) {
@@ -131,6 +129,7 @@ function preview(
       >${icon("urgent")} <bdi>${directed(urgent.text)}</bdi></span
     >`;
   if (unsent > 0) return html`<span class="preview urgent">${icon("info")} Not sent</span>`;
+  if (went > 0) return html`<span class="preview urgent">${icon("info")} Sent after all</span>`;
   if (pending > 0) return html`<span class="preview">${icon("clock")} Sending…</span>`;
   if (draft)
     return html`<span class="preview"
@@ -138,7 +137,7 @@ function preview(
     >`;
   if (!last) return html`<span class="preview">No messages yet</span>`;
   const author = isMe(last.sender) ? "You: " : direct ? "" : html`<bdi>${last.sender.name}</bdi>: `;
-  return html`<span class="preview">${author}<bdi>${directed(last.text)}</bdi></span>`;
+  return html`<span class="preview">${author}<bdi>${quoted(last)}</bdi></span>`;
 }
 
 const offerToNotify = () => html`

@@ -6,15 +6,15 @@ import { compare } from "../dialogs/compare.js";
 import { download } from "../download.js";
 import { html, nothing } from "../lit.js";
 import { go, goWhenListed } from "../navigation.js";
-import { attempt } from "../state.js";
-import { names, sameDay, timeOrDate } from "../words.js";
+import { attempt, now } from "../state.js";
+import { counted, names, sameDay, timeOrDate } from "../words.js";
 import { icon } from "./parts.js";
 
 /** @param {Standing} standing @returns {{ symbol: IconName, words: string }} */
 function headline({ state, index, at, colleagues }) {
   switch (state) {
     case "confirmed": {
-      const when = `${sameDay(at, Date.now()) ? "at" : "on"} ${timeOrDate(at)}`;
+      const when = `${sameDay(at, now()) ? "at" : "on"} ${timeOrDate(at)}`;
       return {
         symbol: "shieldCheck",
         words: `Checked ${when} with ${names(colleagues)}`,
@@ -52,6 +52,7 @@ export function standingPanel(open, { standing, waitingFor }) {
     ${standing.state === "broken" ? broken(open, standing.index) : nothing}
     ${standing.state === "withheld" ? withheld(standing.index) : nothing}
     ${waitingFor.includes("SUCCESSOR") ? closedByRelay(open) : nothing}
+    ${open.summary.unchecked > 0 ? unchecked(open.summary.unchecked) : nothing}
     ${waitingFor.includes("KEY") ? keys() : nothing}
     ${waitingFor.includes("CONFIRMATION") ? unconfirmedJoin(open) : nothing}
     ${waitingFor.includes("REVOCATION_LIST") ? staleRevocations() : nothing}
@@ -126,6 +127,17 @@ const withheld = (index) => html`
       </p>
     </div>
   </div>
+`;
+
+/** @param {number} count */
+const unchecked = (count) => html`
+  <p class="panel calm" role="status">
+    ${icon("info")}
+    <span
+      >About ${counted(count, "older message")} came while this device was away, and
+      ${count === 1 ? "has" : "have"} not been checked for anything unread or urgent.</span
+    >
+  </p>
 `;
 
 const keys = () => html`

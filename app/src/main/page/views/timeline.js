@@ -1,7 +1,7 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { offerTabStops } from "../keyboard.js";
 import { guard, html, nothing, ref, repeat } from "../lit.js";
-import { isMe } from "../state.js";
+import { attempt, isMe } from "../state.js";
 import { day, sameDay } from "../words.js";
 import { message } from "./message.js";
 import { icon } from "./parts.js";
@@ -16,7 +16,7 @@ export function timeline(open) {
   const agreedAtMost = detail?.standing.state === "forked" ? detail.standing.index : Infinity;
   const acknowledging =
     detail?.outgoing.flatMap((send) =>
-      send.state === "refused" ? [] : (send.acknowledges ?? []),
+      send.state === "refused" || send.state === "went" ? [] : (send.acknowledges ?? []),
     ) ?? [];
   const firstNew =
     open.from <= open.newAfter + 1 &&
@@ -62,6 +62,7 @@ export function timeline(open) {
         )}
         ${open.following && agreedAtMost !== Infinity && (rows.at(-1)?.index ?? 0) <= agreedAtMost ? agreedMark() : nothing}
       </div>
+      ${viewport.missed ? missed(open) : nothing}
       ${open.slow ? html`<p class="trouble" role="status">Loading messages…</p>` : open.trouble ? trouble(open) : nothing}
       ${
         viewport.atBottom
@@ -97,6 +98,22 @@ const entry = (open, row, look) =>
   row.kind === "notice"
     ? html`<p class="notice" data-index=${row.index} tabindex="-1">${row.text}</p>`
     : message(open, row, look);
+
+/** @param {OpenConversation} open */
+function missed(open) {
+  const show = () => open.viewport.missed && open.showUnreadFrom(open.viewport.missed.from);
+  const skip = async () => open.viewport.missed && open.api.skip(open.viewport.missed.through);
+  return html`<p class="missed" role="status">
+    <button class="link" @click=${show}>${icon("send")} Unread messages above</button>
+    <button
+      class="link"
+      title="Stop counting them as unread. Nobody is told that you read them."
+      @click=${() => attempt(skip)}
+    >
+      Skip them
+    </button>
+  </p>`;
+}
 
 /** @param {OpenConversation} open */
 const trouble = (open) => html`

@@ -73,7 +73,7 @@ class ChatTest extends BrowserTest {
     priya.press("Acknowledge");
     assertThat(priya.find(".banner")).hasCount(0);
     assertThat(tomas.message("potassium"))
-        .containsText(Pattern.compile("Acknowledged by .Priya Raman"));
+        .containsText(Pattern.compile("1 of 2 acknowledged.\\s+Waiting for you"));
     priya.send("Held. Repeat ECG on its way.");
     assertThat(priya.message("Held.")).containsText("Read by");
     priya.message("potassium").hover();
@@ -253,9 +253,8 @@ class ChatTest extends BrowserTest {
     Clinician user = enrol("Ines Duarte");
     ConversationId ward = user.found("Recovery");
     long first = user.say(ward, "See https://wiki.example/bed-4");
-    var original = user.device().conversation(ward).from(first, 1).join().getFirst();
     for (int i = 0; i < 5; i++) {
-      user.say(ward, Content.of("Noted").citing(Citation.of(Citation.Kind.REPLY, original)));
+      user.say(ward, Content.of("Noted").citing(user.cite(ward, Citation.Kind.REPLY, first)));
     }
     Tab ines = browse(user).open("Recovery");
     assertThat(ines.find(".quote")).hasCount(5);

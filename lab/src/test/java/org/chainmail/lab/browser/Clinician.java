@@ -1,5 +1,6 @@
 package org.chainmail.lab.browser;
 
+import org.chainmail.client.content.Citation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -60,6 +61,20 @@ final class Clinician implements AutoCloseable {
 
   long say(ConversationId id, String text) {
     return say(id, Content.of(text));
+  }
+
+  long correct(ConversationId id, long index, String text) {
+    return say(id, Content.of(text).citing(cite(id, Citation.Kind.CORRECTION, index)));
+  }
+
+  void acknowledge(ConversationId id, long index) {
+    say(id, Content.of("").citing(cite(id, Citation.Kind.ACKNOWLEDGEMENT, index)));
+  }
+
+  Citation cite(ConversationId id, Citation.Kind kind, long index) {
+    Conversation conversation = device.conversation(id);
+    conversation.catchUp().join();
+    return Citation.of(kind, conversation.from(index, 1).join().getFirst());
   }
 
   /** Numbered from 1 and ended by a full stop, as fast as they will go. */

@@ -132,6 +132,30 @@ class MishapsTest extends LyingRelayTest {
     priya.screenshot("stale-revocations");
   }
 
+  @Test
+  void aMessageThatGoesDespiteCancelAsTheNetworkDropsIsReportedAndCanBeCorrected() {
+    Tab priya = browse(nurse).open("Ward 7");
+    hospital.relay().tamper(nurse.device().user(), _ -> Lies.SILENCE);
+    priya.send("Give 50 mg");
+    Tab tomas = browse(doctor).open("Ward 7");
+    assertThat(tomas.saved("Give 50 mg")).isVisible();
+    nurse.goOffline();
+
+    priya.press("Cancel");
+    assertThat(priya.message("Give 50 mg")).containsText("Stopping");
+    hospital.relay().tamper(nurse.device().user(), frame -> frame);
+    nurse.comeBack();
+
+    assertThat(priya.find(".unsaved")).containsText("This was sent after all, as #3");
+    priya.screenshot("went-anyway");
+    priya.press("Correct it");
+    assertThat(priya.composer()).hasValue("Give 50 mg");
+    priya.send("Give 5 mg");
+    assertThat(tomas.saved("Give 50 mg")).containsText("Corrected in #4");
+    assertThat(priya.find(".unsaved")).hasCount(0);
+    tomas.screenshot("went-anyway-reader");
+  }
+
   private RelayFrame closingTheWardsSlot(RelayFrame frame) {
     return frame.hasWelcome()
         ? frame.toBuilder()

@@ -1,5 +1,6 @@
 package org.chainmail.lab.browser;
 
+import com.microsoft.playwright.Page;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,7 +65,7 @@ class OutboxTest extends WardTest {
     tab.send("Bed 2: new ST elevation");
     tab.open("Stores");
 
-    assertThat(tab.find(".banner.caution")).containsText("Your message was not sent in Triage");
+    assertThat(tab.find(".banner.urgent")).containsText("Your urgent message was not sent in Triage");
     assertThat(tab.line("Triage")).containsText("Not sent");
     tab.screenshot("upload-failed-elsewhere");
     nadia.comeBack();
@@ -72,6 +73,29 @@ class OutboxTest extends WardTest {
     tab.press("Show");
     tab.press("Send again");
     assertThat(tab.saved("ST elevation")).containsText("ecg.pdf");
+  }
+
+  @Test
+  void aSendWhoseAnswerIsLostCanBeRepeatedWithoutPostingTwice() {
+    tab.open("Triage")
+        .page()
+        .route(
+            "**/send",
+            route -> {
+              route.fetch();
+              route.abort("connectionreset");
+            },
+            new Page.RouteOptions().setTimes(1));
+
+    tab.send("give 5 mg");
+    assertThat(tab.saved("give 5 mg")).isVisible();
+    assertThat(tab.find(".unsaved")).containsText("Not confirmed");
+    tab.screenshot("answer-lost");
+    tab.press("Send again");
+    tab.send("That is all");
+
+    assertThat(tab.saved("That is all")).isVisible();
+    assertThat(tab.texts()).hasText(new String[] {"give 5 mg", "That is all"});
   }
 
   @Test

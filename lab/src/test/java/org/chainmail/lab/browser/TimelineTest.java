@@ -56,7 +56,7 @@ class TimelineTest extends WardTest {
 
     tab.screenshot("after-outage");
     tab.press("New messages");
-    assertThat(tab.line("Triage")).not().containsText("unread");
+    assertThat(tab.message("Patient 50.")).isInViewport();
     oscar.say(ward, "That is all");
     assertThat(tab.message("That is all")).isInViewport();
   }
@@ -126,8 +126,7 @@ class TimelineTest extends WardTest {
   }
 
   private void correct(long index, String text) {
-    var original = oscar.device().conversation(ward).from(index, 1).join().getFirst();
-    oscar.say(ward, Content.of(text).citing(Citation.of(Citation.Kind.CORRECTION, original)));
+    oscar.correct(ward, index, text);
     assertThat(tab.line("Triage")).containsText(text);
   }
 }

@@ -1,0 +1,86 @@
+package org.chainmail.lab.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import com.microsoft.playwright.Locator;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Citation;
+/** Corrections and urgent messages, as the page draws them. */
+class OrdersTest extends WardTest {
+  @Test
+  void aCorrectedDoseHasOneCurrentValueWhereverItIsShown() {
+    long order = nadia.say(ward, "Heparin 5000 units");
+    oscar.say(ward, Content.of("Drawing up").citing(oscar.cite(ward, Citation.Kind.REPLY, order)));
+    oscar.goOffline();
+    nadia.correct(ward, order, "Heparin 2500 units");
+    var crossed = oscar.device().conversation(ward).send("Giving it now").settled();
+    oscar.comeBack();
+    crossed.join();
+    tab.open("Triage").actOn("5000", "Correct");
+    assertThat(tab.composer()).hasValue("Heparin 2500 units");
+
+    tab.send("Heparin 1000 units");
+
+    assertThat(tab.find(".corrected .text")).hasText(new String[] {"Heparin 5000 units", "Heparin 2500 units"});
+    assertThat(tab.message("5000")).containsText("1000");
+    assertThat(tab.message("2500")).containsText("1000");
+    assertWithdrawn(tab.message("Drawing up").locator(".quote"), "5000");
+    assertWithdrawn(tab.message("Giving it").locator(".crossed"), "2500");
+    tab.actOn("5000", "Reply");
+    assertWithdrawn(tab.find(".composer"), "5000");
+    tab.screenshot("one-current-dose");
+    tab.page().getByLabel("Search this device").fill("5000");
+    assertWithdrawn(tab.find(".hit"), "5000");
+    tab.screenshot("withdrawn-hit");
+  }
+
+  @Test
+  void anUrgentMessageWaitsForEveryoneAndNamesWhoIsLeft() throws IOException {
+    ConversationId team = nadia.found("Crash team", oscar, colleague("Pia Novak"));
+    long call = nadia.say(team, Content.of("Arrest in bay 2").asUrgent());
+    oscar.device().catchUp().join();
+    oscar.acknowledge(team, call);
+
+    Locator tally = tab.open("Crash team").find(".acknowledgements");
+    assertThat(tally).containsText(Pattern.compile("1 of 2 acknowledged.\\s+Waiting for .Pia Novak"));
+    assertThat(tally.locator(".signed")).hasCount(0);
+    tab.page().clock().setFixedTime(System.currentTimeMillis() + Duration.ofMinutes(3).toMillis());
+    assertThat(tab.find(".banner.urgent"))
+        .containsText(Pattern.compile("Only 1 of 2 acknowledged.*Phone or page .Pia Novak", Pattern.DOTALL));
+    tab.screenshot("partly-acknowledged");
+  }
+
+  @Test
+  void eachUrgentMessageChangesTheBannerUntilItIsAcknowledgedOrCorrected() throws IOException {
+    oscar.restart(it -> it.clock(() -> Instant.now().minus(Duration.ofHours(12))));
+    long first = oscar.say(ward, Content.of("Bed 1: potassium 6.4").asUrgent());
+    assertThat(tab.find(".banner.urgent")).containsText("Urgent from");
+    oscar.say(ward, Content.of("Bed 2: glucose 1.9").asUrgent());
+    assertThat(tab.find(".banner.urgent")).containsText("2 urgent messages");
+    tab.press("Show");
+    assertThat(tab.message("potassium")).containsText("clock is wrong");
+    tab.screenshot("two-urgent");
+
+    tab.message("glucose").getByText("Acknowledge", new Locator.GetByTextOptions().setExact(true)).dblclick();
+    assertThat(tab.message("glucose").locator(".signed")).containsText("Acknowledged by you");
+    assertThat(tab.find(".banner.urgent")).containsText("Urgent from");
+    assertThat(oscar.correct(ward, first, "Bed 1: haemolysed sample")).isEqualTo(first + 3);
+
+    assertThat(tab.find(".banner")).hasCount(0);
+    assertThat(tab.button("Acknowledge")).hasCount(0);
+    Tab slow = browse(oscar);
+    assertThat(slow.find(".banner.caution")).containsText("clock is 12 hours slow");
+    slow.screenshot("wrong-clock");
+  }
+
+  private static void assertWithdrawn(Locator place, String dose) {
+    assertThat(place.locator("s")).containsText(dose);
+    assertThat(place).containsText("Corrected to: Heparin 1000 units");
+  }
+}

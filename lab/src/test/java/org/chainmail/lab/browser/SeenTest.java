@@ -1,0 +1,96 @@
+package org.chainmail.lab.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import com.microsoft.playwright.Page;
+/** What was never on screen stays unread, and crosses what the reader writes. */
+class SeenTest extends WardTest {
+  @Test
+  void aMessageThatWasJumpedOverStaysUnreadAndCrossesWhatIsWrittenNext() {
+    arrive("Patient ", 29);
+    oscar.say(ward, "STOP dose");
+    arrive("Visitor ", 30);
+    tab.open("Triage");
+    assertThat(tab.message("Patient 1.")).isInViewport();
+
+    tab.press("New messages");
+    assertThat(tab.message("Visitor 30.")).isInViewport();
+    tab.send("giving dose");
+
+    assertThat(tab.saved("giving dose")).containsText("You wrote this before seeing");
+    assertThat(tab.find(".missed")).containsText("Unread messages above");
+    assertThat(tab.line("Triage")).containsText("unread");
+    tab.screenshot("jumped-over");
+    Tab author = browse(oscar).open("Triage");
+    assertThat(author.saved("giving dose")).containsText("wrote this before seeing");
+    assertThat(author.message("Visitor 30.")).containsText("Read by");
+    assertThat(author.message("STOP dose")).not().containsText("Read by");
+
+    tab.message("STOP dose").scrollIntoViewIfNeeded();
+    assertThat(author.message("STOP dose")).containsText("Read by");
+  }
+
+  @Test
+  void aBurstTallerThanTheScreenIsOfferedAndCanBeSkipped() {
+    tab.open("Triage");
+    HeldLoads loads = new HeldLoads(tab);
+    arrive("Patient ", 50);
+    loads.release();
+    assertThat(tab.message("Patient 50.")).isInViewport();
+
+    tab.press("Unread messages above");
+    assertThat(tab.message("Patient 1.")).isInViewport();
+    tab.press("New messages");
+    assertThat(tab.message("Patient 50.")).isInViewport();
+    tab.press("Skip them");
+
+    assertThat(tab.find(".missed")).hasCount(0);
+    assertThat(tab.line("Triage")).not().containsText("unread");
+  }
+
+  @Test
+  void aNoteTallerThanTheScreenOpensAtItsFirstLineAndIsReadOnlyAtItsLast() {
+    arrive("Patient ", 1);
+    tab.open("Triage").send("Noted");
+    assertThat(tab.saved("Noted")).isVisible();
+    tab.page().goBack();
+    assertThat(tab.find(".welcome")).isVisible();
+    oscar.say(ward, longNote());
+    assertThat(tab.line("Triage")).containsText("1 unread");
+
+    tab.open("Triage");
+    assertThat(tab.find(".divider.new")).isInViewport();
+    tab.screenshot("tall-note");
+    assertThat(tab.line("Triage")).containsText("1 unread");
+
+    // Up and down by small steps, as a reader might, until all of it has stood on screen.
+    tab.page()
+        .waitForFunction(
+            """
+            () => {
+              const timeline = document.querySelector(".timeline");
+              const before = timeline.scrollTop;
+              timeline.scrollBy(0, (window.step ??= 150));
+              if (timeline.scrollTop === before) step = -step;
+              return !document.title.startsWith("(") && !document.querySelector(".missed");
+            }\
+            """,
+            null,
+            new Page.WaitForFunctionOptions().setPollingInterval(250));
+    tab.send("Read it all");
+    assertThat(tab.saved("Read it all")).not().containsText("before seeing");
+  }
+
+  @Test
+  void whatIsReadOnOneDeviceIsReadOnTheOther() throws IOException {
+    Tab tablet = browse(enrol(nadia.device().user().name(), "Nadia Karim"));
+    arrive("Patient ", 2);
+    assertThat(tablet.line("Triage")).containsText("2 unread");
+
+    tab.open("Triage");
+
+    assertThat(tablet.line("Triage")).not().containsText("unread");
+  }
+}

@@ -80,8 +80,8 @@ export const device = {
   drafts: () => get("drafts"),
   /** @param {string} text @returns {Promise<Person[]>} */
   people: (text) => get("people", { text }),
-  /** @param {string} text @param {number} seconds @returns {Promise<SearchResults>} */
-  search: (text, seconds) => get("search", { text, seconds }),
+  /** @param {string} text @param {number} seconds @param {string} [after] @returns {Promise<SearchResults>} */
+  search: (text, seconds, after) => get("search", { text, seconds, ...(after && { after }) }),
   /** Takes in what the user has read on their other devices. */
   refreshRead: () => post("refresh-read"),
   /** @returns {Promise<OwnDevices>} */
@@ -134,10 +134,16 @@ export function conversation(id) {
     /** @param {Blob} photo @returns {Promise<Comparison>} */
     comparePhoto: async (photo) =>
       (await call(`${at}/compare-photo`, { method: "POST", body: photo })).json(),
-    /** @param {File} file @param {AbortSignal} signal @returns {Promise<string>} */
-    upload: async (file, signal) => {
-      const path = `${at}/upload?${query({ name: file.name, type: file.type })}`;
-      return (await call(path, { method: "POST", body: file, signal })).json();
+    /** Gives the device a file, for a message that follows. @param {File} file @returns {Promise<string>} */
+    stage: async (file) => {
+      const body = await file.arrayBuffer().catch(() => {
+        throw new ApiError(
+          400,
+          `${file.name} could not be read. It may be a folder, or have been moved.`,
+        );
+      });
+      const path = `${at}/stage?${query({ name: file.name, type: file.type })}`;
+      return (await call(path, { method: "POST", body })).json();
     },
     /** @param {number} index @param {(bytes: number) => void} onProgress */
     file: async (index, onProgress) =>

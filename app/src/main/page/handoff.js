@@ -9,40 +9,31 @@ import { explain, redraw } from "./state.js";
 /** Of every conversation, oldest first. @type {Set<Handoff>} */
 export const handoffs = new Set();
 
-/** Each keeps the order in which things were sent, and no text waits for a file. */
-const queues = { text: Promise.resolve(), files: Promise.resolve() };
+/** Keeps the order in which things were sent. */
+let queue = Promise.resolve();
 
 export class Handoff {
   /** Chosen here, so that repeating a call whose answer was lost cannot post twice. */
   id = crypto.randomUUID().replaceAll("-", "");
-  /** "doubtful" if the device may have taken it. @type {"uploading" | "handing" | "failed" | "doubtful"} */
-  stage = "handing";
   problem = "";
-  #api;
-  #abort = new AbortController();
-  /** @type {string | undefined} */
-  #upload;
+  /** Whether the device may have taken it, though no answer said so. */
+  doubtful = false;
 
   /** @param {string} conversation @param {Writing} writing with one file at most */
   constructor(conversation, writing) {
     this.conversation = conversation;
     this.writing = writing;
-    this.#api = api.conversation(conversation);
   }
 
   /** @param {Seen} seen */
   start(seen) {
-    const [file] = this.writing.files;
-    const queue = file ? "files" : "text";
-    this.stage = file && !this.#upload ? "uploading" : "handing";
     this.problem = "";
     handoffs.add(this);
-    queues[queue] = queues[queue].then(() => this.#deliver(seen));
+    queue = queue.then(() => this.#deliver(seen));
     redraw();
   }
 
   drop() {
-    this.#abort.abort();
     handoffs.delete(this);
     redraw();
   }
@@ -59,34 +50,28 @@ export class Handoff {
   /** @param {Seen} seen */
   async #deliver(seen) {
     const { text, urgent, strict, cites, files } = this.writing;
+    const device = api.conversation(this.conversation);
+    let offered = false;
     try {
-      if (files[0]) this.#upload ??= await this.#api.upload(files[0], this.#abort.signal);
-      this.#abort.signal.throwIfAborted();
-      this.stage = "handing";
-      redraw();
-      await this.#api.send({
+      const upload = files[0] && (await device.stage(files[0]));
+      offered = true;
+      await device.send({
         id: this.id,
         text: withoutBlankEnds(text),
         urgent,
         strict,
         ...seen,
         cites: cites && { kind: cites.kind, index: cites.index },
-        upload: this.#upload,
+        upload,
       });
       this.drop();
     } catch (error) {
-      if (!this.#abort.signal.aborted) this.#fail(error);
+      const refused = error instanceof api.ApiError && error.status >= 400 && error.status < 500;
+      this.doubtful ||= offered && !refused;
+      this.problem = explain(error);
+      alertAboutUnsent(this.conversation);
+      redraw();
     }
-  }
-
-  /** @param {unknown} error */
-  #fail(error) {
-    const refused = error instanceof api.ApiError && error.status >= 400 && error.status < 500;
-    this.stage = this.stage === "uploading" || refused ? "failed" : "doubtful";
-    if (refused) this.#upload = undefined;
-    this.problem = explain(error);
-    alertAboutUnsent(this.conversation);
-    redraw();
   }
 }
 

@@ -83,7 +83,7 @@ interface Standing {
 
 interface Outgoing {
   id: string;
-  state: "pending" | "stopping" | "refused" | "went";
+  state: "uploading" | "pending" | "stopping" | "refused" | "went";
   /** Where it landed, if it went. */
   index?: number;
   reason?: string;
@@ -174,9 +174,23 @@ interface NewMessage extends Seen {
   upload?: string;
 }
 
+interface Hit {
+  conversation: string;
+  excerpt: Excerpt;
+  /** What matched in the excerpt's text, in order. */
+  marks: { start: number; end: number }[];
+}
+
 interface SearchResults {
-  hits: { conversation: string; excerpt: Excerpt }[];
+  /** The conversations whose title matches. */
+  titles: string[];
+  hits: Hit[];
   complete: boolean;
+  /** Where to go on from. */
+  next?: string;
+  /** How many entries are left, and whether they need a connection that there is not. */
+  unsearched: number;
+  offline: boolean;
 }
 
 interface OwnDevices {

@@ -12,14 +12,14 @@ import { fileLabel } from "./attachment.js";
 import { urgentLabel, words } from "./message.js";
 import { icon } from "./parts.js";
 
-const VIEWS = { pending, stopping, refused, went };
+const VIEWS = { uploading: pending, pending, stopping, refused, went };
 
 /** Keyed, so that a button never comes to stand for another message. @param {OpenConversation} open */
 export function outbox(open) {
   const outgoing = open.detail?.outgoing ?? [];
   const handoffs = handoffsIn(open.id).filter(
-    ({ id, stage, writing }) =>
-      (stage !== "handing" || writing.files.length > 0) && !outgoing.some((send) => send.id === id),
+    ({ id, problem, writing }) =>
+      (problem || writing.files.length > 0) && !outgoing.some((send) => send.id === id),
   );
   if (outgoing.length + handoffs.length === 0) return nothing;
   return html`<section class="outbox" aria-label="Not saved yet">
@@ -32,7 +32,7 @@ export function outbox(open) {
       ${repeat(
         handoffs,
         ({ id }) => id,
-        (handoff) => (handoff.problem ? failed(open, handoff) : uploading(handoff)),
+        (handoff) => (handoff.problem ? failed(open, handoff) : preparing(handoff)),
       )}
     </div>
   </section>`;
@@ -87,14 +87,15 @@ function pending(open, send) {
   return unsaved(
     "pending",
     send,
-    html`${icon("clock")} ${progress(open.detail?.waitingFor ?? [])}
+    html`${icon("clock")} ${progress(send, open.detail?.waitingFor ?? [])}
     ${choice("Cancel", () => open.api.cancel(send.id))}`,
   );
 }
 
-/** @param {Detail["waitingFor"]} waitingFor */
-function progress(waitingFor) {
+/** @param {Outgoing} send @param {Detail["waitingFor"]} waitingFor */
+function progress(send, waitingFor) {
   if (!state.online) return "Waiting for a connection";
+  if (send.state === "uploading") return "Uploading…";
   if (waitingFor.includes("SUCCESSOR")) return "The servers will not take it";
   if (waitingFor.includes("CONFIRMATION") || waitingFor.includes("REVOCATION_LIST"))
     return "Waiting for the check above";
@@ -118,21 +119,15 @@ function refused(open, send) {
 const contentsOf = ({ writing }) => ({ ...writing, file: writing.files[0] });
 
 /** @param {Handoff} handoff */
-const uploading = (handoff) =>
-  unsaved(
-    "pending",
-    contentsOf(handoff),
-    html`${icon("clock")} Uploading. Keep this page open.
-    ${handoff.stage === "uploading" ? choice("Cancel", () => handoff.drop()) : nothing}`,
-  );
+const preparing = (handoff) =>
+  unsaved("pending", contentsOf(handoff), html`${icon("clock")} Preparing the file…`);
 
 /** @param {OpenConversation} open @param {Handoff} handoff */
 function failed(open, handoff) {
-  const verdict =
-    handoff.stage === "doubtful"
-      ? html`<b>Not confirmed.</b> ${handoff.problem} Sending it again cannot post it twice.`
-      : html`<b>Not sent.</b> ${handoff.problem}`;
-  const editable = handoff.stage === "failed" && open.canWrite && isBlank(open.draft.writing);
+  const verdict = handoff.doubtful
+    ? html`<b>Not confirmed.</b> ${handoff.problem} Sending it again cannot post it twice.`
+    : html`<b>Not sent.</b> ${handoff.problem}`;
+  const editable = !handoff.doubtful && open.canWrite && isBlank(open.draft.writing);
   return unsaved(
     "refused",
     contentsOf(handoff),

@@ -1,24 +1,11 @@
-import { device } from "../api.js";
 import { html, nothing } from "../lit.js";
-import { Lookup } from "../lookup.js";
 import { go } from "../navigation.js";
+import { isSearchingFurther, search, searchFurther } from "../search.js";
 import { state } from "../state.js";
-import { timeOrDate } from "../words.js";
+import { counted, timeOrDate } from "../words.js";
 import { conversationAvatar, icon, inputOf } from "./parts.js";
-
-const QUICK_SECONDS = 2;
-const THOROUGH_SECONDS = 120;
-
-let seconds = QUICK_SECONDS;
-
-export const search = new Lookup(async (text) => (text ? device.search(text, seconds) : undefined));
-
-/** @param {string} text @param {number} budget */
-function ask(text, budget) {
-  seconds = budget;
-  if (budget === THOROUGH_SECONDS) search.answer = undefined;
-  void search.ask(text);
-}
+import { quoted } from "./quotation.js";
+import { directed } from "./text.js";
 
 export const searchBox = () => html`
   <label class="search">
@@ -26,28 +13,41 @@ export const searchBox = () => html`
     <input
       type="search"
       placeholder="Search"
-      aria-label="Search this device"
-      @input=${(/** @type {Event} */ event) => ask(inputOf(event).value, QUICK_SECONDS)}
+      aria-label="Search"
+      autocomplete="off"
+      @input=${(/** @type {Event} */ event) => search.ask(inputOf(event).value)}
     />
   </label>
 `;
 
 export function searchResults() {
-  const { answer, problem } = search;
+  const { answer, problem, current } = search;
   if (!answer) return html`<p class="hint" role="status">${problem || "Searching…"}</p>`;
+  const none = answer.complete ? "No messages found" : "Nothing found so far";
   return html`
     <div role="status">
-      <h2>${answer.hits.length > 0 ? "Messages" : "No messages found on this device"}</h2>
+      <h2>${!current ? "Searching…" : answer.hits.length > 0 ? "Messages" : none}</h2>
     </div>
     <ul>
       ${answer.hits.map(hit)}
     </ul>
-    ${answer.complete ? nothing : html`<p class="hint">Older messages may match too. Add a word, or <button class="link" @click=${() => ask(search.text, THOROUGH_SECONDS)}>search further back</button>.</p>`}
+    ${answer.complete || !current ? nothing : html`<p class="hint rest" role="status">${problem} ${rest(answer)}</p>`}
   `;
 }
 
-/** @param {SearchResults["hits"][number]} found */
-function hit({ conversation, excerpt }) {
+/** @param {SearchResults} results */
+function rest({ unsearched, offline, next }) {
+  if (isSearchingFurther()) return "Searching further back…";
+  const left =
+    unsearched > 0
+      ? `About ${counted(unsearched, "older message")} not searched yet.`
+      : "More messages match.";
+  return html`${left} ${offline ? "That needs a connection." : nothing}
+  ${next ? html`<button class="link" @click=${searchFurther}>Search further back</button>` : nothing}`;
+}
+
+/** @param {Hit} found */
+function hit({ conversation, excerpt, marks }) {
   const summary = state.conversations.get(conversation);
   if (!summary) return nothing;
   return html`
@@ -57,19 +57,26 @@ function hit({ conversation, excerpt }) {
         <bdi class="title">${summary.title}</bdi>
         <time>${timeOrDate(excerpt.at)}</time>
         <span class="preview"
-          ><bdi>${excerpt.sender.name}</bdi>: <bdi>${marked(excerpt.text)}</bdi></span
+          ><bdi>${excerpt.sender.name}</bdi>:
+          <bdi>${quoted(excerpt, directed(excerpt.text, marking(marks)))}</bdi></span
         >
       </button>
     </li>
   `;
 }
 
-/** @param {string} text */
-function marked(text) {
-  const wanted = search.text.trim();
-  const start = text.toLowerCase().indexOf(wanted.toLowerCase());
-  const end = start + wanted.length;
-  return start < 0
-    ? text
-    : html`${text.slice(0, start)}<mark>${text.slice(start, end)}</mark>${text.slice(end)}`;
+/** Draws a text that it is given stretch by stretch, in order. @param {Hit["marks"]} marks */
+function marking(marks) {
+  let drawn = 0;
+  return (/** @type {string} */ stretch) => {
+    const offset = drawn;
+    drawn += stretch.length;
+    const cuts = marks
+      .flatMap(({ start, end }) => [start, end])
+      .map((at) => Math.max(0, at - offset));
+    return [0, ...cuts].map((from, position) => {
+      const part = stretch.slice(from, cuts[position]);
+      return position % 2 === 1 && part ? html`<mark>${part}</mark>` : part;
+    });
+  };
 }

@@ -5,11 +5,12 @@ import { unsentIn } from "../handoff.js";
 import { guard, html, nothing, repeat } from "../lit.js";
 import { go } from "../navigation.js";
 import { askToNotify, canAskToNotify } from "../notifications.js";
+import { search } from "../search.js";
 import { attempt, isMe, redraw, state, unreadIn } from "../state.js";
 import { timeOrDate } from "../words.js";
 import { conversationAvatar, fullName, icon, iconButton, personAvatar } from "./parts.js";
 import { quoted } from "./quotation.js";
-import { search, searchBox, searchResults } from "./search.js";
+import { searchBox, searchResults } from "./search.js";
 import { directed } from "./text.js";
 
 /** A line's height, as in the style sheet. */
@@ -26,9 +27,9 @@ function linesNear(scrolledPx) {
 let linesDrawn = linesNear(0);
 
 export function sidebar() {
-  const wanted = search.text.trim().toLowerCase();
+  const wanted = search.text.trim();
   const listed = [...state.conversations.values()]
-    .filter(({ title }) => title.toLowerCase().includes(wanted))
+    .filter(({ id }) => !wanted || search.answer?.titles.includes(id))
     .sort((a, b) => Number(b.alarm) - Number(a.alarm) || b.activeAt - a.activeAt);
   const today = new Date().toDateString();
   return html`

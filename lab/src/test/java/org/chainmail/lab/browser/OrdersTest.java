@@ -35,7 +35,7 @@ class OrdersTest extends WardTest {
     tab.actOn("5000", "Reply");
     assertWithdrawn(tab.find(".composer"), "5000");
     tab.screenshot("one-current-dose");
-    tab.page().getByLabel("Search this device").fill("5000");
+    tab.search("5000");
     assertWithdrawn(tab.find(".hit"), "5000");
     tab.screenshot("withdrawn-hit");
   }

@@ -142,7 +142,7 @@ class ScaleTest extends BrowserTest {
         "Scrolled back through %d messages in %d ms%n", SCROLLED, millisSince(startNanos));
     assertThat((Integer) wren.page().evaluate("mostRows")).isLessThanOrEqualTo(240);
 
-    wren.page().getByLabel("Search this device").fill("note " + (HISTORY - 300) + ".");
+    wren.search("note " + (HISTORY - 300) + ".");
     wren.find(".hit").click();
     assertThat(wren.message("Note " + (HISTORY - 300) + ".")).isInViewport();
     wren.screenshot("search");

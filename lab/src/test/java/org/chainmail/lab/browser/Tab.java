@@ -91,6 +91,10 @@ final class Tab implements AutoCloseable {
     composer().press("Enter");
   }
 
+  void search(String text) {
+    find(".sidebar [type=search]").fill(text);
+  }
+
   void keys(String... keys) {
     for (String key : keys) {
       page.keyboard().press(key);

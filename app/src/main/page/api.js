@@ -78,8 +78,8 @@ async function bytesOf({ body }, onProgress) {
 export const device = {
   /** @returns {Promise<Record<string, string>>} by conversation */
   drafts: () => get("drafts"),
-  /** @param {string} text @returns {Promise<Person[]>} */
-  people: (text) => get("people", { text }),
+  /** @param {string} text @param {string} [outside] a conversation whose members are left out @returns {Promise<Person[]>} */
+  people: (text, outside) => get("people", { text, ...(outside && { outside }) }),
   /** @param {string} text @param {number} seconds @param {string} [after] @returns {Promise<SearchResults>} */
   search: (text, seconds, after) => get("search", { text, seconds, ...(after && { after }) }),
   /** Takes in what the user has read on their other devices. */
@@ -88,8 +88,12 @@ export const device = {
   devices: () => get("devices"),
   /** @param {string} current @param {string} next */
   setPassphrase: (current, next) => post("passphrase", { current, next }),
-  /** @param {string} title @param {string[]} members @returns {Promise<string>} */
-  create: (title, members) => post("conversations", { title, members }),
+  /** @param {string} title @param {string[]} members @param {boolean} again though the title is in use @returns {Promise<string>} */
+  create: (title, members, again) => post("conversations", { title, members, again }),
+  /** @param {string} id */
+  revoke: (id) => post("revoke", { id }),
+  /** @param {string} id */
+  dismiss: (id) => post("dismiss", { id }),
 };
 
 /** @param {string} id */

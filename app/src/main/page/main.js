@@ -15,12 +15,21 @@ const LOAD_MS = 100;
 /** @param {Update} update */
 function apply(update) {
   const first = state.me.user === "";
-  const { me, online, whyOffline = "", clockError } = update;
+  const { me, online, whyOffline = "", trouble, clockError, locked, notices } = update;
   if (online && (!state.online || state.link !== "up")) {
     void state.open?.catchUp();
     state.open?.downloads.retryPhotos();
   }
-  Object.assign(state, { me, online, whyOffline, clockError, link: "up" });
+  Object.assign(state, {
+    me,
+    online,
+    whyOffline,
+    trouble,
+    clockError,
+    locked,
+    notices,
+    link: "up",
+  });
   for (const summary of update.conversations) {
     const before = state.conversations.get(summary.id);
     state.conversations.set(summary.id, summary);

@@ -11,7 +11,12 @@ export const state = {
   /** The device's link to the relay. */
   online: false,
   whyOffline: "",
+  /** @type {Update["trouble"]} */
+  trouble: undefined,
   clockError: 0,
+  locked: false,
+  /** @type {Notice[]} */
+  notices: [],
   /** @type {Map<string, Summary>} */
   conversations: new Map(),
   /** @type {OpenConversation | undefined} */

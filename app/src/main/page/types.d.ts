@@ -3,7 +3,10 @@
 
 interface Person {
   user: string;
+  /** Already marked if they have left, or share it with someone. */
   name: string;
+  department?: string;
+  reach?: "device" | "no-device" | "left";
 }
 
 interface Member {
@@ -98,6 +101,8 @@ interface Detail {
   members: Member[];
   standing: Standing;
   outgoing: Outgoing[];
+  /** What someone about to write should know. */
+  cautions: string[];
   waitingFor: ("RELAY" | "KEY" | "CONFIRMATION" | "REVOCATION_LIST" | "SUCCESSOR")[];
   /** Changes when rows that were already sent may read differently. */
   revision: number;
@@ -155,10 +160,22 @@ interface Reader {
   saw: Span[];
 }
 
+/** News of the user's own devices, shown until it is dismissed. */
+interface Notice {
+  id: string;
+  kind: "new-device" | "rebuilt";
+  text: string;
+  at: number;
+}
+
 interface Update {
   me: Person;
   online: boolean;
+  trouble?: "no-connection" | "revoked" | "disk-full" | "stopped";
   whyOffline?: string;
+  /** Whether the device has a passphrase. */
+  locked: boolean;
+  notices: Notice[];
   /** How far this device's clock is ahead of the hospital's. */
   clockError: number;
   conversations: Summary[];
@@ -193,9 +210,20 @@ interface SearchResults {
   offline: boolean;
 }
 
+interface OwnDevice {
+  id: string;
+  fingerprint: string;
+  current: boolean;
+  label: string;
+  /** Zero if not known. */
+  enrolledAt: number;
+  lastUsedAt: number;
+}
+
 interface OwnDevices {
-  devices: { fingerprint: string; current: boolean }[];
-  locked: boolean;
+  devices: OwnDevice[];
+  /** Why some may be missing. */
+  problem?: string;
 }
 
 interface Code {

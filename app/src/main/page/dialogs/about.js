@@ -24,7 +24,7 @@ export function about(open) {
       return html`
         <div class="section-heading">
           <h3>${counted(members.length, "member")}</h3>
-          ${manages ? html`<button class="button small" @click=${() => addPeople(open, members)}>Add people</button>` : nothing}
+          ${manages ? html`<button class="button small" @click=${() => addPeople(open)}>Add people</button>` : nothing}
         </div>
         <ul class="people">
           ${members.map((member) => personLine(member.person, memberTools(open, member, manages)))}
@@ -74,9 +74,9 @@ function memberTools(open, { person, admin }, manages) {
   `;
 }
 
-/** @param {OpenConversation} open @param {Member[]} members */
-function addPeople(open, members) {
-  const picker = new PeoplePicker(members.map(({ person }) => person.user));
+/** @param {OpenConversation} open */
+function addPeople(open) {
+  const picker = new PeoplePicker(open.id);
   const add = () => finish(() => open.api.add(picker.users, false));
   showDialog({
     title: "Add people",

@@ -60,6 +60,11 @@ function openOnArrival(element) {
   if (element instanceof HTMLDialogElement) queueMicrotask(() => element.showModal());
 }
 
+/** For an outcome, which a small screen may have scrolled past. @param {Element | undefined} element */
+export function bringIntoSight(element) {
+  queueMicrotask(() => element?.scrollIntoView({ block: "center" }));
+}
+
 /** @param {Dialog} dialog */
 export function dialogFrame(dialog) {
   const closed = () => {
@@ -78,7 +83,7 @@ export function dialogFrame(dialog) {
         <h2 id="dialog-title"><bdi>${dialog.title}</bdi></h2>
         ${iconButton("close", "Close", closeDialog)}
       </header>
-      ${dialog.problem ? html`<p class="problem" role="alert">${dialog.problem}</p>` : nothing}
+      ${dialog.problem ? html`<p class="problem" role="alert" ${ref(bringIntoSight)}>${dialog.problem}</p>` : nothing}
       <fieldset ?disabled=${dialog.busy} aria-busy=${dialog.busy ?? false}>
         ${dialog.view()}
       </fieldset>

@@ -1,21 +1,33 @@
-import { device } from "../api.js";
+import { ApiError, device } from "../api.js";
 import { html } from "../lit.js";
 import { goWhenListed } from "../navigation.js";
-import { redraw, state } from "../state.js";
+import { redraw } from "../state.js";
 import { inputOf, submitting } from "../views/parts.js";
 import { finish, showDialog } from "./dialog.js";
 import { PeoplePicker } from "./people-picker.js";
 
+const CONFLICT = 409;
+
 export function newConversation() {
-  const picker = new PeoplePicker([state.me.user]);
+  const picker = new PeoplePicker();
   let title = "";
+  /** A title that the user has been told is in use. */
+  let taken = "";
   /** @param {Event} event */
   const rename = (event) => {
     title = inputOf(event).value.trim();
     redraw();
   };
+  const isTaken = () => title !== "" && title === taken;
   const create = () =>
-    finish(async () => void goWhenListed(await device.create(title, picker.users)));
+    finish(async () => {
+      try {
+        void goWhenListed(await device.create(title, picker.users, isTaken()));
+      } catch (error) {
+        if (error instanceof ApiError && error.status === CONFLICT) taken = title;
+        throw error;
+      }
+    });
   showDialog({
     title: "New conversation",
     view() {
@@ -33,7 +45,7 @@ export function newConversation() {
           /></label>
           <div class="buttons end">
             <button class="button primary" ?disabled=${picker.chosen.size === 0}>
-              ${ward ? "Create ward" : "Start chat"}
+              ${isTaken() ? "Create another with this name" : ward ? "Create ward" : "Start chat"}
             </button>
           </div>
         </form>

@@ -3,18 +3,17 @@ import { isForInputMethod } from "../keyboard.js";
 import { html, live, nothing, repeat } from "../lit.js";
 import { Lookup } from "../lookup.js";
 import { redraw } from "../state.js";
-import { fullName, icon, inputOf, personAvatar } from "../views/parts.js";
+import { fullName, icon, inputOf, introduction, personAvatar } from "../views/parts.js";
 
 /** Finds colleagues in the hospital's directory, and collects those chosen. */
 export class PeoplePicker {
   /** @type {Map<string, Person>} */
   chosen = new Map();
-  #lookup = new Lookup(device.people);
-  #excluded;
+  #lookup;
 
-  /** @param {string[]} excluded */
-  constructor(excluded) {
-    this.#excluded = excluded;
+  /** @param {string} [outside] a conversation whose members are not offered */
+  constructor(outside) {
+    this.#lookup = new Lookup((text) => device.people(text, outside));
     void this.#lookup.ask("");
   }
 
@@ -23,8 +22,7 @@ export class PeoplePicker {
   }
 
   view() {
-    const { text, problem } = this.#lookup;
-    const found = this.#found;
+    const { text, answer: found, problem } = this.#lookup;
     return html`
       <label class="search">
         ${icon("search")}
@@ -45,20 +43,16 @@ export class PeoplePicker {
           ({ user }) => user,
           (person) => this.#choice(person),
         )}
-        ${found?.length ? nothing : html`<li class="hint" role="status">${found ? "Nobody by that name." : problem || "Looking…"}</li>`}
+        ${found?.length ? nothing : html`<li class="hint" role="status">${found ? "Nobody else by that name." : problem || "Looking…"}</li>`}
       </ul>
     `;
-  }
-
-  get #found() {
-    return this.#lookup.answer?.filter(({ user }) => !this.#excluded.includes(user));
   }
 
   /** Enter ticks the only match, and never submits the form. @param {KeyboardEvent} event */
   #onKey = (event) => {
     if (event.key !== "Enter") return;
     event.preventDefault();
-    const [only, another] = this.#found ?? [];
+    const [only, another] = this.#lookup.answer ?? [];
     if (isForInputMethod(event) || !this.#lookup.current || !only || another) return;
     this.chosen.set(only.user, only);
     void this.#lookup.ask("");
@@ -87,7 +81,7 @@ export class PeoplePicker {
     return html`
       <li>
         <label class="person-line">
-          ${personAvatar(person)}${fullName(person)}
+          ${personAvatar(person)}${introduction(person)}
           <input
             type="checkbox"
             .checked=${live(this.chosen.has(person.user))}

@@ -1,11 +1,13 @@
 // What must be seen whichever conversation is open. Red is kept for tampering alone: an outage is
 // grey and urgency is orange, so that neither can be taken for it.
 
+import { device } from "../api.js";
+import { thisDevice } from "../dialogs/this-device.js";
 import { hasUrgentUnsent, unsentIn } from "../handoff.js";
 import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
 import { overdue, settleByPhone } from "../notifications.js";
-import { state } from "../state.js";
+import { attempt, state } from "../state.js";
 import { duration, moment, nameOf, names } from "../words.js";
 import { icon } from "./parts.js";
 
@@ -27,6 +29,7 @@ export function banners() {
   return html`<div class="banners">
     ${first(alarmed, alarm)} ${urgent(writable)} ${first(ignored, silence)} ${first(stuck, unsent)}
     ${first(escaped, went)} ${first(lacking, withheld)} ${outage()} ${wrongClock()}
+    ${state.notices.map(notice)}
   </div>`;
 }
 
@@ -97,6 +100,16 @@ const went = ({ id, title }, more) =>
     () => go(id),
   );
 
+/** @param {Notice} news */
+const notice = ({ id, kind, text }) =>
+  banner(
+    "caution",
+    "key",
+    html`${text}
+      <button class="link" @click=${() => attempt(() => device.dismiss(id))}>Dismiss</button>`,
+    kind === "new-device" ? thisDevice : undefined,
+  );
+
 function wrongClock() {
   const { clockError } = state;
   if (clockError === 0) return nothing;
@@ -126,6 +139,8 @@ function outage() {
         is lost.`,
     );
   }
+  if (state.trouble && state.trouble !== "no-connection")
+    return banner("caution", "offline", html`<b>${state.whyOffline}</b>`);
   if (state.online) return nothing;
   return banner(
     "outage",

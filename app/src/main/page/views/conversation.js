@@ -4,7 +4,7 @@ import { html, nothing } from "../lit.js";
 import { backToList } from "../navigation.js";
 import { composer } from "./composer.js";
 import { outbox } from "./outbox.js";
-import { conversationAvatar, iconButton } from "./parts.js";
+import { conversationAvatar, icon, iconButton } from "./parts.js";
 import { standingLine, standingPanel } from "./standing.js";
 import { timeline } from "./timeline.js";
 
@@ -28,9 +28,13 @@ export function conversation(open) {
   `;
 }
 
+/** @param {string} sentence */
+const caution = (sentence) =>
+  html`<p class="before-writing" role="status">${icon("info")}<span>${sentence}</span></p>`;
+
 /** @param {OpenConversation} open @param {Detail} detail */
 function footer(open, detail) {
-  if (open.canWrite) return composer(open);
+  if (open.canWrite) return html`${detail.cautions.map(caution)}${composer(open)}`;
   const why =
     detail.standing.state === "forked"
       ? "This conversation is frozen. Nothing more can be sent in it."

@@ -94,6 +94,7 @@ function pending(open, send) {
 
 /** @param {Outgoing} send @param {Detail["waitingFor"]} waitingFor */
 function progress(send, waitingFor) {
+  if (state.trouble === "revoked") return "This device can no longer send";
   if (!state.online) return "Waiting for a connection";
   if (send.state === "uploading") return "Uploading…";
   if (waitingFor.includes("SUCCESSOR")) return "The servers will not take it";

@@ -60,7 +60,7 @@ const TINTS = 8;
 export function avatar(label, identity, shape = "person") {
   const tint =
     [...identity].reduce((sum, letter) => (sum * 31 + letter.charCodeAt(0)) % 9973, 0) % TINTS;
-  const letters = label.match(/(?<![\p{L}\p{N}\p{M}'’])[\p{L}\p{N}]/gu) ?? [];
+  const letters = label.replace(/ \(.*/, "").match(/(?<![\p{L}\p{N}\p{M}'’])[\p{L}\p{N}]/gu) ?? [];
   // The last two for a person, which leaves out a title such as "Dr".
   const initials = (shape === "person" ? letters.slice(-2) : letters.slice(0, 2)).join("");
   return html`<span class="avatar ${shape} tint-${tint}" aria-hidden="true">${initials}</span>`;
@@ -79,9 +79,20 @@ export const fullName = (person) =>
     ><bdi>${person.name}</bdi> <span class="login">@${person.user}</span></span
   >`;
 
+/** With what helps to pick the right one. @param {Person} person */
+export function introduction(person) {
+  const notes = [
+    person.department,
+    person.reach === "no-device" && "No device: cannot read anything yet",
+  ];
+  return html`<span class="introduction"
+    >${fullName(person)}<small><bdi>${notes.filter(Boolean).join(" · ")}</bdi></small></span
+  >`;
+}
+
 /** @param {Person} person @param {unknown} [extra] */
 export const personLine = (person, extra = nothing) =>
-  html`<li class="person-line">${personAvatar(person)}${fullName(person)}${extra}</li>`;
+  html`<li class="person-line">${personAvatar(person)}${introduction(person)}${extra}</li>`;
 
 /** @param {Event} event */
 export const inputOf = (event) => /** @type {HTMLInputElement} */ (event.target);

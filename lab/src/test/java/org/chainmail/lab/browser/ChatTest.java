@@ -275,7 +275,7 @@ class ChatTest extends BrowserTest {
     tab.pickColleague("quaresma", "Bruno Quaresma");
 
     tab.page().getByLabel("Find a colleague").fill("quilligan");
-    assertThat(tab.find(".choices bdi")).hasText("Dara Quilligan");
+    assertThat(tab.find(".choices .full-name bdi")).hasText("Dara Quilligan");
     tab.page().getByLabel("Find a colleague").press("Enter");
 
     assertThat(tab.find(".chip bdi")).hasText(new String[] {"Bruno Quaresma", "Dara Quilligan"});

@@ -122,7 +122,7 @@ final class Tab implements AutoCloseable {
   /** Once the search has narrowed to them, since the list moves until then. */
   void pickColleague(String typed, String name) {
     page.getByLabel("Find a colleague").fill(typed);
-    assertThat(find(".choices bdi")).hasText(new String[] {name});
+    assertThat(find(".choices .full-name bdi")).hasText(new String[] {name});
     page.getByLabel(name).check();
   }
 

@@ -5,6 +5,8 @@ import { keepRenewalKey, renewToken, token } from "./token.js";
 /** A request can outlive its page only if it is under 64 KiB. */
 const KEEPALIVE_CHARS = 20_000;
 
+const NO_ANSWER = 0;
+
 export class ApiError extends Error {
   /** @param {number} status @param {string} message */
   constructor(status, message) {
@@ -16,14 +18,14 @@ export class ApiError extends Error {
 /** Once the process has gone, anything may have taken its port, and must not be sent a message. */
 let connected = false;
 
-const notRunning = () => new ApiError(0, "Chainmail is not running on this device.");
+const noAnswer = () => new ApiError(NO_ANSWER, "Chainmail is not answering on this device.");
 
 /** @param {string} path @param {RequestInit} [options] */
 async function call(path, options) {
-  if (!connected) throw notRunning();
+  if (!connected) throw noAnswer();
   const headers = { Authorization: `Bearer ${token}` };
   const response = await fetch(`/api/${path}`, { ...options, headers }).catch(() => {
-    throw notRunning();
+    throw noAnswer();
   });
   if (!response.ok) throw new ApiError(response.status, await response.text());
   return response;
@@ -102,8 +104,12 @@ export function conversation(id) {
   return {
     /** @param {number} from @param {number} through @returns {Promise<Page>} */
     page: (from, through) => get(`${at}/page`, { from, through }),
-    /** @param {NewMessage} message */
-    send: (message) => post(`${at}/send`, message),
+    /** Repeated once if the answer is lost, which the message's id makes safe. @param {NewMessage} message */
+    send: (message) =>
+      post(`${at}/send`, message).catch((error) => {
+        if (error.status !== NO_ANSWER) throw error;
+        return post(`${at}/send`, message);
+      }),
     /** @param {string} send */
     cancel: (send) => post(`${at}/cancel`, { send }),
     /** @param {string} send */

@@ -15,7 +15,7 @@ const LOAD_MS = 100;
 /** @param {Update} update */
 function apply(update) {
   const first = state.me.user === "";
-  const { me, online, whyOffline = "", trouble, clockError, locked, notices } = update;
+  const { me, online, whyOffline = "", trouble, clockError, notices } = update;
   if (online && (!state.online || state.link !== "up")) {
     void state.open?.catchUp();
     state.open?.downloads.retryPhotos();
@@ -26,7 +26,7 @@ function apply(update) {
     whyOffline,
     trouble,
     clockError,
-    locked,
+
     notices,
     link: "up",
   });

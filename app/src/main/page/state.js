@@ -14,7 +14,6 @@ export const state = {
   /** @type {Update["trouble"]} */
   trouble: undefined,
   clockError: 0,
-  locked: false,
   /** @type {Notice[]} */
   notices: [],
   /** @type {Map<string, Summary>} */

@@ -72,6 +72,8 @@ interface Summary {
   /** Tampering that the user has not yet said that they reported. */
   alarm: boolean;
   hindrance?: "frozen" | "withheld" | "closed" | "locked";
+  /** The chat with the same colleague in which the two now write. */
+  replacedBy?: string;
   /** Its founder's claim, which counts only if they are an admin of that conversation. */
   continues?: { conversation: string; founder: string };
 }
@@ -173,8 +175,6 @@ interface Update {
   online: boolean;
   trouble?: "no-connection" | "revoked" | "disk-full" | "stopped";
   whyOffline?: string;
-  /** Whether the device has a passphrase. */
-  locked: boolean;
   notices: Notice[];
   /** How far this device's clock is ahead of the hospital's. */
   clockError: number;
@@ -222,6 +222,8 @@ interface OwnDevice {
 
 interface OwnDevices {
   devices: OwnDevice[];
+  /** Whether this one has a passphrase. */
+  locked: boolean;
   /** Why some may be missing. */
   problem?: string;
 }

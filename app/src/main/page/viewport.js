@@ -110,6 +110,7 @@ export class Viewport {
     this.#drawnToEnd = following;
     if (aim && aim !== "bottom") {
       this.#reveal(aim.index, aim.highlight);
+      if (this.atBottom) redraw();
       this.atBottom = false;
     } else if (aim || (this.atBottom && following && !holdsStill)) {
       scroller.scrollTop = scroller.scrollHeight;

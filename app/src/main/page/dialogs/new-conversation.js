@@ -6,7 +6,7 @@ import { inputOf, submitting } from "../views/parts.js";
 import { finish, showDialog } from "./dialog.js";
 import { PeoplePicker } from "./people-picker.js";
 
-const CONFLICT = 409;
+const TITLE_IN_USE = 428;
 
 export function newConversation() {
   const picker = new PeoplePicker();
@@ -24,7 +24,7 @@ export function newConversation() {
       try {
         void goWhenListed(await device.create(title, picker.users, isTaken()));
       } catch (error) {
-        if (error instanceof ApiError && error.status === CONFLICT) taken = title;
+        if (error instanceof ApiError && error.status === TITLE_IN_USE) taken = title;
         throw error;
       }
     });

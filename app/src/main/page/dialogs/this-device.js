@@ -20,7 +20,7 @@ export function thisDevice() {
       await device.setPassphrase(`${current}`, `${next}`);
       form.reset();
       changed = true;
-      state.locked = true;
+      if (own) own.locked = true;
     });
   };
   showDialog({
@@ -37,10 +37,10 @@ export function thisDevice() {
         ${own?.problem ?? "If one is lost, or you do not know it, revoke it and tell IT."}
       </p>
       <h3>
-        ${state.locked ? "Change this device's passphrase" : "Lock this device with a passphrase"}
+        ${own?.locked ? "Change this device's passphrase" : "Lock this device with a passphrase"}
       </h3>
       <form @submit=${setPassphrase}>
-        ${state.locked ? secret("Current passphrase", "current") : nothing}
+        ${own?.locked ? secret("Current passphrase", "current") : nothing}
         ${secret("New passphrase", "next")} ${secret("New passphrase again", "again")}
         ${changed ? html`<p class="panel good" role="status" ${ref(bringIntoSight)}>Done. Chainmail will ask for it each time it starts.</p>` : nothing}
         <div class="buttons end"><button class="button primary">Set passphrase</button></div>

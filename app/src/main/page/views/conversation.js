@@ -1,7 +1,8 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { about } from "../dialogs/about.js";
+import { isBlank } from "../draft.js";
 import { html, nothing } from "../lit.js";
-import { backToList } from "../navigation.js";
+import { backToList, go } from "../navigation.js";
 import { composer } from "./composer.js";
 import { outbox } from "./outbox.js";
 import { conversationAvatar, icon, iconButton } from "./parts.js";
@@ -34,6 +35,12 @@ const caution = (sentence) =>
 
 /** @param {OpenConversation} open @param {Detail} detail */
 function footer(open, detail) {
+  const { replacedBy } = open.summary;
+  if (replacedBy && isBlank(open.draft.writing) && !open.draft.writing.cites)
+    return html`<p class="closed">
+      You have another chat with this colleague.
+      <button class="link" @click=${() => go(replacedBy)}>Write there</button>
+    </p>`;
   if (open.canWrite) return html`${detail.cautions.map(caution)}${composer(open)}`;
   const why =
     detail.standing.state === "forked"

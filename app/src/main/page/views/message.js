@@ -82,9 +82,10 @@ function citation(open, { kind, index, original }) {
 }
 
 /** @param {Row} row */
-function untimely({ timing, stopped }) {
+function untimely({ sender, timing, stopped }) {
   const notes = [
-    stopped === "cancelled" && "Its sender cancelled this, but too late. Check that it applies.",
+    stopped === "cancelled" &&
+      `${isMe(sender) ? "You" : "Its sender"} cancelled this, but too late. Check that it applies.`,
     stopped === "expired" && "This went after its time had run out. Check that it applies.",
     timing?.kind === "late" &&
       `Arrived late, or its sender's clock is wrong: written ${moment(timing.writtenAt)} by that clock.`,

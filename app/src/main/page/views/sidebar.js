@@ -29,6 +29,7 @@ let linesDrawn = linesNear(0);
 export function sidebar() {
   const wanted = search.text.trim();
   const listed = [...state.conversations.values()]
+    .filter((summary) => !isSpare(summary))
     .filter(({ id }) => !wanted || search.answer?.titles.includes(id))
     .sort((a, b) => Number(b.alarm) - Number(a.alarm) || b.activeAt - a.activeAt);
   const today = new Date().toDateString();
@@ -67,6 +68,14 @@ export function sidebar() {
     </nav>
   `;
 }
+
+/** A second chat with the same colleague, in which nothing was ever written. @param {Summary} summary */
+const isSpare = (summary) =>
+  summary.replacedBy !== undefined &&
+  !summary.last &&
+  summary.pending + unsentIn(summary) === 0 &&
+  !draftPreview(summary.id) &&
+  summary.id !== state.open?.id;
 
 /** @param {Event} event */
 function drawWhatIsNear(event) {

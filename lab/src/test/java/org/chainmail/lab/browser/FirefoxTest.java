@@ -34,7 +34,6 @@ class FirefoxTest extends WardTest {
     tab.actOn("Rate 138", "Correct");
     tab.composer().fill("Rate 148\nand irregular\nsince 07:40");
     tab.assertWhollyInSight(tab.button("Send"));
-    tab.screenshot("firefox");
     tab.press("Send");
 
     assertThat(tab.saved("Rate 138")).containsText("Rate 148");

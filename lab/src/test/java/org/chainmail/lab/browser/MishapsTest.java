@@ -151,7 +151,8 @@ class MishapsTest extends LyingRelayTest {
     priya.press("Correct it");
     assertThat(priya.composer()).hasValue("Give 50 mg");
     priya.send("Give 5 mg");
-    assertThat(tomas.saved("Give 50 mg")).containsText("Corrected in #4");
+    assertThat(tomas.saved("Give 50 mg")).containsText("Give 5 mg");
+    assertThat(tomas.saved("Give 50 mg")).containsText("Its sender cancelled this, but too late");
     assertThat(priya.find(".unsaved")).hasCount(0);
     tomas.screenshot("went-anyway-reader");
   }

@@ -64,7 +64,7 @@ class OrdersTest extends WardTest {
     oscar.say(ward, Content.of("Bed 2: glucose 1.9").asUrgent());
     assertThat(tab.find(".banner.urgent")).containsText("2 urgent messages");
     tab.press("Show");
-    assertThat(tab.message("potassium")).containsText("clock is wrong");
+    assertThat(tab.find(".divider:not(.new)")).hasText("Today");
     tab.screenshot("two-urgent");
 
     tab.message("glucose").getByText("Acknowledge", new Locator.GetByTextOptions().setExact(true)).dblclick();

@@ -85,7 +85,7 @@ class OutboxTest extends WardTest {
               route.fetch();
               route.abort("connectionreset");
             },
-            new Page.RouteOptions().setTimes(1));
+            new Page.RouteOptions().setTimes(2));
 
     tab.send("give 5 mg");
     assertThat(tab.saved("give 5 mg")).isVisible();

@@ -9,14 +9,14 @@ import com.microsoft.playwright.Page;
 class SeenTest extends WardTest {
   @Test
   void aMessageThatWasJumpedOverStaysUnreadAndCrossesWhatIsWrittenNext() {
-    arrive("Patient ", 29);
+    arrive("Patient ", 21);
     oscar.say(ward, "STOP dose");
-    arrive("Visitor ", 30);
+    arrive("Visitor ", 23);
     tab.open("Triage");
     assertThat(tab.message("Patient 1.")).isInViewport();
 
     tab.press("New messages");
-    assertThat(tab.message("Visitor 30.")).isInViewport();
+    assertThat(tab.message("Visitor 23.")).isInViewport();
     tab.send("giving dose");
 
     assertThat(tab.saved("giving dose")).containsText("You wrote this before seeing");
@@ -25,7 +25,7 @@ class SeenTest extends WardTest {
     tab.screenshot("jumped-over");
     Tab author = browse(oscar).open("Triage");
     assertThat(author.saved("giving dose")).containsText("wrote this before seeing");
-    assertThat(author.message("Visitor 30.")).containsText("Read by");
+    assertThat(author.message("Visitor 23.")).containsText("Read by");
     assertThat(author.message("STOP dose")).not().containsText("Read by");
 
     tab.message("STOP dose").scrollIntoViewIfNeeded();
@@ -62,6 +62,7 @@ class SeenTest extends WardTest {
 
     tab.open("Triage");
     assertThat(tab.find(".divider.new")).isInViewport();
+    assertThat(tab.button("New messages")).isVisible();
     tab.screenshot("tall-note");
     assertThat(tab.line("Triage")).containsText("1 unread");
 
@@ -91,6 +92,12 @@ class SeenTest extends WardTest {
 
     tab.open("Triage");
 
-    assertThat(tablet.line("Triage")).not().containsText("unread");
+    // A device asks when its user turns to it, and the other may not have told the relay yet.
+    tablet
+        .page()
+        .waitForFunction(
+            "() => dispatchEvent(new Event('focus')) && !document.querySelector('.line.unread')",
+            null,
+            new Page.WaitForFunctionOptions().setPollingInterval(250));
   }
 }

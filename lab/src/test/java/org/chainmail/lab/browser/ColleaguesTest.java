@@ -43,6 +43,18 @@ class ColleaguesTest extends WardTest {
   }
 
   @Test
+  void aWriterIsToldThatAColleagueHasLeftTheHospital() throws IOException {
+    tab.open("Triage");
+
+    once(Hospital.class, Hospital::new).revokeLeaver(oscar.device().user());
+
+    assertThat(tab.find(".before-writing")).containsText("Nobody can receive");
+    tab.screenshot("leaver");
+    tab.press("Members and export");
+    assertThat(tab.find("dialog .people")).containsText("has left");
+  }
+
+  @Test
   void aNewDeviceIsAnnouncedAndSaysSoOnceItIsRevoked() throws IOException {
     Tab tablet = browse(enrol(nadia.device().user().name(), "Nadia Karim"));
     assertThat(tablet.line("Triage")).isVisible();

@@ -50,6 +50,17 @@ class DevicesTest extends BrowserTest {
     sam.find("[name=again]").fill("correct horse battery");
     sam.press("Set passphrase");
     assertThat(sam.find("dialog")).containsText("will ask for it each time it starts");
+    sam.find("[name=current]").fill("correct horse battery");
+    sam.find("[name=next]").fill("x");
+    sam.find("[name=again]").fill("x");
+    sam.press("Set passphrase");
+    assertThat(sam.find("dialog .problem")).isInViewport();
+    assertThat(sam.find("dialog")).not().containsText("Done.");
+    sam.screenshot("short-passphrase");
+    sam.press("Close");
+    nurse.goOffline();
+    sam.find(".me").click();
+    assertThat(sam.find("dialog")).containsText("Change this device's passphrase");
 
     nurse.restart(device -> device.passphrase("correct horse battery"));
     assertThat(browse(nurse).open("Notes to self").message("penicillin")).isVisible();

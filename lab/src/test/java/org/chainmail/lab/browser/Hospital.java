@@ -28,10 +28,19 @@ final class Hospital implements AutoCloseable {
   }
 
   String invite(UserId user, String displayName) throws IOException {
-    try (AuthorityClient authority =
-        AuthorityClient.connect(cluster.operator(), List.of(cluster.authorityServer().address()))) {
+    try (AuthorityClient authority = authority()) {
       return authority.invite(user, displayName, Duration.ofHours(1)).toText();
     }
+  }
+
+  void revokeLeaver(UserId user) throws IOException {
+    try (AuthorityClient authority = authority()) {
+      authority.revokeLeaver(user);
+    }
+  }
+
+  private AuthorityClient authority() throws IOException {
+    return AuthorityClient.connect(cluster.operator(), List.of(cluster.authorityServer().address()));
   }
 
   @Override

@@ -116,7 +116,16 @@ class SendingTest extends BrowserTest {
     gita.find("input[type=file]").setInputFiles(Files.write(dir.resolve("echo.dcm"), largest));
     gita.send("Echo loop");
     assertThat(hugo.message("Echo loop")).containsText("25.0 MB");
+    hugo.page()
+        .evaluate(
+            """
+            () => new MutationObserver(() => {
+              const percent = document.querySelector("progress")?.value;
+              window.sawProgress ||= percent > 0 && percent < 100;
+            }).observe(document.body, { subtree: true, attributes: true })\
+            """);
     assertThat(Hash.digest(hugo.download("echo.dcm"))).isEqualTo(Hash.digest(largest));
+    assertThat(hugo.page().evaluate("sawProgress")).isEqualTo(true);
     hugo.screenshot("attachments");
 
     gita.find("input[type=file]")

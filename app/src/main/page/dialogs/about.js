@@ -69,8 +69,22 @@ function memberTools(open, { person, admin }, manages) {
   const editable = manages && !isMe(person);
   return html`
     ${admin ? html`<span class="tag">Admin</span>` : nothing}
-    ${editable ? html`<button class="link" @click=${() => setAdmin(open, person, !admin)}>${admin ? "Dismiss as admin" : "Make admin"}</button>` : nothing}
-    ${editable ? html`<button class="link" aria-label="Remove ${person.name}" @click=${() => remove(open, person)}>Remove</button>` : nothing}
+    ${
+      editable
+        ? html`<span class="member-tools">
+            <button class="link" @click=${() => setAdmin(open, person, !admin)}>
+              ${admin ? "Dismiss as admin" : "Make admin"}
+            </button>
+            <button
+              class="link"
+              aria-label="Remove ${person.name}"
+              @click=${() => remove(open, person)}
+            >
+              Remove
+            </button>
+          </span>`
+        : nothing
+    }
   `;
 }
 

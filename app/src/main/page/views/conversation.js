@@ -29,9 +29,9 @@ export function conversation(open) {
   `;
 }
 
-/** @param {string} sentence */
-const caution = (sentence) =>
-  html`<p class="before-writing" role="status">${icon("info")}<span>${sentence}</span></p>`;
+/** @param {string} sentences */
+const caution = (sentences) =>
+  html`<p class="before-writing" role="status">${icon("info")}<span>${sentences}</span></p>`;
 
 /** @param {OpenConversation} open @param {Detail} detail */
 function footer(open, detail) {
@@ -41,7 +41,8 @@ function footer(open, detail) {
       You have another chat with this colleague.
       <button class="link" @click=${() => go(replacedBy)}>Write there</button>
     </p>`;
-  if (open.canWrite) return html`${detail.cautions.map(caution)}${composer(open)}`;
+  if (open.canWrite)
+    return html`${detail.cautions.length > 0 ? caution(detail.cautions.join(" ")) : nothing}${composer(open)}`;
   const why =
     detail.standing.state === "forked"
       ? "This conversation is frozen. Nothing more can be sent in it."

@@ -1,6 +1,5 @@
 package org.chainmail.lab.browser;
 
-import org.chainmail.client.content.Citation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,6 +15,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;

@@ -2,8 +2,10 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+
 /** Who is who, and who can no longer be reached. */
 class ColleaguesTest extends WardTest {
   @Test
@@ -24,7 +26,8 @@ class ColleaguesTest extends WardTest {
   }
 
   @Test
-  void theOnlyAdminCannotLeaveUnwarnedAndASecondWardOfOneNameIsQueried() {
+  void theOnlyAdminCannotLeaveUnwarnedAndASecondWardOfOneNameIsQueried() throws IOException {
+    enrol("Uwe Brandt");
     tab.open("Triage").press("Members and export");
     tab.press("Leave conversation");
     tab.press("Leave");
@@ -33,7 +36,7 @@ class ColleaguesTest extends WardTest {
     tab.press("Cancel");
 
     tab.press("New conversation");
-    tab.pickColleague("@" + oscar.device().user().name(), "Oscar Lund");
+    tab.pickColleague("@uwe", "Uwe Brandt");
     tab.page().getByLabel("Name of the ward").fill("triage");
     tab.press("Create ward");
     assertThat(tab.find("dialog .problem")).containsText("already");
@@ -48,7 +51,7 @@ class ColleaguesTest extends WardTest {
 
     once(Hospital.class, Hospital::new).revokeLeaver(oscar.device().user());
 
-    assertThat(tab.find(".before-writing")).containsText("Nobody can receive");
+    assertThat(tab.find(".before-writing")).containsText("Nobody else can receive");
     tab.screenshot("leaver");
     tab.press("Members and export");
     assertThat(tab.find("dialog .people")).containsText("has left");

@@ -40,7 +40,8 @@ final class Hospital implements AutoCloseable {
   }
 
   private AuthorityClient authority() throws IOException {
-    return AuthorityClient.connect(cluster.operator(), List.of(cluster.authorityServer().address()));
+    return AuthorityClient.connect(
+        cluster.operator(), List.of(cluster.authorityServer().address()));
   }
 
   @Override

@@ -2,15 +2,17 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Locator;
 import java.io.IOException;
-import java.util.regex.Pattern;
 import java.time.Duration;
 import java.time.Instant;
-import org.junit.jupiter.api.Test;
-import com.microsoft.playwright.Locator;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.client.content.Content;
+import java.util.regex.Pattern;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.protocol.ConversationId;
+import org.junit.jupiter.api.Test;
+
 /** Corrections and urgent messages, as the page draws them. */
 class OrdersTest extends WardTest {
   @Test
@@ -27,7 +29,8 @@ class OrdersTest extends WardTest {
 
     tab.send("Heparin 1000 units");
 
-    assertThat(tab.find(".corrected .text")).hasText(new String[] {"Heparin 5000 units", "Heparin 2500 units"});
+    assertThat(tab.find(".corrected .text"))
+        .hasText(new String[] {"Heparin 5000 units", "Heparin 2500 units"});
     assertThat(tab.message("5000")).containsText("1000");
     assertThat(tab.message("2500")).containsText("1000");
     assertWithdrawn(tab.message("Drawing up").locator(".quote"), "5000");
@@ -48,11 +51,13 @@ class OrdersTest extends WardTest {
     oscar.acknowledge(team, call);
 
     Locator tally = tab.open("Crash team").find(".acknowledgements");
-    assertThat(tally).containsText(Pattern.compile("1 of 2 acknowledged.\\s+Waiting for .Pia Novak"));
+    assertThat(tally)
+        .containsText(Pattern.compile("1 of 2 acknowledged.\\s+Waiting for .Pia Novak"));
     assertThat(tally.locator(".signed")).hasCount(0);
     tab.page().clock().setFixedTime(System.currentTimeMillis() + Duration.ofMinutes(3).toMillis());
     assertThat(tab.find(".banner.urgent"))
-        .containsText(Pattern.compile("Only 1 of 2 acknowledged.*Phone or page .Pia Novak", Pattern.DOTALL));
+        .containsText(
+            Pattern.compile("Only 1 of 2 acknowledged.*Phone or page .Pia Novak", Pattern.DOTALL));
     tab.screenshot("partly-acknowledged");
   }
 
@@ -67,7 +72,9 @@ class OrdersTest extends WardTest {
     assertThat(tab.find(".divider:not(.new)")).hasText("Today");
     tab.screenshot("two-urgent");
 
-    tab.message("glucose").getByText("Acknowledge", new Locator.GetByTextOptions().setExact(true)).dblclick();
+    tab.message("glucose")
+        .getByText("Acknowledge", new Locator.GetByTextOptions().setExact(true))
+        .dblclick();
     assertThat(tab.message("glucose").locator(".signed")).containsText("Acknowledged by you");
     assertThat(tab.find(".banner.urgent")).containsText("Urgent from");
     assertThat(oscar.correct(ward, first, "Bed 1: haemolysed sample")).isEqualTo(first + 3);

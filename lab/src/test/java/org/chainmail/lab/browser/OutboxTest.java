@@ -1,10 +1,10 @@
 package org.chainmail.lab.browser;
 
-import com.microsoft.playwright.Page;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Mouse;
+import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -65,7 +65,8 @@ class OutboxTest extends WardTest {
     tab.send("Bed 2: new ST elevation");
     tab.open("Stores");
 
-    assertThat(tab.find(".banner.urgent")).containsText("Your urgent message was not sent in Triage");
+    assertThat(tab.find(".banner.urgent"))
+        .containsText("Your urgent message was not sent in Triage");
     assertThat(tab.line("Triage")).containsText("Not sent");
     tab.screenshot("upload-failed-elsewhere");
     nadia.comeBack();

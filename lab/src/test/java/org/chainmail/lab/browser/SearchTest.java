@@ -2,7 +2,9 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
+
 class SearchTest extends WardTest {
   @Test
   void accentsAndOrderDoNotMatterAndEveryHitCanBeReached() {

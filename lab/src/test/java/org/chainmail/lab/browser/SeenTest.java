@@ -2,9 +2,11 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Page;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import com.microsoft.playwright.Page;
+
 /** What was never on screen stays unread, and crosses what the reader writes. */
 class SeenTest extends WardTest {
   @Test

@@ -2,8 +2,6 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 
-import org.chainmail.client.content.Citation;
-import org.chainmail.client.content.Content;
 import org.junit.jupiter.api.Test;
 
 /** The timeline when things happen while its rows are loading. Each test forces one ordering. */

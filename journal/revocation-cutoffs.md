@@ -1,0 +1,38 @@
+# Where a revoked device's powers end
+
+With a lying relay, a revoked device could post and seat others until somebody next sent. Members must agree on a
+cut-off, with what came before it standing. The difficulty is that nothing dates an entry. A signature can prove
+"after", by citing something recent, but never "before".
+
+Two cases look the same to a member who was away: a founder's phone that added Carol and was then replaced, and a
+stolen phone that added Mallory after its revocation. To the founder's new phone even Bob, whom the old one added
+years ago, looks like Mallory.
+
+| Option | What happens |
+|---|---|
+| Everything by a revoked device is void | The founder locks everybody out |
+| The cut-off is where the revocation is recorded | The first release's fault |
+| The authority signs each conversation's head at the revocation | Right in both cases. But it must ask the relay, which is the liar, and can stall until the thief has acted; with a deadline, an outage voids honest history. It also tells the authority who talks to whom |
+| The authority stamps each change of members | Puts it on the path of every change, and does nothing for messages |
+| The highest claim of any member | Mallory claims for herself |
+| The lowest claim | A laptop back from a month in a drawer disowns the month |
+| Doubt only what arrives while connected and level | The relay disconnects everybody first |
+| **Start at the lowest claim, and raise it to what a member with a sound seat saw in time** | Chosen |
+
+None of these was measured: each fails on a short story, and the stories are now `StolenDeviceTest`.
+
+Where the evidence cannot decide, we doubt. A wrong doubt costs a mark and one click by an admin, and a wrong trust
+costs a ward's history. The exception is a device with no earlier view, which would otherwise doubt everyone. It may
+propose a cut-off but never raise one, which is why a claim has two numbers.
+
+The cut-off counts the revoked device's seqs and not indexes. By index, honest members would differ by whatever
+landed in between, and each would post a correction.
+
+Unconfirmed members stay members under the chain's rules, and each device withholds keys from them. Suspending them
+in the rules would need the state to hold who seated whom, and to undo it when the cut-off rises. The price is that
+a sender must check who opened an epoch, and how much of the chain that device had seen.
+
+Two near misses. A device whose revocation list is stale has not "seen in time" anything, or a relay could withhold
+the list from one new device and have it vouch for a thief a year later; so such entries stay in doubt until a
+current list clears their device. And a thief who leaves after seating someone made the revocation unrecordable,
+since version 1 took one only for a member.

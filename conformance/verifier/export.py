@@ -74,7 +74,7 @@ def _read_preamble(
     """Only version 1 lists epoch keys, which are given here by their commitments."""
     version = reader.take(1)[0]
     require(version in (1, 2), "the export is of an unknown version")
-    receipt, endorsement = Receipt.read(reader), BatchSignature.read(reader)
+    receipt, endorsement = Receipt.read(reader), BatchSignature.read_endorsement(reader)
     if version == 2:
         return receipt, endorsement, None
     keys = reader.many(Reader.blob)

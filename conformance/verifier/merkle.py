@@ -42,3 +42,15 @@ def proved_roots(value: bytes, position: int, size: int, path: list[bytes]) -> t
         position, last = position >> 1, last >> 1
     require(last == 0, "a proof is too short")
     return root, earlier_root
+
+
+def left_siblings(position: int, size: int, path: list[bytes]) -> list[bytes]:
+    """Of a path that has been checked, from the leaf up."""
+    siblings, found, last = iter(path), [], size - 1
+    while position:
+        if position & 1:
+            found.append(next(siblings))
+        elif position < last:
+            next(siblings)
+        position, last = position >> 1, last >> 1
+    return found

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from . import merkle
-from .encoding import VERSION, Head, Reader, require, tagged_hash
+from .encoding import VERSION, Head, Reader, require, tagged_hash, u64
 from .identity import Certificate, Role
 from .signatures import is_signed
 
@@ -35,16 +35,30 @@ class BatchSignature:
     path: list[bytes]
     signer: Certificate
     signature: bytes
+    signed_at: int = 0
 
     @staticmethod
     def read(reader: Reader) -> "BatchSignature":
-        position, batch_size, path = reader.u32(), reader.u32(), reader.many(Reader.hash)
-        return BatchSignature(position, batch_size, path, Certificate.read(reader), reader.take(64))
+        return BatchSignature._read_from(reader.u32(), reader, 0)
+
+    @staticmethod
+    def read_endorsement(reader: Reader) -> "BatchSignature":
+        dated = reader.flag()
+        signed_at = reader.u64() if dated else 0
+        require(dated == (signed_at > 0), "an endorsement's date is zero")
+        return BatchSignature._read_from(int.from_bytes(reader.take(3), "big"), reader, signed_at)
+
+    @staticmethod
+    def _read_from(position: int, reader: Reader, signed_at: int) -> "BatchSignature":
+        size, path, signer = reader.u32(), reader.many(Reader.hash), Certificate.read(reader)
+        return BatchSignature(position, size, path, signer, reader.take(64), signed_at)
 
     def verify(self, statement: Statement, purpose: str, authority: bytes, role: Role) -> None:
         signer = self.signer
         require(signer.is_certified(authority, role), f"the {purpose}'s signer is not certified")
         root, _ = merkle.proved_roots(statement.digest(), self.position, self.batch_size, self.path)
+        if self.signed_at:
+            root = tagged_hash(purpose, root, u64(self.signed_at))
         signed = is_signed(signer.signing_key, purpose, root, self.signature)
         require(signed, f"the {purpose}'s signature does not fit")
 

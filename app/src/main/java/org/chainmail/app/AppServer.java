@@ -38,7 +38,7 @@ public final class AppServer implements AutoCloseable {
     new ConversationRoutes(device, presenter, onScreen).addTo(routes);
     new ReadRoutes(readings, marks, people).addTo(routes);
     new SendRoutes(device, readings, marks, uploads).addTo(routes);
-    new CheckRoutes(device, updates).addTo(routes);
+    new CheckRoutes(device, updates, people).addTo(routes);
     server.start();
   }
 

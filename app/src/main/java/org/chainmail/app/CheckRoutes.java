@@ -9,6 +9,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Locale;
 import java.util.Objects;
 import org.chainmail.app.http.Call;
 import org.chainmail.app.http.Problem;
@@ -18,12 +19,13 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.client.content.Transcript;
+import org.chainmail.client.heads.Compared;
 import org.chainmail.client.heads.Exports;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.HeadCode;
-import org.chainmail.protocol.evidence.HeadExchange;
+import org.chainmail.protocol.evidence.Obstacle;
 
 /** Checking a conversation with colleagues, acting on an alarm, and exporting. */
 final class CheckRoutes {
@@ -37,8 +39,10 @@ final class CheckRoutes {
 
   private final Device device;
   private final Updates updates;
+  private final People people;
 
-  CheckRoutes(Device device, Updates updates) {
+  CheckRoutes(Device device, Updates updates, People people) {
+    this.people = people;
     this.updates = updates;
     this.device = device;
   }
@@ -65,20 +69,31 @@ final class CheckRoutes {
   }
 
   private View.Comparison compare(Conversation conversation, String text) {
-    // Either slip would give "agreed", about something other than what the user is asking.
-    HeadCode code = HeadCode.parse(text);
-    if (!code.conversation().equals(conversation.id())) {
+    if (!HeadCode.parse(text).conversation().equals(conversation.id())) {
       throw Problem.badRequest("That code is for another conversation.");
     }
-    if (code.head().member().equals(device.certificate())) {
-      throw Problem.badRequest("That is your own code. Enter your colleague's.");
-    }
-    HeadExchange.Step step = Await.result(device.heads().paste(text));
-    View.Code reply = drawn(step.reply().text());
-    return switch (step.verdict()) {
-      case Comparison.Agreed(Head through) -> new View.Comparison("agreed", through.index(), reply);
-      case Comparison.Forked _ -> new View.Comparison("forked", 0, reply);
-      case Comparison.Unresolved _ -> new View.Comparison("unresolved", 0, reply);
+    Compared compared = Await.result(device.heads().paste(text));
+    View.Person colleague = people.of(compared.with());
+    String name = colleague.name();
+    return new View.Comparison(
+        compared.verdictName(),
+        compared.verdict() instanceof Comparison.Agreed(Head through) ? through.index() : 0,
+        drawn(compared.reply().text()),
+        compared.finished(),
+        colleague,
+        compared.relation().name().toLowerCase(Locale.ROOT),
+        toneOf(compared),
+        compared.headline(name),
+        compared.advice(name));
+  }
+
+  private static String toneOf(Compared compared) {
+    return switch (compared.verdict()) {
+      case Comparison.Agreed _ when compared.relation() == Compared.Relation.COLLEAGUE -> "good";
+      case Comparison.Forked _ -> "alarm";
+      case Comparison.Incomparable(Obstacle why) when why == Obstacle.UNPROVABLE_DIFFERENCE ->
+          "alarm";
+      default -> "calm";
     };
   }
 

@@ -1,9 +1,9 @@
 package org.chainmail.app;
 
-import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Status;
+import org.chainmail.client.heads.Confirmation;
 import org.jspecify.annotations.Nullable;
 
 /** A conversation's status, reduced to the one state and the one index that the page speaks of. */
@@ -11,28 +11,33 @@ final class Standings {
   private Standings() {}
 
   static View.Standing of(Status status, People people) {
+    Optional<Confirmation> confirmation =
+        status.confirmation().filter(_ -> status.state() == Status.State.CONFIRMED);
+    Place place = placeOf(status);
+    return new View.Standing(
+        place.state(),
+        place.index(),
+        confirmation.map(it -> it.signedAtMillis().orElse(0)).orElse(0L),
+        people.of(confirmation.map(Confirmation::by).stream().toList()),
+        status.staleRevocationsAsOfMillis().orElse(0));
+  }
+
+  private record Place(String state, long index) {}
+
+  private static Place placeOf(Status status) {
     return switch (status.state()) {
-      case CONFIRMED ->
-          status
-              .confirmation()
-              .map(
-                  it ->
-                      new View.Standing(
-                          "confirmed",
-                          it.throughIndex(),
-                          it.atMillis(),
-                          people.of(List.of(it.by()))))
-              .orElseThrow();
-      case UNCONFIRMED -> plain("unconfirmed", 0);
+      case CONFIRMED -> new Place("confirmed", status.confirmation().orElseThrow().throughIndex());
+      case UNCONFIRMED -> new Place("unconfirmed", 0);
       case BEHIND ->
           status
               .missing()
               .filter(Status.Missing::overdue)
-              .map(missing -> plain("withheld", missing.from()))
-              .orElse(plain("behind", 0));
+              .map(missing -> new Place("withheld", missing.from()))
+              .orElse(new Place("behind", 0));
       case BROKEN_LINK ->
-          plain("broken", latest(status, Alarm.BrokenLink.class).orElseThrow().index());
-      case FORKED -> plain("forked", latest(status, Alarm.Fork.class).orElseThrow().agreedAtMost());
+          new Place("broken", latest(status, Alarm.BrokenLink.class).orElseThrow().index());
+      case FORKED ->
+          new Place("forked", latest(status, Alarm.Fork.class).orElseThrow().agreedAtMost());
     };
   }
 
@@ -52,9 +57,5 @@ final class Standings {
 
   static <T extends Alarm> Optional<T> latest(Status status, Class<T> kind) {
     return status.alarms().reversed().stream().filter(kind::isInstance).map(kind::cast).findFirst();
-  }
-
-  private static View.Standing plain(String state, long index) {
-    return new View.Standing(state, index, 0, List.of());
   }
 }

@@ -45,7 +45,7 @@ final class View {
 
   record Succession(String conversation, String founder) {}
 
-  record Standing(String state, long index, long at, List<Person> colleagues) {}
+  record Standing(String state, long index, long at, List<Person> colleagues, long revocationsAt) {}
 
   record Outgoing(
       String id,
@@ -135,7 +135,16 @@ final class View {
 
   record Code(String text, List<String> qr) {}
 
-  record Comparison(String verdict, long index, Code reply) {}
+  record Comparison(
+      String verdict,
+      long index,
+      Code reply,
+      boolean finished,
+      Person colleague,
+      String relation,
+      String tone,
+      String headline,
+      String advice) {}
 
   private View() {}
 

@@ -2,12 +2,12 @@ package org.chainmail.cli;
 
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.heads.Compared;
 import org.chainmail.protocol.Head;
-import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.protocol.evidence.HeadCode;
-import org.chainmail.protocol.evidence.HeadExchange;
+import org.chainmail.protocol.evidence.Obstacle;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -44,30 +44,36 @@ final class CompareCommand extends DeviceAction {
     if (!theirs.conversation().equals(conversation.id())) {
       throw new CommandFailure("That code is for another conversation: " + theirs.conversation());
     }
-    HeadExchange.Step step = device.heads().paste(theirs.text()).get();
-    UserId colleague = theirs.head().member().subject();
-    JsonObject line = new JsonObject().put("with", colleague).put("code", step.reply().text());
+    Compared compared = device.heads().paste(theirs.text()).get();
+    String with = compared.with().subject().name();
+    tell(compared.headline(with) + " " + compared.advice(with));
+    String reply = compared.reply().text();
+    JsonObject line =
+        new JsonObject()
+            .put("with", with)
+            .put("relation", Wording.name(compared.relation()))
+            .put("finished", compared.finished())
+            .put("own_index", compared.ownIndex())
+            .put("their_index", compared.theirIndex())
+            .put("code", reply)
+            .put("verdict", compared.verdictName());
     int status =
-        switch (step.verdict()) {
+        switch (compared.verdict()) {
           case Comparison.Agreed(Head through) -> {
-            line.put("verdict", "agreed").put("index", through.index());
-            tell(
-                "Agreed: you and %s have one history through %d."
-                    .formatted(colleague, through.index()));
+            line.put("index", through.index());
             yield Exit.DONE;
           }
           case Comparison.Forked(Evidence evidence) -> {
-            line.put("verdict", "forked").put("index", evidence.index());
-            tell("FORKED: you and %s were shown different histories.".formatted(colleague));
+            line.put("index", evidence.index());
             yield Exit.ALARM;
           }
-          case Comparison.Unresolved _ -> {
-            line.put("verdict", "unresolved");
-            tell("Unresolved: %s must answer the code below.".formatted(colleague));
+          case Comparison.Unresolved _ -> Exit.PENDING;
+          case Comparison.Incomparable(Obstacle obstacle) -> {
+            line.put("reason", Wording.name(obstacle));
             yield Exit.PENDING;
           }
         };
-    print(step.reply().text(), line);
+    print(reply, line);
     return conclude(conversation, status);
   }
 }

@@ -52,7 +52,7 @@ final class ContinueCommand extends DeviceAction {
     Outcome outcome = founding.await(patience);
     if (outcome instanceof Outcome.Saved) {
       for (UserId user : Sets.difference(members(frozen), members(founding.conversation()))) {
-        tell(user + " was removed on another branch, and is left out.");
+        tell(user + " was removed by an entry that this device lacks, and is left out.");
       }
     }
     return reportFounding(founding, outcome);

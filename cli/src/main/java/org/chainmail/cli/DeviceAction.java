@@ -180,6 +180,12 @@ abstract class DeviceAction extends Action {
         .ifPresent(cautions -> cautions.join().forEach(this::tell));
   }
 
+  /** As {@link #conclude}, for a command whose output is wrong if messages are missing. */
+  final int concludeShowing(Conversation conversation, int exitStatus) {
+    int standing = stored(conversation).map(known -> Exit.of(known.status())).orElse(Exit.DONE);
+    return conclude(conversation, Math.max(exitStatus, standing));
+  }
+
   /** Waits for one change to a conversation, and reports it. */
   final int settle(Send change) throws InterruptedException {
     int status = report(change, change.await(patience));

@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Status;
 
 /** The exit statuses that scripts rely on. */
 final class Exit {
@@ -12,6 +13,14 @@ final class Exit {
   static final int ALARM = 5;
 
   private Exit() {}
+
+  /** For a command that shows a conversation: whether what it showed can be taken as whole. */
+  static int of(Status status) {
+    if (status.state().accuses()) {
+      return ALARM;
+    }
+    return status.isStopped() || status.missing().isPresent() ? PENDING : DONE;
+  }
 
   static int of(Outcome outcome) {
     return switch (outcome) {

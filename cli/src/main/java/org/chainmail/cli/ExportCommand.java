@@ -75,7 +75,9 @@ final class ExportCommand extends DeviceAction {
     if (!current) {
       tell(noAnswer() + " The file holds what this device has, and there may be newer messages.");
     }
-    return form.evidence ? Exit.DONE : conclude(conversation, current ? Exit.DONE : Exit.PENDING);
+    return form.evidence
+        ? Exit.DONE
+        : concludeShowing(conversation, current ? Exit.DONE : Exit.PENDING);
   }
 
   private void write(Device device, Summary summary, OutputStream out) throws IOException {

@@ -1,6 +1,9 @@
 package org.chainmail.cli;
 
+import com.google.common.primitives.Ints;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.DeviceFolder;
@@ -30,7 +33,21 @@ final class HomeOption {
               .formatted(home));
     }
     String passphrase = passphrase(home);
-    return passphrase == null ? Device.at(home) : Device.at(home).passphrase(passphrase);
+    DeviceBuilder builder = Device.at(home);
+    maxRevocationAge().ifPresent(builder::maxRevocationAge);
+    return passphrase == null ? builder : builder.passphrase(passphrase);
+  }
+
+  private static Optional<Duration> maxRevocationAge() {
+    String given = System.getenv("CHAINMAIL_MAX_REVOCATION_HOURS");
+    if (given == null) {
+      return Optional.empty();
+    }
+    Integer hours = Ints.tryParse(given.strip());
+    if (hours == null || hours < 1) {
+      throw new CommandFailure("CHAINMAIL_MAX_REVOCATION_HOURS must be a whole number, 1 or more.");
+    }
+    return Optional.of(Duration.ofHours(hours));
   }
 
   /** Null unless the folder is locked. */

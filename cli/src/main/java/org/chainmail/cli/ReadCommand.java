@@ -61,7 +61,7 @@ final class ReadCommand extends DeviceAction {
     }
     return follow
         ? follow(conversation, mark)
-        : conclude(conversation, caughtUp && hasKeys ? Exit.DONE : Exit.PENDING);
+        : concludeShowing(conversation, caughtUp && hasKeys ? Exit.DONE : Exit.PENDING);
   }
 
   private boolean awaitKeys(Conversation conversation) throws InterruptedException {

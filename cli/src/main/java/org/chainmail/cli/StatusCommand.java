@@ -50,10 +50,17 @@ final class StatusCommand extends DeviceAction {
                   : Wording.table(all));
     }
     for (Summary summary : all) {
-      Wording.warnings(summary.status())
+      Wording.ownWarnings(summary.status())
           .forEach(warning -> tell(Wording.shortId(summary.id()) + ": " + warning));
     }
-    return exitStatus(all, caughtUp);
+    all.stream().findFirst().flatMap(any -> Wording.staleList(any.status())).ifPresent(this::tell);
+    // One that has been continued waits for nothing more.
+    Successors successors = new Successors(device, all);
+    return exitStatus(
+        all.stream()
+            .filter(each -> each.status().state().accuses() || successors.of(each).isEmpty())
+            .toList(),
+        caughtUp);
   }
 
   private int showOne(Device device, Conversation conversation) throws Exception {
@@ -74,11 +81,8 @@ final class StatusCommand extends DeviceAction {
     if (!caughtUp) {
       tell(noAnswer() + " This is what the device knew before.");
     }
-    if (shown.stream().anyMatch(summary -> summary.status().state().accuses())) {
-      return Exit.ALARM;
-    }
-    boolean behind = shown.stream().anyMatch(summary -> summary.status().missing().isPresent());
-    return caughtUp && !behind ? Exit.DONE : Exit.PENDING;
+    int worst = shown.stream().mapToInt(each -> Exit.of(each.status())).max().orElse(Exit.DONE);
+    return caughtUp ? worst : Math.max(worst, Exit.PENDING);
   }
 
   private static String detail(Summary summary, List<Summary> successors) {
@@ -111,6 +115,8 @@ final class StatusCommand extends DeviceAction {
         .put("hash", summary.head().hash())
         .put("members", summary.members().keySet())
         .put("confirmed_through", status.confirmation().map(c -> c.throughIndex()).orElse(null))
+        .put("confirmed_by", status.confirmation().map(c -> c.by()).orElse(null))
+        .put("stale_revocations_as_of", Wording.instantOrNull(status.staleRevocationsAsOfMillis()))
         .put("missing_from", status.missing().map(Status.Missing::from).orElse(null))
         .put("waiting_for", status.waitingFor().stream().map(Wording::name).toList())
         .put("alarms", status.alarms().stream().map(Wording::of).toList());

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.chainmail.client.Device;
-import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
@@ -34,10 +33,8 @@ final class Successors {
     }
   }
 
-  /** Forked, or on a shard that takes no more. */
   static boolean isStopped(Summary summary) {
-    return summary.status().state() == Status.State.FORKED
-        || summary.status().waitingFor().contains(Status.Wait.SUCCESSOR);
+    return summary.status().isStopped();
   }
 
   static boolean isAdmin(UserId user, Summary summary) {

@@ -6,6 +6,9 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
@@ -91,8 +94,14 @@ final class Wording {
         .filter(_ -> status.state() == Status.State.CONFIRMED)
         .map(
             c ->
-                "%s through %d by %s at %s"
-                    .formatted(state, c.throughIndex(), c.by(), time(c.atMillis())))
+                "%s through %d by %s%s"
+                    .formatted(
+                        state,
+                        c.throughIndex(),
+                        c.by(),
+                        c.signedAtMillis().isPresent()
+                            ? " at " + time(c.signedAtMillis().getAsLong())
+                            : ""))
         .orElse(state);
   }
 
@@ -111,6 +120,24 @@ final class Wording {
 
   /** What a reader must know before acting on the conversation. */
   static List<String> warnings(Status status) {
+    return Stream.concat(ownWarnings(status).stream(), staleList(status).stream()).toList();
+  }
+
+  /** It concerns the whole device. */
+  static Optional<String> staleList(Status status) {
+    return status.staleRevocationsAsOfMillis().stream()
+        .mapToObj(Wording::time)
+        .map(
+            "The list of revoked devices is from %s. A device revoked since may still read what you send."
+                ::formatted)
+        .findAny();
+  }
+
+  static @Nullable Instant instantOrNull(OptionalLong epochMillis) {
+    return epochMillis.isPresent() ? Instant.ofEpochMilli(epochMillis.getAsLong()) : null;
+  }
+
+  static List<String> ownWarnings(Status status) {
     List<String> warnings = new ArrayList<>();
     if (status.state().accuses()) {
       status.alarms().forEach(alarm -> warnings.add("TAMPER ALARM: " + of(alarm)));

@@ -35,12 +35,14 @@ class RestoreIT {
 
       assertThat(ward.onCluster("cluster", "status").succeeds().out()).startsWith("DATA LOST");
       ward.as("bob", "send", chat, "would reuse an index", "--wait=3").exitsWith(Exit.PENDING);
-      assertThat(Ward.texts(ward.read("alice", chat)))
-          .containsExactly("before the backup", "after the backup");
+      assertThat(ward.as("alice", "read", chat).exitsWith(Exit.PENDING).out())
+          .containsSubsequence("before the backup", "after the backup");
+      ward.as("alice", "status").exitsWith(Exit.PENDING);
       ward.onCluster("cluster", "grow", "--shards=4").succeeds();
       String successor = ward.as("alice", "continue", "--all").succeeds().out().strip();
       assertThat(ward.as("alice", "continue", "--all").succeeds().out()).isEmpty();
       ward.as("bob", "send", successor, "we go on").succeeds();
+      ward.as("alice", "status").succeeds();
       assertThat(Ward.texts(ward.read("alice", "Ward 7"))).containsExactly("we go on");
     }
   }

@@ -3,12 +3,14 @@ package org.chainmail.client;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.chainmail.client.engine.LocalDevice;
 import org.chainmail.client.engine.Setup;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.protocol.RevocationHead;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class DeviceBuilder {
   private @Nullable DeviceListener listener;
   private Route route = Route.DIRECT;
   private InstantSource clock = InstantSource.system();
+  private Duration oldestRevocations = Duration.ofHours(24);
   private boolean suspended;
 
   DeviceBuilder(Path home) {
@@ -68,6 +71,20 @@ public final class DeviceBuilder {
     return this;
   }
 
+  /**
+   * Messages wait while the list of revoked devices is older than this: 24 hours by default, and an
+   * hour at least. It bounds how long a relay can hide a revocation, and how long the authority may
+   * be down.
+   */
+  public DeviceBuilder maxRevocationAge(Duration age) {
+    if (age.compareTo(RevocationHead.LIFETIME) < 0) {
+      throw new IllegalArgumentException(
+          "the greatest age of the revocation list is an hour at least");
+    }
+    this.oldestRevocations = age;
+    return this;
+  }
+
   /** Opens offline, until {@link Device#resume}. */
   public DeviceBuilder suspended() {
     this.suspended = true;
@@ -85,7 +102,15 @@ public final class DeviceBuilder {
     EventLoop thread = loop != null ? loop : used.group().next();
     Device device =
         new LocalDevice(
-            new Setup(opened.credentials(), opened.store(), used, thread, route, clock, release),
+            new Setup(
+                opened.credentials(),
+                opened.store(),
+                used,
+                thread,
+                route,
+                clock,
+                oldestRevocations,
+                release),
             listener);
     if (!suspended) {
       device.resume();

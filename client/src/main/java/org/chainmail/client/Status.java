@@ -2,6 +2,7 @@ package org.chainmail.client;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.chainmail.client.heads.Confirmation;
 import org.chainmail.protocol.UserId;
@@ -12,6 +13,8 @@ import org.chainmail.protocol.UserId;
  * @param alarms every accusation on record, oldest first
  * @param missing what a receipt shows and the relay has not supplied
  * @param checkpointSigners if this device joined at a checkpoint, who had signed it
+ * @param staleRevocationsAsOfMillis the date of the list of revoked devices, if it is over an hour
+ *     old. Show it: a device that was revoked since may still read what is sent.
  */
 public record Status(
     State state,
@@ -19,7 +22,14 @@ public record Status(
     Optional<Confirmation> confirmation,
     Optional<Missing> missing,
     Set<Wait> waitingFor,
-    Set<UserId> checkpointSigners) {
+    Set<UserId> checkpointSigners,
+    OptionalLong staleRevocationsAsOfMillis) {
+  /** Whether it cannot go on, so that an admin may continue it in a successor. */
+  public boolean isStopped() {
+    return state == State.FORKED
+        || waitingFor.contains(Wait.SUCCESSOR)
+        || missing.filter(Missing::overdue).isPresent();
+  }
 
   public enum State {
     /** Another member signed this chain, and a recent exchange left nothing unresolved. */
@@ -37,7 +47,10 @@ public record Status(
     }
   }
 
-  /** Entries {@code from} to {@code through}. Warn loudly once they are {@code overdue}. */
+  /**
+   * Entries {@code from} to {@code through}. Warn loudly once they are {@code overdue}: the relay
+   * has supplied next to nothing since {@code sinceMillis}.
+   */
   public record Missing(long from, long through, long sinceMillis, boolean overdue) {}
 
   public enum Wait {

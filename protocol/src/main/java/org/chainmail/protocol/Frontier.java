@@ -42,20 +42,36 @@ public record Frontier(long size, List<Hash> peaks) {
     return new Frontier(size + 1, List.of(next));
   }
 
+  public Frontier plus(Hash leaf) {
+    return with(linkFor(leaf));
+  }
+
+  /** Whether a tree of this size has the {@code 2^level} leaves before {@code end} as a peak. */
+  public static boolean isPeak(long size, int level, long end) {
+    return (size >> level & 1) == 1 && end == size >> level << level;
+  }
+
+  /** Throws {@link NoSuchElementException} for a subtree that is not a peak. */
+  public Hash peak(int level, long end) {
+    if (!isPeak(size, level, end)) {
+      throw new NoSuchElementException("the chain was joined after entry " + (end - 1));
+    }
+    return peaks.get(Long.bitCount(end) - 1);
+  }
+
+  /** Whether the two have different peaks over the same leaves, so neither extends the other. */
+  public boolean clashesWith(Frontier other) {
+    int differingBits = Long.SIZE - Long.numberOfLeadingZeros(size ^ other.size);
+    int shared = Long.bitCount(size >> differingBits);
+    return !peaks.subList(0, shared).equals(other.peaks.subList(0, shared));
+  }
+
   /**
    * The subtrees of a chain that was joined at this frontier. They prove any later entry, and throw
    * {@link NoSuchElementException} when asked for what only older entries give.
    */
   public Merkle.Subtrees followedBy(Merkle.Subtrees later) {
-    return (level, end) -> {
-      if (end > size) {
-        return later.root(level, end);
-      }
-      if ((size >> level & 1) == 0 || end != size >> level << level) {
-        throw new NoSuchElementException("the chain was joined after entry " + (end - 1));
-      }
-      return peaks.get(Long.bitCount(end) - 1);
-    };
+    return (level, end) -> end > size ? later.root(level, end) : peak(level, end);
   }
 
   void write(Encoder out) {

@@ -109,7 +109,7 @@ final class Docket {
         }
         case Comparison.Agreed _ when held.index() == index -> added = held;
         case Comparison.Agreed _ when held.index() < index -> proved.add(held.receipt.statement());
-        case Comparison.Agreed _, Comparison.Unresolved _ -> next.add(held);
+        default -> next.add(held);
       }
     }
     if (!prefixes.contains(receipt.statement())) {

@@ -93,7 +93,7 @@ final class Ledger {
       case EVIDENCE -> onEvidence(from, Evidence.decode(errand.getEvidence().toByteArray()));
       case ASK -> {
         ConversationId conversation = Protos.conversation(errand.getAsk());
-        answers.add(() -> answer(from, conversation, errand.getLag()));
+        answers.add(() -> answer(from, conversation, errand));
       }
       case KIND_NOT_SET -> {}
     }
@@ -280,17 +280,17 @@ final class Ledger {
     }
   }
 
-  private void answer(Subscribers.Subscriber to, ConversationId conversation, boolean lag) {
+  private void answer(Subscribers.Subscriber to, ConversationId conversation, Errand ask) {
     Docket docket = docket(conversation);
     Seating.Seat seat = docket.seating().seats().get(to.user());
     Dossier.Builder dossier = Dossier.newBuilder().setConversation(Protos.bytes(conversation));
     if (seat != null && seat.index() >= 0) {
       store.rosterProof(conversation, seat.index()).ifPresent(dossier::setSeat);
     }
-    if (seat != null && docket.isForked()) {
+    if (seat != null && ask.getSuccession()) {
       dossier.addAllRemovals(store.removals(conversation));
     }
-    if (seat != null && !seat.removed() && lag) {
+    if (seat != null && !seat.removed() && ask.getLag()) {
       docket.addReceiptsTo(dossier); // Slow devices come in crowds, and signatures are dear.
     } else if (seat != null && !seat.removed()) {
       if (docket.dropBadSignatures(this::isGood)) {

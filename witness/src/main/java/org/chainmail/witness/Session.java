@@ -103,7 +103,11 @@ final class Session implements FrameHandler {
     for (ByteString ask : post.getAsksList()) {
       desk.forward(
           Protos.conversation(ask),
-          errand().setAsk(ask).setLag(post.getLagsList().contains(ask)).build());
+          errand()
+              .setAsk(ask)
+              .setLag(post.getLagsList().contains(ask))
+              .setSuccession(post.getSuccessionsList().contains(ask))
+              .build());
     }
   }
 
@@ -113,7 +117,8 @@ final class Session implements FrameHandler {
             && post.getReportsCount() <= PostLimits.ITEMS
             && post.getEvidenceCount() <= PostLimits.ITEMS
             && post.getAsksCount() <= PostLimits.ITEMS
-            && post.getLagsCount() <= post.getAsksCount();
+            && post.getLagsCount() <= post.getAsksCount()
+            && post.getSuccessionsCount() <= post.getAsksCount();
     for (Report report : post.getReportsList()) {
       within &=
           report.getProofsCount() <= PostLimits.HEADS
@@ -128,7 +133,8 @@ final class Session implements FrameHandler {
   private void forwardReports(Post post) {
     Endorsement.Batch batch =
         new Endorsement.Batch(
-            post.getReportsList().stream().map(report -> Protos.hash(report.getDigest())).toList());
+            post.getReportsList().stream().map(report -> Protos.hash(report.getDigest())).toList(),
+            Protos.index(post.getSignedAt()));
     byte[] signature = post.getSignature().toByteArray();
     if (signature.length != Ed25519.SIGNATURE_BYTES) {
       throw new MalformedException("the post is not signed");

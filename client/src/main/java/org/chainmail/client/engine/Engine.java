@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.chainmail.client.ChainmailException;
@@ -24,7 +26,7 @@ import org.chainmail.wire.relay.RelayFrame;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one device, and what each frame from the relay sets in motion. */
-final class Engine implements Steps.Hooks, Uplink.Events {
+final class Engine implements Steps.Hooks, Uplink.Events, RevocationWatch.Events {
   private static final long SHARED_STORE_POLL_MILLIS = 1000;
 
   final Setup setup;
@@ -42,6 +44,11 @@ final class Engine implements Steps.Hooks, Uplink.Events {
   final AuthorityClock time;
   final Revocations revocations;
   final People people;
+  final RevocationWatch revocationWatch;
+
+  /** The conversations of which the relay lacks entries that it gave this device receipts for. */
+  final Set<ConversationId> rolledBack = new HashSet<>(0);
+
   final Listeners listeners;
   final Exchange exchange;
 
@@ -73,8 +80,9 @@ final class Engine implements Steps.Hooks, Uplink.Events {
     pacing = new Wakeup(steps, this::onPacerDue);
     pacer = new Pacer(this::room, pacing::at);
     foreground = new Foreground(steps, requests, () -> touchRooms(_ -> true));
-    time = new AuthorityClock(setup, steps, nodes, () -> touchRooms(_ -> true));
+    time = new AuthorityClock(setup, steps, nodes, this::onClockChecked);
     revocations = new Revocations(trust, store, time::onSigned);
+
     listeners = new Listeners(steps, store);
     newDevices =
         new NewDevices(
@@ -83,6 +91,8 @@ final class Engine implements Steps.Hooks, Uplink.Events {
             setup.clock(),
             notice -> listeners.tell(it -> it.onNotice(notice)));
     people = new People(requests, trust, revocations, newDevices);
+    revocationWatch =
+        new RevocationWatch(steps, revocations, people, time, setup.oldestRevocations(), this);
     exchange = new Exchange(this);
     poll = new Wakeup(steps, this::pollSharedStore);
   }
@@ -178,6 +188,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
     catchingUp = true;
     requests.onConnected();
     people.onConnected(user());
+    revocationWatch.onConnected();
     touchRooms(_ -> true).forEach(room -> room.outbox.repeat());
     sync.onConnected();
     awaitingCluster.forEach(Runnable::run);
@@ -187,8 +198,24 @@ final class Engine implements Steps.Hooks, Uplink.Events {
 
   @Override
   public void onDisconnected() {
+    revocationWatch.onDisconnected();
     touchRooms(_ -> true);
     listeners.tell(listener -> listener.onConnection(false));
+  }
+
+  private void onClockChecked() {
+    touchRooms(_ -> true);
+    revocationWatch.onNews();
+  }
+
+  @Override
+  public void onUsable() {
+    touchRooms(_ -> true);
+  }
+
+  @Override
+  public void onWarningChanged() {
+    store.conversations().forEach(id -> listeners.tell(listener -> listener.onChanged(id)));
   }
 
   @Override
@@ -215,7 +242,10 @@ final class Engine implements Steps.Hooks, Uplink.Events {
       case REJECTED ->
           room(frame.getRejected().getConversation()).outbox.onRejected(frame.getRejected());
       case HEADS -> onHeads(frame.getHeads(), frame.getRequest());
-      case DIRECTORY -> people.certified(frame.getDirectory());
+      case DIRECTORY -> {
+        people.certified(frame.getDirectory());
+        revocationWatch.onPush(frame.getDirectory());
+      }
       case RETRY -> onRetry(frame.getRetry().getSlot());
       case RESYNC -> sync.onResync(frame.getResync().getSlotsList());
       case WELCOME -> sync.onClusterChanged();
@@ -249,6 +279,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
         room(id).fetcher.hint(listed);
       } else if (listed < stored) {
         room(id).showReceipt();
+        room(id).fetcher.refresh(); // A push may have overtaken the listing, and a read will tell.
         lostErasures.onRelayBehind(room(id).view(), listed);
       }
       if (head.getKeysWanted()) {
@@ -323,6 +354,7 @@ final class Engine implements Steps.Hooks, Uplink.Events {
   private void release(String why) {
     poll.cancel();
     pacing.cancel();
+    revocationWatch.onDisconnected();
     rooms.values().forEach(room -> room.wakeup().cancel());
     uplink.suspend(why);
     exchange.suspend();

@@ -150,6 +150,15 @@ final class Exchange implements Chains {
   }
 
   @Override
+  public void contradicted(Receipt receipt) {
+    engine.steps.run(
+        () ->
+            engine
+                .room(receipt.conversation())
+                .brokenLink(Broken.receiptAt(receipt.head().index())));
+  }
+
+  @Override
   public void corroborated(SignedHead head) {
     engine.steps.run(() -> corroborate(engine.room(head.receipt().conversation()), head));
   }

@@ -1,10 +1,13 @@
 package org.chainmail.client.engine;
 
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.chainmail.client.store.View;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.RelayFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,7 @@ final class Fetcher {
   }
 
   void onAccepted() {
+    room.engine.rolledBack.remove(room.id);
     pageEntries = PAGE_ENTRIES;
     failures.reset();
   }
@@ -176,16 +180,30 @@ final class Fetcher {
     } else {
       join = null;
       long ticket = asked;
+      long held = room.view().head().index();
       // A device that knows nothing first learns how long the chain is, in case it should join.
       int limit = room.view().chain().isEmpty() && hinted < 0 ? 1 : pageEntries;
       DeviceFrame.Builder read = Range.read(room.id, room.view().head().index() + 1, limit);
       reading =
           room.engine.requests.askInBackground(
-              room.id.slot(), read, room.touching(reply -> onRead(reply, ticket)));
+              room.id.slot(), read, room.touching(reply -> onRead(reply, ticket, held)));
     }
   }
 
-  private void onRead(RelayFrame reply, long ticket) {
+  /** The relay answers only after a quorum read, so it cannot honestly have less than before. */
+  private void noteRollback(RelayFrame reply, long heldWhenAsked) {
+    boolean lacks =
+        reply.hasDelivery()
+            ? reply.getDelivery().getHead() < heldWhenAsked
+            : reply.getFailure().getReason() == Failure.Reason.NOT_FOUND;
+    Set<ConversationId> rolledBack = room.engine.rolledBack;
+    if ((lacks && room.isMember()) ? rolledBack.add(room.id) : rolledBack.remove(room.id)) {
+      room.markChanged();
+    }
+  }
+
+  private void onRead(RelayFrame reply, long ticket, long heldWhenAsked) {
+    noteRollback(reply, heldWhenAsked);
     reading = null;
     answered = Math.max(answered, ticket);
     long before = room.view().head().index();

@@ -161,9 +161,12 @@ final class Handle implements Conversation {
 
   @Override
   public CompletableFuture<Send> continueInSuccessor() {
+    // In this order: the witness may show that entries are missing, and the relay then gets its
+    // turn.
     return device
         .heads()
         .removals(id)
+        .thenCompose(removals -> catchUp().thenApply(_ -> removals))
         .thenCompose(
             removals ->
                 steps.<NewConversation>promise(

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies each delivery, and extends the view with it or records why not. */
 final class Intake {
+  /** Time that each entry buys, so that a backlog raises no warning while ten a second arrive. */
+  private static final long MILLIS_PER_ENTRY = 100;
+
   private final Room room;
 
   /** Missing bodies are accepted before this index. */
@@ -77,6 +80,16 @@ final class Intake {
     } else if (!warnedOverdue) {
       warnedOverdue = true;
       room.markChanged();
+    }
+  }
+
+  private void payOff(int entries) {
+    Standing.Owed owed = room.view().standing().owed();
+    if (owed != null) {
+      long now = room.engine.wallMillis();
+      long since = Math.max(owed.sinceMillis(), now - Summaries.OVERDUE_MILLIS);
+      long credited = Math.min(now, since + entries * MILLIS_PER_ENTRY);
+      setDebt(new Standing.Owed(owed.receipt(), owed.through(), credited));
     }
   }
 
@@ -203,6 +216,7 @@ final class Intake {
     View before = room.view();
     room.engine.store.put(room.id, verified.entries());
     room.put(before.withChain(verified.state(), receipt));
+    payOff(verified.entries().size());
     for (StoredEntry stored : verified.entries()) {
       Header header = stored.entry().header();
       if (header.kind() != Kind.MESSAGE) {

@@ -267,10 +267,19 @@ final class Outbox {
     } else if (flight == null
         && drives
         && room.maySeal()
+        && isListFreshFor(sends)
         && room.engine.pacer.admits(room.id, Steps.nowMillis())) {
       membershipCheck = 0;
       launch(sealer().seal(sends));
     }
+  }
+
+  /** A removal or a cancellation must not wait for the list, since neither seals anything. */
+  private boolean isListFreshFor(List<Outgoing> sends) {
+    return sends.isEmpty()
+        || sends.getFirst().doom() != null
+        || !(sends.getFirst().intent() instanceof Outgoing.Post)
+        || room.engine.revocationWatch.allowsSealing();
   }
 
   /** Applies expiry and strictness. True if that changed anything. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.chainmail.client.roster.RevocationNews;
@@ -35,6 +36,8 @@ final class Revocations {
   private final List<Revocation> list = new ArrayList<>(0);
   private Hash listHash = Hash.ZERO;
   private @Nullable RevocationHead newest;
+  private OptionalLong wholeAtMillis = OptionalLong.empty();
+  private final List<Runnable> onLearned = new ArrayList<>(1);
 
   /** {@code onSigned} hears the time of each new head that the authority signed. */
   Revocations(Trust trust, DeviceStore store, LongConsumer onSigned) {
@@ -45,6 +48,21 @@ final class Revocations {
 
   void load() {
     stored().forEach(this::add);
+  }
+
+  /** Runs after each new head or part of the list. */
+  void onLearned(Runnable listener) {
+    onLearned.add(listener);
+  }
+
+  /** Whether the device holds all that the newest head it has seen lists. */
+  boolean isWhole() {
+    return newest != null && newest.size() == list.size();
+  }
+
+  /** When the authority last signed a list that the device holds whole. */
+  OptionalLong wholeAtMillis() {
+    return wholeAtMillis;
   }
 
   long size() {
@@ -75,7 +93,7 @@ final class Revocations {
    * Whether the device holds the whole list under an unexpired head. Keys are wrapped only then.
    */
   boolean isCurrent(long nowMillis) {
-    return newest != null && newest.size() == list.size() && !newest.isExpired(nowMillis);
+    return isWhole() && !isExpired(nowMillis);
   }
 
   boolean isExpired(long nowMillis) {
@@ -112,6 +130,10 @@ final class Revocations {
       prove(unproven.subList(0, (int) (head.size() - list.size())), head);
       unproven.clear();
     }
+    if (isWhole()) {
+      wholeAtMillis = OptionalLong.of(newest.issuedAtMillis());
+    }
+    onLearned.forEach(Runnable::run);
   }
 
   /** A long list arrives in parts, and only the whole can be checked against its head. */

@@ -9,9 +9,11 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Link;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.evidence.Evidence;
 
 /** A stored view, as something to prove things with. */
@@ -24,6 +26,22 @@ record StoredChain(DeviceStore store, View view, Receipt receipt) implements Cha
   @Override
   public long firstIndex() {
     return view.origin().joined().size();
+  }
+
+  @Override
+  public long oldestIndex() {
+    return view.origin().oldest();
+  }
+
+  @Override
+  public boolean contradicts(Statement earlier) {
+    long index = earlier.head().index();
+    long behind = view.head().index() - index;
+    Link held = store.link(view.id(), index);
+    return (held != null && !held.hash().equals(earlier.head().hash()))
+        || (behind >= 0
+            && behind < Limits.BASE_REACH
+            && !view.chain().checkpointAt(index).equals(earlier.checkpoint()));
   }
 
   @Override

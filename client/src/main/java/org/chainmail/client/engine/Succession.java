@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.Status;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Access;
@@ -21,24 +22,39 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.heads.RosterChange;
 
 /**
- * Who belongs in the successor of a frozen conversation: nobody whom any branch has removed. The
- * founder leaves out those that the witness knows of, and the other devices remove the rest.
+ * Who belongs in the successor of a frozen conversation: nobody who was removed on any branch, or
+ * in entries that a restore has lost. The founder leaves out those that the witness knows of, and
+ * the other devices remove the rest.
  */
 final class Succession {
 
   private Succession() {}
 
-  /** The removals are from any branch, this device's own included. */
+  /**
+   * For a device that has just caught up as far as it can.
+   *
+   * @param removals from any branch, this device's own included; empty if no witness answered
+   */
   static void describe(
-      Room room, List<RosterChange> removals, CompletableFuture<NewConversation> result) {
+      Room room, Optional<List<RosterChange>> removals, CompletableFuture<NewConversation> result) {
     Steps steps = room.engine.steps;
     View view = room.view();
     UserId self = room.engine.user();
-    Set<UserId> removed = removedElsewhere(room, removals);
+    Set<UserId> removed = removedElsewhere(room, removals.orElse(List.of()));
+    Status status = Summaries.of(room).status();
     if (!view.access().isAdmin(self)) {
       steps.fail(result, "only an admin can continue a conversation in a successor");
+    } else if (!status.isStopped() && status.missing().isEmpty()) {
+      steps.fail(result, "this conversation is in order, so it needs no successor: go on in it");
+    } else if (removals.isEmpty() && !view.standing().isForked() && hasWitness(room)) {
+      steps.fail(
+          result,
+          "no witness answered, so this device cannot tell who was removed in the entries that the"
+              + " relay lacks: try again, or start a new conversation with the members you choose");
     } else if (removed.contains(self)) {
-      steps.fail(result, "you were removed on another branch, so another admin must continue it");
+      steps.fail(
+          result,
+          "you were removed by an entry that this device lacks, so another admin must continue it");
     } else if (!view.isTrusted()) {
       steps.fail(result, "nobody has confirmed this device's list of members: use another device");
     } else {
@@ -50,6 +66,10 @@ final class Succession {
       steps.complete(
           result, new NewConversation(view.keyring().title(), seats, Optional.of(citation(room))));
     }
+  }
+
+  private static boolean hasWitness(Room room) {
+    return !room.engine.setup.credentials().witnesses().isEmpty();
   }
 
   private static Control.Predecessor citation(Room room) {

@@ -56,7 +56,7 @@ final class Summaries {
       state = Status.State.BEHIND;
     } else {
       state =
-          confirmation.isPresent() && view.isTrusted()
+          confirmation.isPresent() && view.isTrusted() && !room.engine.rolledBack.contains(room.id)
               ? Status.State.CONFIRMED
               : Status.State.UNCONFIRMED;
     }
@@ -66,7 +66,8 @@ final class Summaries {
         confirmation,
         missing,
         waits(room, view),
-        view.origin().signers());
+        view.origin().signers(),
+        room.engine.revocationWatch.staleAsOfMillis());
   }
 
   private static Set<Status.Wait> waits(Room room, View view) {
@@ -83,13 +84,16 @@ final class Summaries {
     if (RosterCheck.isNeeded(room)) {
       waits.add(Status.Wait.ROSTER);
     }
-    if (room.outbox.lacksRevocations()) {
+    if (room.outbox.lacksRevocations()
+        || (room.engine.revocationWatch.isBlocking() && room.isMember())) {
       waits.add(Status.Wait.REVOCATION_LIST);
     }
     if (room.outbox.lacksDiskSpace()) {
       waits.add(Status.Wait.DISK_SPACE);
     }
-    if (room.outbox.isFrozen() || room.engine.nodes.isClosed(room.id.slot())) {
+    if (room.outbox.isFrozen()
+        || room.engine.rolledBack.contains(room.id)
+        || room.engine.nodes.isClosed(room.id.slot())) {
       waits.add(Status.Wait.SUCCESSOR);
     }
     return Collections.unmodifiableSet(waits);

@@ -32,6 +32,7 @@ final class Asks {
     Dossier dossier = Dossier.getDefaultInstance();
     long sentNanos;
     private boolean awaited;
+    private boolean forSuccession;
   }
 
   private final Multiset<ConversationId> watched = HashMultiset.create();
@@ -67,9 +68,10 @@ final class Asks {
    * Completes when an ask that is sent after this call is answered, or with nothing if it cannot
    * be.
    */
-  CompletableFuture<Dossier> await(ConversationId conversation) {
+  CompletableFuture<Dossier> await(ConversationId conversation, boolean forSuccession) {
     Ask ask = unsent.computeIfAbsent(conversation, _ -> new Ask());
     ask.awaited = true;
+    ask.forSuccession |= forSuccession;
     return ask.answered.thenApply(_ -> ask.dossier);
   }
 
@@ -88,7 +90,10 @@ final class Asks {
       Map.Entry<ConversationId, Ask> next = each.next();
       Deque<Ask> unanswered = sent.get(next.getKey());
       if (reachable.test(next.getKey()) && (unanswered == null || unanswered.size() < UNANSWERED)) {
-        draft.ask(next.getKey(), !next.getValue().awaited && !watched.contains(next.getKey()));
+        draft.ask(
+            next.getKey(),
+            !next.getValue().awaited && !watched.contains(next.getKey()),
+            next.getValue().forSuccession);
         next.getValue().sentNanos = nowNanos;
         sent.computeIfAbsent(next.getKey(), _ -> new ArrayDeque<>(2)).add(next.getValue());
       } else {

@@ -7,9 +7,10 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Link;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.evidence.Evidence;
 
-/** A device's verified view of one conversation, for use within one task of its event loop. */
+/** A device's verified view of one conversation, as of one moment. For its event loop. */
 public interface Chain {
   /** The newest receipt that the device has checked against its own chain. */
   Receipt receipt();
@@ -20,6 +21,17 @@ public interface Chain {
   /** The lowest index for which {@link #link} and {@link #tree} give a proof. */
   long firstIndex();
 
+  /** The lowest index for which {@link #link} gives a hash. */
+  default long oldestIndex() {
+    return firstIndex();
+  }
+
+  /** Whether the device holds another hash or checkpoint than a receipt before its head does. */
+  default boolean contradicts(Statement earlier) {
+    return false;
+  }
+
+  /** Throws {@link java.util.NoSuchElementException} for an entry that is not held. */
   Link link(long index);
 
   Merkle.Subtrees tree();

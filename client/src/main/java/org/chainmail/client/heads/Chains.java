@@ -35,6 +35,9 @@ public interface Chains {
   /** The evidence is checked. Keep it durably, and freeze its conversation. */
   void forked(Evidence evidence);
 
+  /** An authentic receipt is not for this device's history, which the device cannot prove. */
+  void contradicted(Receipt receipt);
+
   /** Another device of a member signed this head, and it is on this device's chain. */
   void corroborated(SignedHead head);
 

@@ -1,10 +1,12 @@
 package org.chainmail.client.heads;
 
+import java.util.OptionalLong;
 import org.chainmail.protocol.UserId;
 
 /**
- * Another member signed this device's history through an index, and nothing was left unresolved.
+ * Another member signed this device's history through an index, and a recent exchange left nothing
+ * unresolved. That member's device may have stopped long ago.
  *
- * @param atMillis when the witness, or a direct exchange, last showed that
+ * @param signedAtMillis by that member's clock, unless that is plainly wrong or gave no time
  */
-public record Confirmation(long throughIndex, UserId by, long atMillis) {}
+public record Confirmation(long throughIndex, UserId by, OptionalLong signedAtMillis) {}

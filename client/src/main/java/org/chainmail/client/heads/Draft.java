@@ -40,7 +40,10 @@ final class Draft {
     items++;
   }
 
-  void ask(ConversationId conversation, boolean onlyForLag) {
+  void ask(ConversationId conversation, boolean onlyForLag, boolean forSuccession) {
+    if (forSuccession) {
+      post.addSuccessions(Protos.bytes(conversation));
+    }
     if (onlyForLag) {
       post.addLags(Protos.bytes(conversation));
     }
@@ -49,10 +52,11 @@ final class Draft {
   }
 
   /** One signature covers every report. */
-  Post sign(Signer device, int backlog) {
+  Post sign(Signer device, int backlog, long nowMillis) {
     post.setBacklog(backlog);
     if (!digests.isEmpty()) {
-      post.setSignature(Protos.bytes(new Endorsement.Batch(digests).sign(device)));
+      post.setSignedAt(nowMillis)
+          .setSignature(Protos.bytes(new Endorsement.Batch(digests, nowMillis).sign(device)));
     }
     return post.build();
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
@@ -17,7 +16,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.protocol.evidence.HeadExchange;
-import org.chainmail.protocol.evidence.PrefixProof;
+import org.chainmail.protocol.evidence.Prover;
 import org.chainmail.protocol.evidence.SignedHead;
 import org.chainmail.wire.heads.PostLimits;
 import org.chainmail.wire.heads.RosterChange;
@@ -48,7 +47,7 @@ final class Examiner {
     return exchange(chain.receipt(), index -> Reports.prove(chain, index));
   }
 
-  HeadExchange exchange(Receipt own, LongFunction<Optional<PrefixProof>> prover) {
+  HeadExchange exchange(Receipt own, Prover prover) {
     return new HeadExchange(own, prover, trust, chains::isRevoked);
   }
 
@@ -95,7 +94,7 @@ final class Examiner {
               switch (exchange(own, _ -> Optional.of(proof)).compare(old)) {
                 case Comparison.Agreed _ -> provedOld.add(old.statement());
                 case Comparison.Forked(Evidence evidence) -> chains.forked(evidence);
-                case Comparison.Unresolved _ -> {}
+                case Comparison.Unresolved _, Comparison.Incomparable _ -> {}
               }
             })
         .exceptionally(_ -> null); // A refusal leaves it unresolved.

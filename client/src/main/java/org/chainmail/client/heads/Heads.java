@@ -4,16 +4,13 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
@@ -21,9 +18,7 @@ import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.protocol.evidence.HeadCode;
-import org.chainmail.protocol.evidence.HeadExchange;
 import org.chainmail.protocol.evidence.PrefixProof;
-import org.chainmail.protocol.evidence.SignedHead;
 import org.chainmail.wire.heads.RosterChange;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.WebSocketClient;
@@ -48,18 +43,20 @@ public final class Heads {
   private final EventLoop loop;
   private final Signer self;
   private final Chains chains;
-  private final InstantSource clock;
+
   private final Examiner examiner;
   private final Confirmations confirmations;
+  private final Comparer comparer;
   private final Witnessing witnessing;
 
   public Heads(EventLoop loop, Signer self, Trust trust, Chains chains, InstantSource clock) {
     this.loop = loop;
     this.self = self;
     this.chains = chains;
-    this.clock = clock;
+
     this.examiner = new Examiner(chains, self.certificate(), trust);
-    this.confirmations = new Confirmations(loop, chains, self.certificate().subject());
+    this.confirmations = new Confirmations(loop, chains, self.certificate().subject(), clock);
+    this.comparer = new Comparer(self, chains, examiner, confirmations, clock);
     this.witnessing = new Witnessing(loop, self, chains, clock, examiner, confirmations);
   }
 
@@ -105,17 +102,29 @@ public final class Heads {
    * shows what came of that. It completes within five seconds, whether or not a witness answers.
    */
   public CompletableFuture<Optional<Confirmation>> check(ConversationId conversation) {
-    return dossier(conversation, PATIENCE).thenApply(_ -> confirmation(conversation));
+    return dossier(conversation, false, PATIENCE).thenApply(_ -> confirmation(conversation));
   }
 
-  /** As {@link #check}, and gives the removals that the witness holds of every branch of a fork. */
-  public CompletableFuture<List<RosterChange>> removals(ConversationId conversation) {
-    return dossier(conversation, REMOVALS_PATIENCE)
-        .thenApplyAsync(dossier -> examiner.removalsIn(conversation, dossier), loop);
+  /**
+   * As {@link #check}, and gives the removals that the witness holds: on any branch of a fork, and
+   * among entries that the relay has lost. Empty if no witness answers.
+   */
+  public CompletableFuture<Optional<List<RosterChange>>> removals(ConversationId conversation) {
+    return dossier(conversation, true, REMOVALS_PATIENCE)
+        .thenApplyAsync(
+            dossier ->
+                dossier.getConversation().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(examiner.removalsIn(conversation, dossier)),
+            loop);
   }
 
-  private CompletableFuture<Dossier> dossier(ConversationId conversation, Duration patience) {
-    return patiently(() -> witnessing.check(conversation), Dossier.getDefaultInstance(), patience);
+  private CompletableFuture<Dossier> dossier(
+      ConversationId conversation, boolean forSuccession, Duration patience) {
+    return patiently(
+        () -> witnessing.check(conversation, forSuccession),
+        Dossier.getDefaultInstance(),
+        patience);
   }
 
   /** Hands the witness the newest heads, for a device that is about to close. */
@@ -125,26 +134,18 @@ public final class Heads {
 
   /** The code that starts a direct exchange. The other member gives it to {@link #paste}. */
   public CompletableFuture<String> code(ConversationId conversation) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          Chain chain = chain(conversation);
-          return new HeadCode(
-                  SignedHead.sign(chain.receipt(), self), Optional.empty(), chain.evidence())
-              .text();
-        },
-        loop);
+    return CompletableFuture.supplyAsync(() -> comparer.open(chain(conversation)).text(), loop);
   }
 
   /**
-   * Takes another member's code. Pass the reply back, until both sides have a verdict: that takes
-   * two codes, or three if the side that started is further ahead. Fails with a {@link
-   * MalformedException} for a code that is damaged, or for a conversation that is not held.
+   * Takes another member's code. Pass the reply back until the exchange is finished: that takes two
+   * codes, or three if the side that started is further ahead. Fails with a {@link
+   * MalformedException} for a code that is damaged, this device's own, or for a conversation that
+   * is not held.
    */
-  public CompletableFuture<HeadExchange.Step> paste(String text) {
+  public CompletableFuture<Compared> paste(String text) {
     return CompletableFuture.supplyAsync(() -> HeadCode.parse(text), loop)
-        .thenComposeAsync(
-            code -> exchangeFor(code).thenApplyAsync(exchange -> answer(exchange, code), loop),
-            loop);
+        .thenComposeAsync(this::answer, loop);
   }
 
   /** The verified head and who belongs at it, as of one moment, and the keys to sign for them. */
@@ -159,61 +160,26 @@ public final class Heads {
         loop);
   }
 
-  // A chain that was joined after the other's head cannot prove it, so the relay is asked to.
-  private CompletableFuture<HeadExchange> exchangeFor(HeadCode code) {
-    Chain chain = chain(code.conversation());
-    Receipt own = chain.receipt();
-    long index = code.head().head().index();
-    Map<Long, PrefixProof> proofs = new HashMap<>();
-    Reports.prove(chain, index).ifPresent(proof -> proofs.put(index, proof));
-    code.answer()
-        .flatMap(answer -> Reports.prove(chain, answer.asked().head().index()))
-        .ifPresent(proof -> proofs.put(proof.earlier().index(), proof));
-    HeadExchange exchange = examiner.exchange(own, at -> Optional.ofNullable(proofs.get(at)));
-    if (index >= own.head().index() || proofs.containsKey(index)) {
-      return CompletableFuture.completedFuture(exchange);
-    }
-    return chains
-        .askRelayForProof(code.conversation(), index, own.head().index())
-        .thenAcceptAsync(proof -> proofs.put(index, proof), loop)
-        .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-        .handle((_, _) -> exchange);
-  }
-
-  private HeadExchange.Step answer(HeadExchange exchange, HeadCode code) {
+  private CompletableFuture<Compared> answer(HeadCode code) {
     ConversationId conversation = code.conversation();
-    HeadExchange.Step step = exchange.answer(code, self);
     Chain chain = chain(conversation);
-    if (chain.evidence().isPresent()) {
-      return new HeadExchange.Step(
-          new Comparison.Forked(chain.evidence().get()),
-          new HeadCode(step.reply().head(), Optional.empty(), chain.evidence()));
+    if (!Comparer.needsRelay(chain, code)) {
+      return CompletableFuture.completedFuture(conclude(chain, code, Optional.empty()));
     }
-    switch (step.verdict()) {
-      case Comparison.Forked(Evidence evidence) -> {
-        chains.forked(evidence);
-        forked(evidence);
-      }
-      case Comparison.Agreed(Head through) -> confirm(code.head(), through, chain);
-      case Comparison.Unresolved _ -> confirmations.withdraw(conversation);
-    }
-    if (code.head().head().index() > exchange.own().head().index()) {
-      examiner.onReceipt(code.head().receipt(), code.head().head().index(), false);
-    }
-    return step;
+    // The proof will be under today's receipt, whatever arrives meanwhile.
+    return chains
+        .askRelayForProof(conversation, code.head().head().index(), chain.receipt().head().index())
+        .copy()
+        .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .handleAsync((proof, _) -> conclude(chain, code, Optional.ofNullable(proof)), loop);
   }
 
-  private void confirm(SignedHead theirs, Head through, Chain chain) {
-    if (!examiner.isOtherMember(theirs.member(), chain)) {
-      return;
+  private Compared conclude(Chain chain, HeadCode code, Optional<PrefixProof> fromRelay) {
+    Compared compared = comparer.answer(chain, code, fromRelay);
+    if (compared.verdict() instanceof Comparison.Forked(Evidence evidence)) {
+      forked(evidence);
     }
-    if (through.equals(theirs.head())) {
-      chains.corroborated(theirs);
-    }
-    confirmations.put(
-        theirs.receipt().conversation(),
-        new Confirmation(through.index(), theirs.member().subject(), clock.millis()),
-        Duration.ZERO);
+    return compared;
   }
 
   private Chain chain(ConversationId conversation) {

@@ -4,7 +4,6 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -116,18 +115,20 @@ final class Witnessing implements WitnessLink.Listener, Reconciler.Help {
   }
 
   /** Completes once the witness has answered, or is known to be out of reach. */
-  CompletableFuture<Dossier> check(ConversationId conversation) {
+  CompletableFuture<Dossier> check(ConversationId conversation, boolean forSuccession) {
     if (link == null || link.isUnavailable()) {
       return CompletableFuture.completedFuture(Dossier.getDefaultInstance());
     }
     reconciler.promote(conversation);
     hurry();
-    return asks.await(conversation);
+    return asks.await(conversation, forSuccession);
   }
 
   CompletableFuture<Void> flush() {
     return CompletableFuture.allOf(
-        reconciler.unsettled().stream().map(this::check).toArray(CompletableFuture<?>[]::new));
+        reconciler.unsettled().stream()
+            .map(each -> check(each, false))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private void hurry() {
@@ -200,19 +201,15 @@ final class Witnessing implements WitnessLink.Listener, Reconciler.Help {
 
   private void examine(ConversationId conversation, Dossier dossier, Asks.Ask ask) {
     try {
-      // The answer is only as fresh as the question.
-      Duration age = Duration.ofNanos(System.nanoTime() - ask.sentNanos);
-      long atMillis = clock.millis() - age.toMillis();
+
       List<SignedHead> vouchers = examiner.onDossier(conversation, dossier);
       if (vouchers.isEmpty()) {
         confirmations.withdraw(conversation);
       }
       for (SignedHead head : vouchers) {
         chains.corroborated(head);
-        confirmations.put(
-            conversation,
-            new Confirmation(head.head().index(), head.member().subject(), atMillis),
-            age);
+        // The answer is only as fresh as the question.
+        confirmations.put(head, head.head().index(), ask.sentNanos);
       }
     } finally {
       ask.answered.complete(null);
@@ -271,7 +268,7 @@ final class Witnessing implements WitnessLink.Listener, Reconciler.Help {
     }
     int backlog = reconciler.backlogSize();
     if (!draft.isEmpty() || backlog > announcedBacklog) {
-      send(draft.sign(self, backlog));
+      send(draft.sign(self, backlog, clock.millis()));
     }
     announcedBacklog = backlog;
     if (lagTimer != null) {

@@ -129,7 +129,7 @@ class ReconcilerTest {
   private List<ConversationId> reported() {
     Draft draft = new Draft();
     reconciler.fill(draft, 0);
-    return draft.sign(node, 0).getReportsList().stream()
+    return draft.sign(node, 0, 0).getReportsList().stream()
         .map(Report::getConversation)
         .map(Protos::conversation)
         .toList();
@@ -215,6 +215,9 @@ class ReconcilerTest {
 
     @Override
     public void forked(Evidence evidence) {}
+
+    @Override
+    public void contradicted(Receipt receipt) {}
 
     @Override
     public void corroborated(SignedHead head) {}

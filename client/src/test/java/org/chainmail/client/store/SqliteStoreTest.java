@@ -81,7 +81,7 @@ class SqliteStoreTest {
         Standing.CLEAN
             .with(new Alarm.BrokenLink(4, "it was altered", "n1:7400", 10))
             .withAlarmsAcknowledged()
-            .with(new Alarm.Fork(4, new Evidence(receipt(1), receipt(2), Optional.empty()), 11))
+            .with(new Alarm.Fork(4, new Evidence(receipt(1), receipt(2), List.of()), 11))
             .withOwed(new Standing.Owed(receipt(3), 5, 12))
             .withProvisional(true);
     Origin origin =

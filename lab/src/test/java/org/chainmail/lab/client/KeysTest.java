@@ -1,6 +1,7 @@
 package org.chainmail.lab.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.found;
 import static org.chainmail.lab.client.Hospital.get;
@@ -20,7 +21,6 @@ import java.util.stream.IntStream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
-import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
@@ -32,8 +32,6 @@ import org.chainmail.client.store.MemoryStore;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -225,6 +223,22 @@ class KeysTest {
   }
 
   @Test
+  void nodesPassARevocationOnToDevicesThatHaveNoWitness() throws IOException {
+    Device ann = hospital.open(Hospital.withoutWitness(hospital.enrol("ann")), new MemoryStore());
+    Device phone = hospital.device("ben");
+    Conversation ward = found(ann, phone);
+    try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
+      authority.revoke(phone.user(), phone.certificate().id());
+    }
+
+    eventually(() -> get(ann.audit()).revoked().test(phone.certificate().id()));
+    saved(ward.send("secret"));
+    assertThat(get(ward.entries(0, 10)))
+        .extracting(stored -> stored.entry().header().kind())
+        .containsExactly(Kind.FOUND, Kind.REVOKE, Kind.EPOCH, Kind.MESSAGE);
+  }
+
+  @Test
   void deviceWhoseClockIsADayFastFoundsGrantsAndRekeys() {
     Device ann =
         hospital.open(
@@ -263,19 +277,11 @@ class KeysTest {
   }
 
   @Test
-  void successorKeepsTitleAndMembersAndCitesItsPredecessor() {
+  void aConversationThatIsInOrderGetsNoSuccessor() {
     Device ann = hospital.device("ann");
-    Device ben = hospital.device("ben");
-    Conversation ward = found(ann, ben);
-    Outcome.Saved last = saved(ward.send("last words"));
-    Send founding = get(ward.continueInSuccessor());
-    saved(founding);
+    Conversation ward = found(ann, hospital.device("ben"));
 
-    Summary successor = get(ben.conversation(founding.conversation().id()).catchUp());
-    assertThat(successor.title()).isEqualTo("Ward 7");
-    assertThat(successor.members()).containsOnlyKeys(ann.user(), ben.user());
-    assertThat(successor.predecessor())
-        .contains(
-            new Control.Predecessor(ward.id(), new Head(last.index(), last.hash()), Hash.ZERO));
+    assertThatThrownBy(() -> get(ward.continueInSuccessor())).hasMessageContaining("in order");
+    assertThat(get(ann.conversations())).hasSize(1);
   }
 }

@@ -60,6 +60,11 @@ final class MockChains implements Chains {
   }
 
   @Override
+  public void contradicted(Receipt receipt) {
+    onFault.accept("contradicted");
+  }
+
+  @Override
   public void corroborated(SignedHead head) {}
 
   @Override

@@ -18,6 +18,7 @@ import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.protocol.evidence.Obstacle;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,12 +90,14 @@ class ForkTest extends Story {
   }
 
   @Test
-  void ifTheRelayRefusesThatProofOrGivesABadOneTheExchangeStaysUnresolved() throws IOException {
+  void ifTheRelayRefusesThatProofOrGivesABadOneBothAreToldThatTheyCannotBeCompared()
+      throws IOException {
     Device carol = forkBobThenJoinCarol();
     for (UnaryOperator<RelayFrame> lie : List.of(Lies.noProofs(), Lies.invalidProofs())) {
       relay.tamper(carol.user(), lie);
 
-      assertThat(compare(bob, carol)).containsOnly(new Comparison.Unresolved());
+      assertThat(compare(bob, carol))
+          .containsOnly(new Comparison.Incomparable(Obstacle.JOINED_LATER));
       awaitState(Status.State.BEHIND, bob);
       assertThat(status(carol).state()).isEqualTo(Status.State.UNCONFIRMED);
     }
@@ -185,7 +188,7 @@ class ForkTest extends Story {
     eventually()
         .until(
             () ->
-                get(alice.heads().removals(ward)).stream()
+                get(alice.heads().removals(ward)).orElse(List.of()).stream()
                     .anyMatch(change -> change.removed().contains(eve.user())));
     bob.suspend();
 

@@ -9,7 +9,6 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -274,7 +273,7 @@ class FramingTest extends Story {
   }
 
   private static ByteString evidence(Receipt shorter, Receipt longer) {
-    return Protos.bytes(new Evidence(shorter, longer, Optional.empty()).encode());
+    return Protos.bytes(new Evidence(shorter, longer, List.of()).encode());
   }
 
   private Receipt oldReceipt(long index) {

@@ -48,7 +48,9 @@ final class Outpost implements FrameHandler {
   }
 
   Post signed(Report.Builder report) {
-    byte[] signature = new Endorsement.Batch(List.of(Protos.hash(report.getDigest()))).sign(signer);
+    byte[] signature =
+        new Endorsement.Batch(List.of(Protos.hash(report.getDigest())), Endorsement.UNDATED)
+            .sign(signer);
     return Post.newBuilder().addReports(report).setSignature(Protos.bytes(signature)).build();
   }
 

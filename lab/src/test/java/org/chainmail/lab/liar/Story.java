@@ -24,6 +24,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.client.heads.Compared;
 import org.chainmail.client.heads.Confirmation;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
@@ -31,7 +32,6 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.Evidence;
-import org.chainmail.protocol.evidence.HeadExchange;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -151,11 +151,12 @@ abstract class Story {
 
   /** Head, head, proof, by pasted codes. Gives both verdicts. */
   List<Comparison> compare(Device first, Device second) {
-    HeadExchange.Step seconds = get(second.heads().paste(get(first.heads().code(ward))));
-    HeadExchange.Step firsts = get(first.heads().paste(seconds.reply().text()));
-    if (seconds.verdict() instanceof Comparison.Unresolved) {
+    Compared seconds = get(second.heads().paste(get(first.heads().code(ward))));
+    Compared firsts = get(first.heads().paste(seconds.reply().text()));
+    if (!firsts.finished()) {
       seconds = get(second.heads().paste(firsts.reply().text()));
     }
+    assertThat(firsts.finished() || seconds.finished()).as("finished in three codes").isTrue();
     return List.of(firsts.verdict(), seconds.verdict());
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.protocol.evidence;
 
+import java.util.List;
 import java.util.Optional;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Hash;
@@ -16,6 +17,9 @@ public sealed interface Comparison {
 
   /** Not known yet. An absent or bad proof leads here, and is held against nobody. */
   record Unresolved() implements Comparison {}
+
+  /** Two members cannot settle it between them. Only a direct exchange gives this. */
+  record Incomparable(Obstacle obstacle) implements Comparison {}
 
   /**
    * Compares two receipts, in either order. It checks no signature.
@@ -39,7 +43,7 @@ public sealed interface Comparison {
         ChainState.checkpointIndex(index) == ChainState.checkpointIndex(longer.head().index())
             && !shorter.checkpoint().equals(longer.checkpoint());
     if (index == longer.head().index() || checkpointsClash) {
-      return new Forked(new Evidence(one, other, Optional.empty()));
+      return new Forked(new Evidence(one, other, List.of()));
     }
     Optional<Hash> root =
         proof.filter(p -> p.earlier().index() == index).flatMap(p -> p.earlierRoot(longer));
@@ -48,6 +52,6 @@ public sealed interface Comparison {
     }
     return root.get().equals(shorter.root()) && proof.orElseThrow().earlier().equals(shorter.head())
         ? new Agreed(shorter.head())
-        : new Forked(new Evidence(one, other, proof));
+        : new Forked(new Evidence(one, other, List.of(proof.orElseThrow())));
   }
 }

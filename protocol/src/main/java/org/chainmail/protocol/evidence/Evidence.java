@@ -6,10 +6,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Frontier;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Trust;
@@ -18,10 +20,11 @@ import org.chainmail.protocol.Trust;
  * Two receipts that cannot lie on one chain. Only relay keys can make these, so it convicts the
  * nodes that signed, whoever presents it. Believe it only if {@link #flaw} finds none.
  *
- * @param proof what the longer chain held at the shorter one's index; absent if the receipts
- *     contradict each other as they stand
+ * @param proofs none, if the receipts contradict each other as they stand. One: what the longer
+ *     chain held at the shorter one's index. Two: a path under each receipt, which give different
+ *     roots to the same subtree.
  */
-public record Evidence(Receipt shorter, Receipt longer, Optional<PrefixProof> proof) {
+public record Evidence(Receipt shorter, Receipt longer, List<PrefixProof> proofs) {
   static final byte[] MAGIC = "CMEV".getBytes(StandardCharsets.US_ASCII);
 
   /**
@@ -30,11 +33,10 @@ public record Evidence(Receipt shorter, Receipt longer, Optional<PrefixProof> pr
    * @param revoked whether the authority has revoked the certificate with this id
    */
   public Optional<String> flaw(Trust trust, Predicate<Hash> revoked) {
-    if (!(Comparison.of(shorter, longer, proof) instanceof Comparison.Forked(Evidence shown))) {
-      return Optional.of("it does not show that its receipts contradict each other");
-    }
-    if (!shown.equals(this)) {
-      return Optional.of("its receipts are out of order, or it carries a needless proof");
+    if (!showsContradiction()) {
+      return Optional.of(
+          "it does not show that its receipts contradict each other, in order and with no needless"
+              + " proof");
     }
     for (Receipt receipt : List.of(shorter, longer)) {
       if (!receipt.isAuthentic(trust)) {
@@ -47,6 +49,22 @@ public record Evidence(Receipt shorter, Receipt longer, Optional<PrefixProof> pr
       }
     }
     return Optional.empty();
+  }
+
+  /** It checks no signature. */
+  boolean showsContradiction() {
+    if (proofs.size() < 2) {
+      return Comparison.of(shorter, longer, proofs.stream().findFirst())
+          .equals(new Comparison.Forked(this));
+    }
+    Optional<Frontier> one = proofs.getFirst().through(shorter.statement());
+    Optional<Frontier> other = proofs.getLast().through(longer.statement());
+    return Comparison.of(shorter, longer, Optional.empty()) instanceof Comparison.Unresolved
+        && shorter.conversation().equals(longer.conversation())
+        && index() < longer.head().index()
+        && one.isPresent()
+        && other.isPresent()
+        && one.get().clashesWith(other.get());
   }
 
   public ConversationId conversation() {
@@ -76,8 +94,8 @@ public record Evidence(Receipt shorter, Receipt longer, Optional<PrefixProof> pr
   }
 
   Encoder write(Encoder out) {
-    longer.write(shorter.write(out.raw(MAGIC).version())).bool(proof.isPresent());
-    proof.ifPresent(p -> p.write(out));
+    longer.write(shorter.write(out.raw(MAGIC).version())).u8(proofs.size());
+    proofs.forEach(proof -> proof.write(out));
     return out;
   }
 
@@ -91,10 +109,11 @@ public record Evidence(Receipt shorter, Receipt longer, Optional<PrefixProof> pr
       throw in.malformed("does not start as evidence does");
     }
     in.version();
+    Receipt shorter = Receipt.read(in);
+    Receipt longer = Receipt.read(in);
+    int proofs = in.choice(List.of(0, 1, 2));
     return new Evidence(
-        Receipt.read(in),
-        Receipt.read(in),
-        in.bool() ? Optional.of(PrefixProof.read(in)) : Optional.empty());
+        shorter, longer, Stream.generate(() -> PrefixProof.read(in)).limit(proofs).toList());
   }
 
   public static Evidence decode(byte[] bytes) {

@@ -1,12 +1,11 @@
 package org.chainmail.protocol.evidence;
 
+import java.util.List;
 import java.util.Optional;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
-import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 
 /**
@@ -14,35 +13,62 @@ import org.chainmail.protocol.Trust;
  * the other's index, and both reach the same verdict with no help from the relay.
  *
  * @param own the receipt for this member's verified head
- * @param prover what this member's chain held at an index before its head, if it can prove that
  * @param revoked whether the authority has revoked the certificate with this id
  */
-public record HeadExchange(
-    Receipt own, LongFunction<Optional<PrefixProof>> prover, Trust trust, Predicate<Hash> revoked) {
-
-  /** The verdict so far, and the code that lets the other side reach it or help to. */
-  public record Step(Comparison verdict, HeadCode reply) {}
-
-  public HeadCode open(Signer self) {
-    return new HeadCode(SignedHead.sign(own, self), Optional.empty(), Optional.empty());
+public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Hash> revoked) {
+  /** The first code, or any later one of a member who holds evidence. */
+  public HeadCode open(SignedHead signedOwn, Optional<Evidence> held) {
+    HeadCode.Reply reply =
+        held.<HeadCode.Reply>map(HeadCode.Accusation::new).orElse(new HeadCode.Nothing());
+    return new HeadCode(signedOwn, edge(), reply, Optional.empty());
   }
 
-  /** Throws {@link MalformedException} for a code that is forged, or for another conversation. */
-  public Step answer(HeadCode code, Signer self) {
+  /**
+   * Unresolved only if the other side is ahead and has yet to answer. Throws {@link
+   * MalformedException} for a code that is forged, or for another conversation.
+   */
+  public Comparison judge(HeadCode code) {
     if (!code.conversation().equals(own.conversation())) {
       throw new MalformedException("the head code is for another conversation");
     }
     if (!code.head().isAuthentic(trust)) {
       throw new MalformedException("the head code is altered, or from another organisation");
     }
-    Comparison verdict = judge(code);
-    Receipt theirs = code.head().receipt();
-    SignedHead head = SignedHead.sign(own, self);
-    if (verdict instanceof Comparison.Forked(Evidence evidence)) {
-      return new Step(verdict, new HeadCode(head, Optional.empty(), Optional.of(evidence)));
+    if (code.reply() instanceof HeadCode.Accusation(Evidence evidence)
+        && evidence.conversation().equals(own.conversation())
+        && evidence.flaw(trust, revoked).isEmpty()) {
+      return new Comparison.Forked(evidence);
     }
-    Optional<HeadCode.Answer> answer = proofFor(theirs).map(p -> new HeadCode.Answer(theirs, p));
-    return new Step(verdict, new HeadCode(head, answer, Optional.empty()));
+    Receipt theirs = code.head().receipt();
+    if (revoked.test(theirs.node().id()) || revoked.test(own.node().id())) {
+      return new Comparison.Incomparable(Obstacle.REVOKED_NODE);
+    }
+    Comparison direct = compare(theirs);
+    if (!(direct instanceof Comparison.Unresolved)) {
+      return direct;
+    }
+    Comparison answered = byTheirReply(code);
+    return answered instanceof Comparison.Unresolved && theirs.head().index() < own.head().index()
+        ? withoutProof(code)
+        : answered;
+  }
+
+  /** The code that lets the other side reach the same verdict, or help this one to. */
+  public HeadCode reply(SignedHead signedOwn, HeadCode code, Comparison verdict) {
+    Receipt theirs = code.head().receipt();
+    HeadCode.Reply reply =
+        switch (verdict) {
+          case Comparison.Forked(Evidence evidence) -> new HeadCode.Accusation(evidence);
+          case Comparison.Incomparable(Obstacle obstacle) -> new HeadCode.Excuse(obstacle);
+          case Comparison.Agreed _, Comparison.Unresolved _ ->
+              proofFor(theirs)
+                  .<HeadCode.Reply>map(proof -> new HeadCode.Proof(theirs, proof))
+                  .orElse(new HeadCode.Nothing());
+        };
+    // Only a question needs the edge, and a shorter code is easier to scan.
+    return verdict instanceof Comparison.Unresolved
+        ? new HeadCode(signedOwn, edge(), reply, Optional.empty())
+        : new HeadCode(signedOwn, List.of(), reply, Optional.of(code.head().member().id()));
   }
 
   /** Compares any receipt with this member's chain. One that is not credible resolves nothing. */
@@ -52,28 +78,39 @@ public record HeadExchange(
         : new Comparison.Unresolved();
   }
 
-  private Comparison judge(HeadCode code) {
-    Optional<Evidence> evidence =
-        code.evidence()
-            .filter(e -> e.conversation().equals(own.conversation()))
-            .filter(e -> e.flaw(trust, revoked).isEmpty());
-    if (evidence.isPresent()) {
-      return new Comparison.Forked(evidence.get());
-    }
+  private Comparison byTheirReply(HeadCode code) {
+    return switch (code.reply()) {
+      case HeadCode.Proof(Receipt asked, PrefixProof proof) -> {
+        // Their proof speaks for us only if the receipt that it answers is on our chain.
+        Comparison ours = compare(asked);
+        yield ours instanceof Comparison.Agreed && asked.head().index() <= own.head().index()
+            ? Comparison.of(asked, code.head().receipt(), Optional.of(proof))
+            : ours instanceof Comparison.Forked ? ours : new Comparison.Unresolved();
+      }
+      case HeadCode.Excuse(Obstacle obstacle) -> new Comparison.Incomparable(obstacle);
+      case HeadCode.Nothing _, HeadCode.Accusation _ -> new Comparison.Unresolved();
+    };
+  }
+
+  /** This side is ahead, and cannot prove what it held at the other's index. */
+  private Comparison withoutProof(HeadCode code) {
     Receipt theirs = code.head().receipt();
-    Comparison direct = compare(theirs);
-    if (!(direct instanceof Comparison.Unresolved) || code.answer().isEmpty()) {
-      return direct;
+    Optional<Evidence> clash =
+        prover
+            .earliest()
+            .map(proof -> new Evidence(theirs, own, List.of(code.edgeProof(), proof)))
+            .filter(Evidence::showsContradiction);
+    if (clash.isPresent()) {
+      return new Comparison.Forked(clash.get());
     }
-    // Their proof speaks for us only if the receipt that it answers is on our chain.
-    HeadCode.Answer answer = code.answer().get();
-    Comparison asked = compare(answer.asked());
-    if (!(asked instanceof Comparison.Agreed)) {
-      return asked;
-    }
-    return answer.asked().head().index() <= own.head().index() && isCredible(theirs)
-        ? Comparison.of(answer.asked(), theirs, Optional.of(answer.proof()))
-        : direct;
+    return new Comparison.Incomparable(
+        prover.contradicts(theirs.statement())
+            ? Obstacle.UNPROVABLE_DIFFERENCE
+            : Obstacle.JOINED_LATER);
+  }
+
+  private List<Hash> edge() {
+    return prover.prove(own.head().index()).map(PrefixProof::path).orElse(List.of());
   }
 
   private boolean isCredible(Receipt receipt) {
@@ -82,6 +119,6 @@ public record HeadExchange(
 
   private Optional<PrefixProof> proofFor(Receipt receipt) {
     long index = receipt.head().index();
-    return index < own.head().index() ? prover.apply(index) : Optional.empty();
+    return index < own.head().index() ? prover.prove(index) : Optional.empty();
   }
 }

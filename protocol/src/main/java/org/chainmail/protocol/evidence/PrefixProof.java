@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Frontier;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Merkle;
@@ -23,10 +24,19 @@ public record PrefixProof(Head earlier, List<Hash> path) {
 
   /** The chain's root at the earlier head, or empty if this is no proof for that chain. */
   Optional<Hash> earlierRoot(Statement later) {
+    return through(later).map(Frontier::root);
+  }
+
+  Optional<Frontier> through(Statement later) {
+    return before(later).map(tree -> tree.plus(earlier.hash()));
+  }
+
+  /** The chain's tree just before the earlier head, or empty if this is no proof for that chain. */
+  public Optional<Frontier> before(Statement later) {
     if (!later.includes(earlier, path)) {
       return Optional.empty();
     }
-    // The siblings to a leaf's left are its whole path in the tree that ends with it.
+    // The siblings to a leaf's left are the peaks of the tree before it.
     long index = earlier.index();
     List<Hash> leftSiblings = new ArrayList<>();
     int used = 0;
@@ -37,7 +47,7 @@ public record PrefixProof(Head earlier, List<Hash> path) {
         used++;
       }
     }
-    return Merkle.rootOf(earlier.hash(), index, index + 1, leftSiblings);
+    return Optional.of(new Frontier(index, List.copyOf(leftSiblings.reversed())));
   }
 
   public Encoder write(Encoder out) {

@@ -13,7 +13,12 @@ import org.chainmail.protocol.Trust;
 /** The relay's receipt, signed in turn by a member who verified the chain through it. */
 public record SignedHead(Receipt receipt, Endorsement endorsement) {
   public static SignedHead sign(Receipt receipt, Signer member) {
-    Endorsement.Batch batch = new Endorsement.Batch(List.of(receipt.statement().digest()));
+    return sign(receipt, member, Endorsement.UNDATED);
+  }
+
+  public static SignedHead sign(Receipt receipt, Signer member, long nowMillis) {
+    Endorsement.Batch batch =
+        new Endorsement.Batch(List.of(receipt.statement().digest()), nowMillis);
     return new SignedHead(receipt, batch.endorsement(0, member.certificate(), batch.sign(member)));
   }
 

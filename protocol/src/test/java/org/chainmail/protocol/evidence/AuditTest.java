@@ -48,7 +48,10 @@ class AuditTest {
   void twoReceiptsOfOneChainAreNoEvidence() throws IOException {
     for (Optional<PrefixProof> proof :
         List.of(Optional.<PrefixProof>empty(), stop.prove(2), stop.prove(3))) {
-      assertThat(reason(audit, new Evidence(trunk.receipt(), stop.receipt(), proof).encode()))
+      assertThat(
+              reason(
+                  audit,
+                  new Evidence(trunk.receipt(), stop.receipt(), proof.stream().toList()).encode()))
           .contains("does not show");
     }
   }
@@ -110,8 +113,8 @@ class AuditTest {
 
   @Test
   void mangledCodesAreRefusedOrHarmless() {
-    HeadCode asked = trunk.exchange().open(ward.alice);
-    String text = stop.exchange().answer(asked, ward.bob).reply().text();
+    HeadCode asked = trunk.open(ward.alice);
+    String text = stop.reply(asked, ward.bob).text();
     byte[] code = Base64.getUrlDecoder().decode(text.substring(text.indexOf(':') + 1));
     HeadExchange exchange = trunk.exchange();
     Random random = new Random(SEED);
@@ -124,8 +127,7 @@ class AuditTest {
         HeadCode read = HeadCode.parse(mangled);
         assertThat(read.text()).isEqualTo(mangled);
         parsed++;
-        assertThat(exchange.answer(read, ward.alice).verdict())
-            .isNotInstanceOf(Comparison.Forked.class);
+        assertThat(exchange.judge(read)).isNotInstanceOf(Comparison.Forked.class);
       } catch (MalformedException refusal) {
         assertThat(refusal.getMessage()).isNotBlank();
       }

@@ -55,9 +55,9 @@ class HeadExchangeTest {
 
   @Test
   void aProofStillCountsAfterTheAskerHasMovedOn() {
-    HeadCode asked = trunk.exchange().open(ward.alice);
-    HeadCode reply = trunk.say("more", 9).exchange().answer(asked, ward.bob).reply();
-    assertThat(trunk.say("more", 2).exchange().answer(reply, ward.alice).verdict())
+    HeadCode asked = trunk.open(ward.alice);
+    HeadCode reply = trunk.say("more", 9).reply(asked, ward.bob);
+    assertThat(trunk.say("more", 2).exchange().judge(reply))
         .isEqualTo(new Comparison.Agreed(trunk.state.head()));
   }
 
@@ -97,9 +97,8 @@ class HeadExchangeTest {
     Receipt forged = Receipt.sign(trunk.say("give", 1).state.statement(), ward.bob);
     HeadExchange alices = trunk.say("stop", 1).exchange();
     assertThat(alices.compare(forged)).isEqualTo(new Comparison.Unresolved());
-    HeadCode code =
-        new HeadCode(SignedHead.sign(forged, ward.bob), Optional.empty(), Optional.empty());
-    assertThatThrownBy(() -> alices.answer(code, ward.alice)).hasMessageContaining("altered");
+    HeadCode code = alices.open(SignedHead.sign(forged, ward.bob), Optional.empty());
+    assertThatThrownBy(() -> alices.judge(code)).hasMessageContaining("altered");
   }
 
   @Test
@@ -113,20 +112,66 @@ class HeadExchangeTest {
   }
 
   @Test
+  void aReceiptFromARevokedNodeEndsTheExchangeAtOnce() {
+    HeadExchange exchange = new HeadExchange(trunk.receipt(), trunk::prove, ward.trust, _ -> true);
+
+    assertThat(exchange.judge(trunk.say("more", 1).open(ward.bob)))
+        .isEqualTo(new Comparison.Incomparable(Obstacle.REVOKED_NODE));
+  }
+
+  @Test
+  void twoPathsAreEvidenceExactlyWhenASubtreeThatTheyShareHoldsTheFork() {
+    List<Ward.Chain> prefixes = Stream.iterate(ward.found(), c -> c.say("a", 1)).limit(24).toList();
+    Ward.Chain longer = prefixes.getLast();
+    for (int shared = 1; shared < 20; shared++) {
+      for (int own = 0; own < 4; own++) {
+        Ward.Chain shorter = prefixes.get(shared - 1).say("b", own);
+        int size = shared + own;
+        for (int first = size; first < prefixes.size(); first++) {
+          Evidence evidence =
+              new Evidence(
+                  shorter.receipt(),
+                  longer.receipt(),
+                  List.of(
+                      shorter.prove(size - 1).orElseThrow(), longer.prove(first).orElseThrow()));
+          int coveredByBoth = first + 1;
+          while (coveredByBoth > size) {
+            coveredByBoth -= Integer.lowestOneBit(coveredByBoth);
+          }
+          assertThat(Evidence.decode(evidence.encode()).showsContradiction())
+              .isEqualTo(own > 0 && coveredByBoth > shared);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aHeadsDateIsSigned() {
+    SignedHead head = SignedHead.decode(SignedHead.sign(trunk.receipt(), ward.bob, 1000).encode());
+    Endorsement real = head.endorsement();
+
+    assertThat(real.signedAtMillis()).isEqualTo(1000);
+    assertThat(head.isAuthentic(ward.trust)).isTrue();
+    for (long date : new long[] {1001, Endorsement.UNDATED}) {
+      Endorsement redated =
+          new Endorsement(date, 0, 1, real.path(), real.member(), real.signature());
+      assertThat(redated.covers(head.statement(), ward.trust)).isFalse();
+    }
+  }
+
+  @Test
   void aCodeSurvivesLineWrapping() {
-    String text = trunk.exchange().open(ward.alice).text();
+    String text = trunk.open(ward.alice).text();
     assertThat(HeadCode.parse(" " + text.replaceAll("(.{60})", "$1\r\n")).text()).isEqualTo(text);
   }
 
   /** Head, head, proof, through text. Gives both verdicts. */
   private List<Comparison> exchange(Ward.Chain alices, Ward.Chain bobs) {
-    HeadExchange.Step bob =
-        bobs.exchange().answer(pasted(alices.exchange().open(ward.alice)), ward.bob);
-    HeadExchange.Step alice = alices.exchange().answer(pasted(bob.reply()), ward.alice);
-    if (bob.verdict() instanceof Comparison.Unresolved) {
-      bob = bobs.exchange().answer(pasted(alice.reply()), ward.bob);
-    }
-    return List.of(alice.verdict(), bob.verdict());
+    HeadCode first = pasted(alices.open(ward.alice));
+    HeadCode second = pasted(bobs.reply(first, ward.bob));
+    HeadCode last =
+        second.settledWith().isPresent() ? first : pasted(alices.reply(second, ward.alice));
+    return List.of(alices.exchange().judge(second), bobs.exchange().judge(last));
   }
 
   private static HeadCode pasted(HeadCode code) {

@@ -90,6 +90,14 @@ final class Ward {
       return new HeadExchange(receipt(), this::prove, trust, _ -> false);
     }
 
+    HeadCode open(Signer member) {
+      return exchange().open(SignedHead.sign(receipt(), member), Optional.empty());
+    }
+
+    HeadCode reply(HeadCode code, Signer member) {
+      return exchange().reply(SignedHead.sign(receipt(), member), code, exchange().judge(code));
+    }
+
     private Hash hashAt(long index) {
       return links.get((int) index).hash();
     }

@@ -16,13 +16,16 @@ import java.util.stream.IntStream;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
 import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Pushes;
 import org.chainmail.relay.peer.Reply;
+import org.chainmail.wire.Protos;
 import org.chainmail.wire.directory.DirectoryMirror;
+import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayAddress;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Welcome;
@@ -42,6 +45,7 @@ public final class Gateway implements Gate {
   private final DirectoryMirror mirror;
   private final int maxConnections;
   private final Sessions sessions;
+  private volatile long revocationsTold;
   private final Requests requests;
   private final Map<Integer, Subscription> subscriptions = new ConcurrentHashMap<>();
   private final Counter pushed;
@@ -173,9 +177,22 @@ public final class Gateway implements Gate {
     closeWhere(peer -> peer.role() == Role.DEVICE, why);
   }
 
-  /** Cuts off whoever the directory now lists as revoked. */
+  /** Cuts off whoever the directory now lists as revoked, and tells the rest that it has grown. */
   public void onRevocation() {
     closeWhere(peer -> mirror.directory().isRevoked(peer.id()), revoked());
+    mirror.directory().head().filter(head -> head.size() > revocationsTold).ifPresent(this::tell);
+  }
+
+  private void tell(RevocationHead head) {
+    revocationsTold = head.size();
+    Directory.Builder news = Directory.newBuilder().setRevocationHead(Protos.bytes(head.encode()));
+    RelayFrame frame = RelayFrame.newBuilder().setDirectory(news).build();
+    sessions.forEach(
+        session -> {
+          if (session.peer().role() == Role.DEVICE) {
+            session.send(frame);
+          }
+        });
   }
 
   private void closeWhere(Predicate<Certificate> which, Disconnect why) {

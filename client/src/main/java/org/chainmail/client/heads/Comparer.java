@@ -1,0 +1,114 @@
+package org.chainmail.client.heads;
+
+import java.time.InstantSource;
+import java.util.Optional;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Frontier;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.evidence.Comparison;
+import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.protocol.evidence.HeadCode;
+import org.chainmail.protocol.evidence.HeadExchange;
+import org.chainmail.protocol.evidence.Obstacle;
+import org.chainmail.protocol.evidence.PrefixProof;
+import org.chainmail.protocol.evidence.SignedHead;
+
+/** A device's side of the direct exchange: it makes codes, and acts on those of others. */
+record Comparer(
+    Signer self,
+    Chains chains,
+    Examiner examiner,
+    Confirmations confirmations,
+    InstantSource clock) {
+  HeadCode open(Chain chain) {
+    return examiner
+        .exchange(chain.receipt(), new JoinedProver(chain))
+        .open(signed(chain), chain.evidence());
+  }
+
+  /** Whether the code's head lies where only the relay is sure to have the proof. */
+  static boolean needsRelay(Chain chain, HeadCode code) {
+    return code.head().head().index() < chain.firstIndex()
+        && chain.evidence().isEmpty()
+        && code.reply() instanceof HeadCode.Nothing
+        && prover(chain, code, Optional.empty()).prove(code.head().head().index()).isEmpty();
+  }
+
+  Compared answer(Chain chain, HeadCode code, Optional<PrefixProof> fromRelay) {
+    SignedHead theirs = code.head();
+    if (theirs.member().equals(self.certificate())) {
+      throw new MalformedException("that is this device's own code: enter your colleague's");
+    }
+    HeadExchange exchange = examiner.exchange(chain.receipt(), prover(chain, code, fromRelay));
+    Comparison verdict = exchange.judge(code);
+    if (chain.evidence().isPresent()) {
+      verdict = new Comparison.Forked(chain.evidence().get());
+    } else {
+      act(verdict, theirs, chain);
+    }
+    // A side that was told of agreement must still hear of a fork.
+    boolean theyKnow =
+        verdict instanceof Comparison.Forked
+            ? code.reply() instanceof HeadCode.Accusation
+            : !(verdict instanceof Comparison.Unresolved)
+                && code.settledWith().equals(Optional.of(self.certificate().id()));
+    return new Compared(
+        verdict,
+        exchange.reply(signed(chain), code, verdict),
+        theyKnow,
+        theirs.member(),
+        relationOf(theirs.member(), chain),
+        chain.receipt().head().index(),
+        theirs.head().index());
+  }
+
+  private static JoinedProver prover(Chain chain, HeadCode code, Optional<PrefixProof> fromRelay) {
+    Frontier borrowed = code.edgeProof().before(code.head().statement()).orElse(Frontier.EMPTY);
+    return new JoinedProver(chain, borrowed, fromRelay);
+  }
+
+  private void act(Comparison verdict, SignedHead theirs, Chain chain) {
+    ConversationId conversation = chain.receipt().conversation();
+    long index = theirs.head().index();
+    switch (verdict) {
+      case Comparison.Forked(Evidence evidence) -> chains.forked(evidence);
+      case Comparison.Agreed(Head through) -> confirm(theirs, through, chain);
+      case Comparison.Unresolved _ -> confirmations.withdraw(conversation);
+      case Comparison.Incomparable(Obstacle obstacle) -> {
+        confirmations.withdraw(conversation);
+        // The device's own finding, never the other side's word for it.
+        if (obstacle != Obstacle.REVOKED_NODE && chain.contradicts(theirs.statement())) {
+          chains.contradicted(theirs.receipt());
+        }
+      }
+    }
+    if (index > chain.receipt().head().index()) {
+      examiner.onReceipt(theirs.receipt(), index, false);
+    }
+  }
+
+  private void confirm(SignedHead theirs, Head through, Chain chain) {
+    if (examiner.isOtherMember(theirs.member(), chain)) {
+      if (through.equals(theirs.head())) {
+        chains.corroborated(theirs);
+      }
+      confirmations.put(theirs, through.index(), System.nanoTime());
+    }
+  }
+
+  private Compared.Relation relationOf(Certificate device, Chain chain) {
+    if (device.subject().equals(self.certificate().subject())) {
+      return Compared.Relation.OWN_DEVICE;
+    }
+    return examiner.isOtherMember(device, chain)
+        ? Compared.Relation.COLLEAGUE
+        : Compared.Relation.OUTSIDER;
+  }
+
+  private SignedHead signed(Chain chain) {
+    return SignedHead.sign(chain.receipt(), self, clock.millis());
+  }
+}

@@ -174,6 +174,7 @@ public final class BenchCommand implements Callable<Integer> {
             .setWorkers(size)
             .setSlots(cluster.awaitReady().getShardsCount())
             .setRehearsed(rehearsed)
+            .setWitnessed(!cluster.witnesses().isEmpty())
             .build();
     Run run = place(unplaced, placing, cluster);
     HostAndPort address = listen != null ? listen : HostAndPort.fromParts(LOOPBACK, 0);
@@ -214,9 +215,11 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private static Run place(Run run, Assignment placing, LocalCluster cluster) throws IOException {
+  private Run place(Run run, Assignment placing, LocalCluster cluster) {
     Assignment.Builder assignment = run.assignment().toBuilder().mergeFrom(placing);
-    assignment.addAllWorkerOfUser(Seating.workerOfEachUser(run, cluster, placing.getWorkers()));
+    int[] preferred = Seating.preferredNodes(run, cluster);
+    assignment.addAllWorkerOfUser(Seating.workerOfEachUser(preferred, placing.getWorkers()));
+    faults.markHit(cluster, preferred, assignment);
     return new Run(assignment.build(), run.population());
   }
 

@@ -58,7 +58,7 @@ final class Capacity {
       if (run.assignment().getHistoryChanges() > 0) {
         seats += chanceHere * kind.count() * kind.history() * 60; // Every link is kept then.
       }
-      seats += chanceHere * (kind.count() * 200.0 + Math.min(kind.count(), ofKind) * 3000);
+      seats += chanceHere * kind.count() * 2000.0;
     }
     double racers =
         run.workload().races().stream()

@@ -5,8 +5,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.lab.bench.control.Assignment;
 import org.chainmail.lab.bench.control.BenchException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -28,8 +30,30 @@ final class FaultOptions {
   @Option(names = "--return-at", paramLabel = "S", description = "Restarts or thaws it.")
   @Nullable Double returnAt;
 
-  @Option(names = "--victim", paramLabel = "NODE", description = "Which node. Default: the last.")
+  @Option(
+      names = "--victim",
+      paramLabel = "NODE",
+      description = "Which node. Default: the last. Alone, it names one that you fail yourself.")
   @Nullable String victim;
+
+  private Server victimIn(LocalCluster cluster) {
+    return victim == null ? cluster.nodes().getLast() : cluster.server(victim);
+  }
+
+  /** Names the users and the shards that the victim serves, if there is one. */
+  void markHit(LocalCluster cluster, int[] preferredNodes, Assignment.Builder assignment) {
+    if (victim == null && killAt == null && freezeAt == null) {
+      return;
+    }
+    Server node = victimIn(cluster);
+    int gateway = cluster.gateways().indexOf(node);
+    IntStream.range(0, preferredNodes.length)
+        .filter(user -> preferredNodes[user] == gateway)
+        .forEach(assignment::addHitUsers);
+    cluster.awaitSettled().getShardsList().stream()
+        .filter(shard -> shard.getLeader().equals(node.name()))
+        .forEach(shard -> assignment.addHitSlots(shard.getId()));
+  }
 
   /** Checks the options, and gives what to start with the run's clock. */
   Consumer<LongSupplier> plan(
@@ -44,7 +68,7 @@ final class FaultOptions {
     if (failAt == null) {
       return _ -> {};
     }
-    Server node = victim == null ? cluster.nodes().getLast() : cluster.server(victim);
+    Server node = victimIn(cluster);
     if (!node.isUp()) {
       throw new BenchException(
           node + " is not running on this machine, so fail it from its own host");

@@ -35,6 +35,8 @@ final class Rehearsal {
             .setScale(Math.clamp(run.population().devices() / DEVICES_PER_SCALE, 1, workers))
             .setRehearsal(true)
             .setRateFactor(1)
+            .setLight(run.assignment().getLight())
+            .setReadingShare(run.assignment().getReadingShare())
             .setHistoryCap(Integer.MAX_VALUE)
             .setCreatedMillis(run.assignment().getCreatedMillis() - 1)
             .build());

@@ -30,6 +30,8 @@ final class Report {
   static final List<String> TIMES =
       List.of(
           Figures.DELIVERY,
+          Figures.DELIVERY_FULL_DEVICES,
+          Figures.DELIVERY_HIT,
           Figures.SAVED,
           Figures.EVERYONE,
           Figures.RACE_SAVED,
@@ -37,6 +39,9 @@ final class Report {
           Figures.JOIN,
           Figures.CATCH_UP,
           Figures.MEMBERSHIP,
+          Figures.MARK_STORED,
+          Figures.MARKS_FETCHED,
+          Figures.ACKNOWLEDGED,
           Figures.LATENESS);
 
   private static final int EXAMPLES = 12;
@@ -79,6 +84,10 @@ final class Report {
         .put("hostile_members", assignment.getHostility().getMembers())
         .put("users", population.users())
         .put("devices", population.devices())
+        .put(
+            "full_devices",
+            IntStream.range(0, population.devices()).filter(results.run()::isFullDevice).count())
+        .put("readers", results.tallies().stream().mapToInt(Tally::getReaders).sum())
         .put("conversations", population.conversations())
         .put("nodes", results.servers().nodes())
         .put("shards", assignment.getSlots())
@@ -126,6 +135,8 @@ final class Report {
     json.set(
         "signatures_per_race_message", ratio((double) totals.raceSignatures, totals.racesSaved));
     json.put("refused", totals.refused);
+    json.put(
+        "reading_failures", results.tallies().stream().mapToLong(Tally::getReadingFailures).sum());
     json.put("hostile_offers", results.tallies().stream().mapToLong(Tally::getHostileOffers).sum());
     json.putObject("left_out")
         .put("sender_dropped", totals.senderDropped)
@@ -178,19 +189,16 @@ final class Report {
     ArrayNode method =
         json.putArray("method")
             .add(
-                "Every device runs the client library on TLS connections of its own, with its store"
-                    + " in memory, and decrypts every message.")
+                "Every device runs the client library on TLS connections of its own, and decrypts every message.")
             .add(
-                "Devices in one process share the result of verifying identical bytes at the same"
-                    + " head. One in 100, and every joiner, shares nothing.")
+                "Full devices, joiners among them, have their own thread, checks and SQLite file. The rest keep their store in memory, and those in one process share the result of verifying identical bytes at the same head.")
             .add(
-                "A user's devices are in one process. Devices take turns on its threads: brief work"
-                    + " first, then that of senders. None is ever faster than on a thread of its"
-                    + " own.")
+                "A user's devices are in one process. All but full devices take turns on its threads: brief work first, then that of senders. None is ever faster than on a thread of its own.")
+            .add("Preloaded conversations are signed in full.")
             .add(
-                "Preloaded conversations are signed in full. Their members start with the keys, so"
-                    + " no key wraps are stored for them. The witness first hears of each when it"
-                    + " is used.");
+                results.run().assignment().getLight()
+                    ? "This run was light: at time 0 the relay held no wraps, and the witness no heads."
+                    : "At time 0 the relay held a wrap for each member's device, and the witness each head.");
     if (results.run().assignment().getRehearsed()) {
       method.add(
           "An untimed rehearsal with other users came first, on the same workers and servers.");
@@ -208,6 +216,7 @@ final class Report {
       row.set("delivery_p50_ms", millis(deliveries, 50));
       row.set("delivery_p99_ms", millis(deliveries, 99));
       row.set("delivery_max_ms", millis(deliveries, 100));
+      row.set("hit_delivery_p99_ms", millis(figures.hitInSecond(second), 99));
       row.set("relay_cores", number(results.servers().relayUsage().coresInSecond(second)));
       row.set("generator_busiest_thread", number(busiestThreadIn(second)));
     }

@@ -29,7 +29,8 @@ final class ReportText {
     text.printSettings();
     text.printTimes();
     text.printPhases();
-    text.printTimeline();
+    text.printTimeline(Figures.DELIVERY, "delivery_p99_ms", "delivery p99 in each second");
+    text.printTimeline(Figures.DELIVERY_HIT, "hit_delivery_p99_ms", "the same, through the victim");
     text.printTotals();
     text.printChecks();
     text.printWarnings();
@@ -39,7 +40,7 @@ final class ReportText {
   private void printSettings() {
     String cap = report.get("history_cap").isNull() ? "full history" : "history cap {history_cap}";
     line("{workload} at scale {scale}, rate factor {rate_factor}, " + cap);
-    line("{users} users, {devices} devices, {conversations} conversations");
+    line("{users} users, {devices} devices ({full_devices} full), {conversations} conversations");
     line("nodes {nodes}, shards {shards}, witnesses {witnesses}, workers {workers}");
   }
 
@@ -108,16 +109,16 @@ final class ReportText {
     }
   }
 
-  private void printTimeline() {
-    if (report.at("/delivery/count").asLong() == 0) {
+  private void printTimeline(String figure, String field, String title) {
+    if (report.get(figure).get("count").asLong() == 0) {
       return;
     }
-    out.print("\ndelivery p99 in each second");
+    out.print("\n" + title);
     for (JsonNode second : report.get("timeline")) {
       if (second.get("second").asInt() % TIMELINE_COLUMNS == 0) {
         out.printf(Locale.ROOT, "%n%5d s:", second.get("second").asInt());
       }
-      out.printf(Locale.ROOT, " %5s", decimals(second.get("delivery_p99_ms"), "%.0f"));
+      out.printf(Locale.ROOT, " %5s", decimals(second.get(field), "%.0f"));
     }
     out.println();
   }
@@ -136,6 +137,9 @@ final class ReportText {
         "longest stall of a shard: {longest_stall_ms} ms; clocks within {clock_uncertainty_ms} ms");
     if (report.get("hostile_members").asInt() > 0) {
       line("hostile members: {hostile_members}, who were made {hostile_offers} offers");
+    }
+    if (report.get("readers").asInt() > 0) {
+      line("readers: {readers}, of whose requests {reading_failures} failed");
     }
     if (report.at("/join/count").asLong() > 0) {
       line("bytes to join: median {join_bytes/p50}, most {join_bytes/max}");

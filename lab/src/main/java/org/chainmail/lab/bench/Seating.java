@@ -1,7 +1,6 @@
 package org.chainmail.lab.bench;
 
 import com.google.common.net.HostAndPort;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -22,14 +21,18 @@ final class Seating {
 
   private Seating() {}
 
-  static List<Integer> workerOfEachUser(Run run, LocalCluster cluster, int workers)
-      throws IOException {
-    int users = run.population().users();
+  /** For each user, the position among the cluster's gateways of the one that they dial first. */
+  static int[] preferredNodes(Run run, LocalCluster cluster) {
     Cast cast = new Cast(run, cluster.operator().signer());
     List<HostAndPort> nodes = cluster.gateways().stream().map(Server::address).toList();
-    int[] preferred = new int[users];
+    int[] preferred = new int[run.population().users()];
     Arrays.parallelSetAll(
         preferred, user -> nodes.indexOf(Addresses.rankedFor(cast.name(user), nodes).getFirst()));
+    return preferred;
+  }
+
+  static List<Integer> workerOfEachUser(int[] preferred, int workers) {
+    int users = preferred.length;
     List<Integer> byNode =
         IntStream.range(0, users)
             .boxed()

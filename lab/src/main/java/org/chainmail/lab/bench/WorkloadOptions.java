@@ -45,6 +45,19 @@ final class WorkloadOptions {
   int historyChanges;
 
   @Option(
+      names = "--reading",
+      paramLabel = "SHARE",
+      arity = "0..1",
+      fallbackValue = "0.2",
+      description = "This share of the users have the chat page open. Without a value: 0.2.")
+  double readingShare;
+
+  @Option(
+      names = "--light",
+      description = "Sets up sooner: no stored wraps, an empty witness, and no full devices.")
+  boolean light;
+
+  @Option(
       names = "--vanish",
       paramLabel = "SHARE",
       description = "The chance that a racer drops for 3 s after its first try.")
@@ -104,6 +117,9 @@ final class WorkloadOptions {
     if (historyChanges < 0) {
       throw new BenchException("--history-changes must be 0 or more");
     }
+    if (!(readingShare >= 0 && readingShare <= 1)) {
+      throw new BenchException("--reading must be from 0 to 1");
+    }
     if (!(vanishShare >= 0 && vanishShare <= 1)) {
       throw new BenchException("--vanish must be from 0 to 1");
     }
@@ -113,6 +129,8 @@ final class WorkloadOptions {
         .setRateFactor(rateFactor)
         .setHistoryCap(historyCap)
         .setHistoryChanges(historyChanges)
+        .setReadingShare(readingShare)
+        .setLight(light)
         .setVanishShare(vanishShare)
         .setCreatedMillis(System.currentTimeMillis());
   }

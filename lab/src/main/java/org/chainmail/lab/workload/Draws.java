@@ -18,7 +18,8 @@ public enum Draws {
   HISTORY,
   CONTENT,
   LINKS,
-  MISBEHAVIOUR;
+  MISBEHAVIOUR,
+  READING;
 
   @SuppressWarnings("EnumOrdinal") // Add new streams at the end, or every schedule changes.
   public SplittableRandom of(long seed, long number) {

@@ -38,6 +38,8 @@ class BenchCommandTest {
             "--shards=2",
             "--workers=2",
             "--rehearsal",
+            "--reading=1",
+            "--victim=n1",
             "--history-changes=3",
             "--json-out=" + json);
     assertThat(status).as(out::toString).isZero();

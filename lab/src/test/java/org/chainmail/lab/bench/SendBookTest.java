@@ -32,6 +32,7 @@ class SendBookTest {
         .getFatesBuilder()
         .addStanding(standing)
         .addSavedMicros(savedMicros)
+        .addHit(false)
         .addPlace(savedMicros < 0 ? 0 : sends);
   }
 

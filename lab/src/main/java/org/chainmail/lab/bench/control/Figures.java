@@ -6,6 +6,11 @@ import java.util.Map;
 /** The names under which workers and the coordinator keep samples. */
 public final class Figures {
   public static final String DELIVERY = "delivery";
+  public static final String DELIVERY_FULL_DEVICES = "delivery_full_devices";
+  public static final String DELIVERY_HIT = "delivery_hit";
+  public static final String MARK_STORED = "mark_stored";
+  public static final String MARKS_FETCHED = "marks_fetched";
+  public static final String ACKNOWLEDGED = "acknowledged";
   public static final String SAVED = "saved";
   public static final String EVERYONE = "everyone";
   public static final String RACE_SAVED = "race_saved";
@@ -48,12 +53,20 @@ public final class Figures {
     return get("delivery in second " + second);
   }
 
+  public Latencies hitInSecond(int second) {
+    return get("hit in second " + second);
+  }
+
   public Latencies savedInSecond(int second) {
     return get("saved in second " + second);
   }
 
   public void addAll(Tally tally) {
     tally.getFiguresMap().forEach((name, samples) -> get(name).add(samples));
+  }
+
+  public void addAll(Figures others) {
+    others.byName.forEach((name, samples) -> get(name).add(samples.encode()));
   }
 
   public void writeTo(Tally.Builder tally) {

@@ -8,6 +8,9 @@ import org.chainmail.lab.workload.Workload;
 public record Run(Assignment assignment, Population population) {
   private static final long REHEARSAL_GRACE_MICROS = 1_000_000;
 
+  /** Just under 100, so that one device in 100 is a full one even without the hubs. */
+  private static final int FULL_DEVICE_INTERVAL = 99;
+
   public static Run of(Assignment assignment) {
     Workload workload =
         Workload.parse(assignment.getWorkload().toByteArray())
@@ -29,6 +32,19 @@ public record Run(Assignment assignment, Population population) {
   public boolean isHere(int user) {
     return assignment.getWorkers() == 1
         || assignment.getWorkerOfUser(user) == assignment.getWorker();
+  }
+
+  /**
+   * Whether a device has a disk and a thread of its own, and shares no check. It starts empty, so
+   * it needs to be online before time 0, and a witness to confirm the checkpoints that it joins at.
+   */
+  public boolean isFullDevice(int device) {
+    return device >= population.devices()
+        || (device % FULL_DEVICE_INTERVAL == 0
+            && assignment.getWitnessed()
+            && !assignment.getLight()
+            && population.startsOnline(device)
+            && !population.isHub(population.owner(device)));
   }
 
   /** When anything still owed counts as infinitely late. */

@@ -29,6 +29,7 @@ public final class Cast {
   private final String prefix;
   private final Hash secret;
   private final @Nullable UserId[] names;
+  private final @Nullable Hash[] certificateIds;
   private final LoadingCache<Integer, SigningKey> keys;
   private final List<byte[]> certificates = new ArrayList<>();
 
@@ -39,6 +40,7 @@ public final class Cast {
     secret =
         Hash.digest(new Encoder().name("bench").raw(operator.key().seed()).u64(created).toBytes());
     names = new UserId[population.users()];
+    certificateIds = new Hash[population.devices()];
     keys = Caffeine.newBuilder().maximumSize(KEPT_KEYS).executor(Runnable::run).build(this::newKey);
   }
 
@@ -80,6 +82,15 @@ public final class Cast {
 
   public Certificate certificate(int device) {
     return Certificate.decode(certificates.get(device));
+  }
+
+  public Hash certificateId(int device) {
+    Hash id = certificateIds[device];
+    if (id == null) {
+      id = certificate(device).id();
+      certificateIds[device] = id; // As with names, a race is harmless.
+    }
+    return id;
   }
 
   public SigningKey key(int device) {

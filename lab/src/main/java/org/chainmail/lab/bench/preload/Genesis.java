@@ -48,6 +48,7 @@ public final class Genesis {
    * @param messages how many the chain now holds
    */
   record Step(
+      int conversation,
       Entry entry,
       int device,
       Head previous,
@@ -222,7 +223,7 @@ public final class Genesis {
         throw new IllegalStateException("the history of " + title + " is invalid: " + verdict);
       }
       state = next;
-      return new Step(entry, device, previous, next, link, keyring, messages);
+      return new Step(conversation, entry, device, previous, next, link, keyring, messages);
     }
 
     private int pickDevice() {

@@ -2,10 +2,10 @@ package org.chainmail.lab.bench.preload;
 
 import com.google.common.collect.ImmutableListMultimap;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +17,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Statement;
 
 /** The preloaded conversations that have a member in this process. Thread-safe. */
@@ -47,13 +48,16 @@ public final class Library {
 
   private final Run run;
   private final Genesis genesis;
+  private final Signer node;
   private final int[] numbers;
   private final SharedChain[] chains;
   private final Map<Integer, Shelf> shelves = new HashMap<>();
   private final Map<Certificate, Certificate> nodes = new ConcurrentHashMap<>();
 
-  public Library(Run run, Genesis genesis) {
+  /** {@code node} signs the receipts that devices hold at time 0. */
+  public Library(Run run, Genesis genesis, Signer node) {
     this.run = run;
+    this.node = node;
     this.genesis = genesis;
     Population population = run.population();
     numbers =
@@ -79,12 +83,9 @@ public final class Library {
         Arrays.stream(sorted).mapToLong(chain -> Shelf.keyOf(chain.id())).toArray(), sorted);
   }
 
-  /** Derives these conversations now, so that the work is not timed. */
-  public void prepare(BitSet conversations) {
-    Arrays.stream(chains)
-        .parallel()
-        .filter(chain -> conversations.get(chain.number()))
-        .forEach(SharedChain::seed);
+  /** Derives every conversation now, since each device compares them all with the witness's. */
+  public void prepare() {
+    Arrays.stream(chains).parallel().forEach(SharedChain::seed);
   }
 
   /** The store of a device that exists at time 0. */
@@ -145,6 +146,17 @@ public final class Library {
         receipt.path(),
         node,
         receipt.signature());
+  }
+
+  /** The conversations that a user here founded. */
+  List<SharedChain> foundedBy(int user) {
+    return Arrays.stream(shelf(user).chains)
+        .filter(chain -> run.population().members(chain.number())[0] == user)
+        .toList();
+  }
+
+  Signer node() {
+    return node;
   }
 
   Genesis genesis() {

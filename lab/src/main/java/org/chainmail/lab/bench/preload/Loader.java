@@ -25,8 +25,7 @@ import org.chainmail.wire.transport.WebSocketClient;
 
 /**
  * Signs this worker's share of the conversations and their histories, and imports them as the
- * operator. The relay checks each entry as it would a device's. No key wraps are loaded, since the
- * devices of time 0 already hold their keys.
+ * operator, with their wraps. The relay checks each entry as it would a device's.
  */
 public final class Loader {
   /** Small enough that the sequential part of an import holds up its shard only briefly. */
@@ -38,6 +37,7 @@ public final class Loader {
   private static final int SIGNING_AHEAD = 8;
 
   private final Genesis genesis;
+  private final FirstWraps wraps;
   private final Supplier<ImportPipe> pipes;
   private final int[] conversations;
   private final long total;
@@ -45,8 +45,14 @@ public final class Loader {
   private final AtomicInteger taken = new AtomicInteger();
 
   public Loader(
-      Run run, Genesis genesis, WebSocketClient client, List<HostAndPort> nodes, Signer operator) {
+      Run run,
+      Cast cast,
+      Genesis genesis,
+      WebSocketClient client,
+      List<HostAndPort> nodes,
+      Signer operator) {
     this.genesis = genesis;
+    this.wraps = new FirstWraps(run, cast, genesis);
     this.pipes = () -> new ImportPipe(client, nodes, operator, loaded::add);
     Population population = run.population();
     // A founder's worker has its key at hand. Long histories take longest, so they start first.
@@ -108,7 +114,9 @@ public final class Loader {
                 .setIndex(step.previous().index() + 1)
                 .setPrevious(Protos.bytes(step.previous().hash())));
       }
-      runs.getLast().addEntries(Protos.bytes(genesis.signed(step).encode()));
+      runs.getLast()
+          .addEntries(Protos.bytes(genesis.signed(step).encode()))
+          .addAllWraps(wraps.with(step));
     }
     Import.Builder frame = Import.newBuilder();
     runs.forEach(frame::addRuns);
@@ -135,7 +143,7 @@ public final class Loader {
       int slot = step.state().conversation().slot();
       Batch batch = bySlot.computeIfAbsent(slot, _ -> new Batch());
       batch.steps.add(step);
-      batch.bytes += ENTRY_OVERHEAD_BYTES + step.entry().bodyBytes();
+      batch.bytes += ENTRY_OVERHEAD_BYTES + step.entry().bodyBytes() + wraps.bytesWith(step);
       if (batch.bytes >= FRAME_BYTES) {
         bySlot.remove(slot);
         submit(batch);

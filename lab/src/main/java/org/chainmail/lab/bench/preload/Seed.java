@@ -12,6 +12,8 @@ import org.chainmail.client.store.View;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Link;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Signer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 record Seed(
     View unread, View upToDate, List<Link> links, byte[] founding, List<StoredEntry> changes) {
   /** {@code readMessages} is how many of the history even an offline device has. */
-  static Seed derive(Genesis genesis, int conversation, int readMessages) {
+  static Seed derive(Genesis genesis, int conversation, int readMessages, Signer node) {
     Follower follower = new Follower(genesis, readMessages, genesis.changes(conversation) > 0);
     genesis.derive(conversation, follower);
-    return follower.seed();
+    return follower.seed(node);
   }
 
   private static final class Follower implements Consumer<Genesis.Step> {
@@ -68,20 +70,20 @@ record Seed(
       last = step;
     }
 
-    Seed seed() {
+    Seed seed(Signer node) {
       Origin origin = beforeLinks == null ? Origin.FOUNDING : Origin.after(beforeLinks.state());
-      View upToDate = view(Objects.requireNonNull(last), origin);
+      View upToDate = view(Objects.requireNonNull(last), origin, node);
       boolean allRead = last.messages() <= readMessages;
-      View unread = allRead ? upToDate : view(Objects.requireNonNull(lastRead), origin);
+      View unread = allRead ? upToDate : view(Objects.requireNonNull(lastRead), origin, node);
       byte[] founding = roster.removeFirst().entry().encode();
       return new Seed(unread, upToDate, links, founding, List.copyOf(roster));
     }
 
-    private static View view(Genesis.Step step, Origin origin) {
+    private static View view(Genesis.Step step, Origin origin, Signer node) {
       long head = step.state().head().index();
       return new View(
           step.state(),
-          null,
+          Receipt.sign(step.state().statement(), node),
           head,
           step.keyring(),
           Standing.CLEAN,

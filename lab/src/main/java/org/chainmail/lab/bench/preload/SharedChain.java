@@ -47,7 +47,7 @@ public final class SharedChain {
 
   synchronized Seed seed() {
     if (seed == null) {
-      seed = Seed.derive(library.genesis(), number, library.readMessages(number));
+      seed = Seed.derive(library.genesis(), number, library.readMessages(number), library.node());
       links = seed.links();
       firstLink = seed.unread().origin().oldest();
       seed.changes().forEach(this::keepControl);
@@ -68,10 +68,13 @@ public final class SharedChain {
       return view;
     }
     View shared;
-    if (view.head().index() > known.head().index() || known.receipt() == null) {
+    if (view.head().index() > known.head().index()) {
       shared = view.withChain(view.chain(), library.compact(receipt, view.chain()));
     } else if (view.head().equals(known.head())) {
-      shared = hasSameRest(view, known) ? known : view.withChain(known.chain(), known.receipt());
+      shared =
+          hasSameRest(view, known)
+              ? known
+              : view.withChain(known.chain(), Objects.requireNonNull(known.receipt()));
     } else {
       return view;
     }

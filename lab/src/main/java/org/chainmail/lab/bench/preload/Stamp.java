@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Stamp(Source source, int bytes, long serial) {
   private static final List<Source> SOURCES = List.of(Source.values());
-  private static final String TYPE = "data";
+
+  /** Leaves each byte a capital or a sign, so that the app has text to work on. */
+  private static final long LOW_BITS = 0x1f1f_1f1f_1f1f_1f1fL;
+
+  private static final long LETTERS = 0x4040_4040_4040_4040L;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -28,7 +32,9 @@ public record Stamp(Source source, int bytes, long serial) {
   public enum Source {
     SCHEDULE,
     HISTORY,
-    HOSTILE_MEMBER
+    HOSTILE_MEMBER,
+    /** An acknowledgement, whose serial is the number of the send that it cites. */
+    READER
   }
 
   public static Stamp of(Event.Send send) {
@@ -62,30 +68,34 @@ public record Stamp(Source source, int bytes, long serial) {
     byte[] content = new byte[bytes];
     int i = 0;
     for (; i + Long.BYTES <= bytes; i += Long.BYTES) {
-      WORD.set(content, i, random.nextLong());
+      WORD.set(content, i, letters(random));
     }
-    for (long last = random.nextLong(); i < bytes; last >>>= Byte.SIZE) {
+    for (long last = letters(random); i < bytes; last >>>= Byte.SIZE) {
       content[i++] = (byte) last;
     }
-    return new Payload(TYPE, content);
+    return new Payload(Payload.TEXT, content);
   }
 
   /** Whether it equals {@link #payload}, which every recipient of every message has to know. */
   public boolean matches(Payload payload) {
     byte[] content = payload.bytes();
-    if (content.length != bytes || !payload.type().equals(TYPE)) {
+    if (content.length != bytes || !payload.type().equals(Payload.TEXT)) {
       return false;
     }
     SplittableRandom random = contents();
     long difference = 0;
     int i = 0;
     for (; i + Long.BYTES <= bytes; i += Long.BYTES) {
-      difference |= (long) WORD.get(content, i) ^ random.nextLong();
+      difference |= (long) WORD.get(content, i) ^ letters(random);
     }
-    for (long last = random.nextLong(); i < bytes; last >>>= Byte.SIZE) {
+    for (long last = letters(random); i < bytes; last >>>= Byte.SIZE) {
       difference |= content[i++] ^ (byte) last;
     }
     return difference == 0;
+  }
+
+  private static long letters(SplittableRandom random) {
+    return (random.nextLong() & LOW_BITS) | LETTERS;
   }
 
   private SplittableRandom contents() {

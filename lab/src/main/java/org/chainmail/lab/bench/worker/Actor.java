@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.chainmail.client.Alarm;
@@ -19,6 +20,7 @@ import org.chainmail.client.NewConversation;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.View;
 import org.chainmail.lab.bench.control.Latencies;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.bench.preload.Stamp;
@@ -27,6 +29,7 @@ import org.chainmail.lab.workload.Draws;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One simulated device: the real client library behind an emulated link. It does what the schedule
@@ -54,13 +57,17 @@ final class Actor implements DeviceListener {
   final CompletableFuture<Device> device = new CompletableFuture<>();
 
   private final Stage stage;
+  private final DeviceHost host;
   private final Sightings sightings;
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
+  private volatile @Nullable ConversationList list;
+  private @Nullable Reader reader;
   private boolean away;
   private int turns;
   private long unread;
 
-  Actor(int number, Stage stage, Lane lane, DeviceStore store) {
+  Actor(int number, Stage stage, Lane lane, DeviceHost host, DeviceStore store) {
+    this.host = host;
     this.number = number;
     this.stage = stage;
     this.store = store;
@@ -74,7 +81,7 @@ final class Actor implements DeviceListener {
   }
 
   /** The device stays offline until it is told to {@link #connect} or {@link #comeBack}. */
-  void open(Credentials credentials, DeviceHost host) {
+  void open(Credentials credentials) {
     device.complete(
         Device.with(credentials, store)
             .host(host, loop)
@@ -87,6 +94,35 @@ final class Actor implements DeviceListener {
   /** For progress lines only: another thread may see an old count. */
   int shown() {
     return turns;
+  }
+
+  /** For any thread. */
+  @Nullable View view(ConversationId conversation) {
+    return loop.inEventLoop()
+        ? store.view(conversation)
+        : loop.submit(() -> store.view(conversation)).syncUninterruptibly().getNow();
+  }
+
+  /** From now on, a message counts as delivered only once it is in this list. */
+  ConversationList openList() {
+    ConversationList opened = new ConversationList(device.join());
+    list = opened;
+    return opened;
+  }
+
+  /** Call it after the stop, off the loop. */
+  void closeList() {
+    Optional.ofNullable(list).ifPresent(ConversationList::close);
+  }
+
+  /** Someone looks at this device's screen from now on. Call it on the loop. */
+  void startReading(Reader looking) {
+    reader = looking;
+    looking.start();
+  }
+
+  boolean isAway() {
+    return away;
   }
 
   void startAway(long unreadMessages) {
@@ -184,12 +220,30 @@ final class Actor implements DeviceListener {
       return;
     }
     switch (stamp.source()) {
-      case SCHEDULE -> sightings.add((int) stamp.serial(), number, place, ++turns, now);
+      case SCHEDULE -> {
+        noteShown(message, (int) stamp.serial(), place, now);
+        if (reader != null) {
+          reader.onMessage(message, stamp);
+        }
+      }
       case HISTORY -> {
         unread--;
         noteCatchUp();
       }
-      case HOSTILE_MEMBER -> {}
+      case HOSTILE_MEMBER, READER -> {}
+    }
+  }
+
+  private void noteShown(Message message, int send, long place, long nowMicros) {
+    int turn = ++turns;
+    if (list == null) {
+      sightings.add(send, number, place, turn, nowMicros);
+    } else {
+      // Even after the stop, or a later message that was listed sooner would make this one lost.
+      var _ =
+          list.update(message.conversation())
+              .thenRun(() -> sightings.add(send, number, place, turn, stage.clock.nowMicros()))
+              .exceptionally(stage::crash);
     }
   }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,9 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.chainmail.client.Credentials;
+import org.chainmail.client.Device;
 import org.chainmail.client.DeviceHost;
-import org.chainmail.client.store.DeviceStore;
-import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.lab.bench.control.BenchException;
@@ -36,9 +36,6 @@ import org.chainmail.wire.identity.TrustAnchor;
 
 /** A worker's devices, and the TLS contexts and checked signatures that they share. */
 final class Fleet {
-  /** One device in this many shares no check with any other. */
-  static final int LONER_INTERVAL = 100;
-
   private static final int CONNECTING_AT_ONCE = 256;
 
   /** Hundreds of workers would otherwise keep more handshakes waiting than end in time. */
@@ -56,31 +53,29 @@ final class Fleet {
   }
 
   private final Stage stage;
-  private final EventLoopGroup forLoners;
+  private final Path disks;
   private final Servers servers;
   private final DeviceHost sharedHost;
   private final List<Lane> lanes;
-  private final List<Lane> lonerLanes;
+  private final Map<Integer, FullDevice> fullDevices = new HashMap<>();
   private final Map<Integer, Actor> actors = new LinkedHashMap<>();
   private final ListMultimap<Integer, Actor> actorsByUser = ArrayListMultimap.create();
   private final Map<Integer, Lane> laneOfUser = new HashMap<>();
   private final List<Actor> online = new ArrayList<>();
   private final AtomicInteger connected = new AtomicInteger();
-  private int loners;
 
-  /** Devices that share nothing take long steps, so they run on loops where that holds up few. */
-  Fleet(Stage stage, EventLoopGroup group, EventLoopGroup forLoners, Servers servers) {
+  /** Full devices keep their files in {@code disks}. */
+  Fleet(Stage stage, EventLoopGroup group, Path disks, Servers servers) {
     this.stage = stage;
-    this.forLoners = forLoners;
+    this.disks = disks;
     this.servers = servers;
     TrustAnchor anchor = servers.anchor();
     lanes = Lane.of(group);
-    lonerLanes = Lane.of(forLoners);
     Population population = stage.run.population();
     // The coordinator has checked every certificate, as real devices would have done long ago.
     Set<Hash> certified = ConcurrentHashMap.newKeySet(population.devices());
     IntStream.range(0, population.devices())
-        .forEach(d -> certified.add(stage.cast.certificate(d).id()));
+        .forEach(d -> certified.add(stage.cast.certificateId(d)));
     SignatureCheck signatures = new SharedSignatures(Ed25519.fastest());
     sharedHost =
         new DeviceHost(group, anchor, new Trust(anchor.authorityKey(), signatures, certified))
@@ -88,12 +83,12 @@ final class Fleet {
     IntStream.range(0, population.users())
         .filter(stage.run::isHere)
         .flatMap(population::devicesOf)
-        .forEach(this::addSeeded);
-    stage.script.own(Event.Join.class).forEach(join -> add(join.device(), new MemoryStore()));
+        .forEach(this::addEnrolled);
+    stage.script.own(Event.Join.class).forEach(join -> add(join.device()));
   }
 
-  private void addSeeded(int device) {
-    Actor actor = add(device, stage.library.storeFor(device));
+  private void addEnrolled(int device) {
+    Actor actor = add(device);
     Population population = stage.run.population();
     if (population.startsOnline(device)) {
       online.add(actor);
@@ -107,22 +102,21 @@ final class Fleet {
             stage.cast.wrappingKey(device),
             servers.anchor(),
             servers.relays(),
-            servers.witnesses()),
-        isLoner(device) ? lonerHost() : sharedHost);
+            servers.witnesses()));
   }
 
-  private boolean isLoner(int device) {
-    return device % LONER_INTERVAL == 0 || device >= stage.run.population().devices();
-  }
-
-  private Actor add(int device, DeviceStore store) {
-    Lane lane =
-        isLoner(device)
-            ? lonerLanes.get(loners++ % lonerLanes.size())
-            : laneOf(stage.script.attendance().owner(device));
-    Actor actor = new Actor(device, stage, lane, store);
+  private Actor add(int device) {
+    int user = stage.script.attendance().owner(device);
+    Actor actor;
+    if (stage.run.isFullDevice(device)) {
+      FullDevice full = new FullDevice(disks.resolve(device + ".db"), servers.anchor());
+      fullDevices.put(device, full);
+      actor = new Actor(device, stage, full.lane, full.host, full.store);
+    } else {
+      actor = new Actor(device, stage, laneOf(user), sharedHost, stage.library.storeFor(device));
+    }
     actors.put(device, actor);
-    actorsByUser.put(stage.script.attendance().owner(device), actor);
+    actorsByUser.put(user, actor);
     return actor;
   }
 
@@ -133,12 +127,6 @@ final class Fleet {
   private Lane laneOf(int user) {
     int next = laneOfUser.size() % lanes.size();
     return laneOfUser.computeIfAbsent(user, _ -> lanes.get(next));
-  }
-
-  /** For a device that shares no check. */
-  DeviceHost lonerHost() {
-    return new DeviceHost(
-        forLoners, servers.anchor(), servers.anchor().newTrust(Ed25519.fastest()));
   }
 
   Actor actor(int device) {
@@ -163,11 +151,13 @@ final class Fleet {
       var _ =
           actor
               .connect()
+              .thenCompose(_ -> new FirstSync(stage, actor).finish())
               .thenRun(
                   () -> {
                     connected.incrementAndGet();
                     room.release();
-                  });
+                  })
+              .exceptionally(stage::crash);
     }
     for (int i = 0; i < window; i++) {
       await(room);
@@ -192,12 +182,22 @@ final class Fleet {
   }
 
   private Iterable<Lane> allLanes() {
-    return Iterables.concat(lanes, lonerLanes);
+    return Iterables.concat(lanes, Iterables.transform(fullDevices.values(), full -> full.lane));
   }
 
   /** Takes every device offline, and returns once none is in the middle of anything. */
   void suspend() {
     actors.values().forEach(actor -> actor.loop.execute(actor::retire));
     allLanes().forEach(lane -> lane.loop().submit(() -> {}).syncUninterruptibly());
+    actors.values().forEach(Actor::closeList);
+  }
+
+  /** Frees what the full devices hold. */
+  void close() {
+    fullDevices.forEach(
+        (device, full) -> {
+          actor(device).with(Device::close);
+          full.close();
+        });
   }
 }

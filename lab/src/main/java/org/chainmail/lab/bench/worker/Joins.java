@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Credentials;
-import org.chainmail.client.DeviceHost;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.WrappingKey;
@@ -38,12 +37,10 @@ final class Joins {
 
   private record Result(int tookMicros, long bytes) {}
 
-  private record Prepared(Invitation invitation, DeviceHost host) {}
-
   private final Stage stage;
   private final Fleet fleet;
   private final List<Event.Join> joins;
-  private final Map<Event.Join, Prepared> prepared = new HashMap<>();
+  private final Map<Event.Join, Invitation> invitations = new HashMap<>();
   private final Map<Event.Join, Result> results = new ConcurrentHashMap<>();
 
   Joins(Stage stage, Fleet fleet) {
@@ -62,14 +59,14 @@ final class Joins {
         Invitation invitation =
             authority.invite(
                 stage.cast.name(join.user()), Cast.displayName(join.user()), INVITATION_LIFE);
-        prepared.put(join, new Prepared(invitation, fleet.lonerHost()));
+        invitations.put(join, invitation);
       }
     }
   }
 
   void begin(Event.Join join) {
     Actor actor = fleet.actor(join.device());
-    Prepared ready = Objects.requireNonNull(prepared.get(join));
+    Invitation invitation = Objects.requireNonNull(invitations.get(join));
     SigningKey key = stage.cast.key(join.device());
     WrappingKey wrappingKey = stage.cast.wrappingKey(join.device());
 
@@ -81,7 +78,7 @@ final class Joins {
             .orElse(Long.MAX_VALUE);
     var _ =
         Enrolment.redeem(
-                ready.invitation, key.publicKey(), wrappingKey.publicKey(), actor.loop, actor.link)
+                invitation, key.publicKey(), wrappingKey.publicKey(), actor.loop, actor.link)
             .thenCompose(
                 enrolled -> {
                   Signer signer = new Signer(enrolled.certificate(), key);
@@ -91,8 +88,7 @@ final class Joins {
                           wrappingKey,
                           enrolled.anchor(),
                           enrolled.relays(),
-                          enrolled.witnesses()),
-                      ready.host);
+                          enrolled.witnesses()));
                   var _ = actor.connect();
                   return conversationOf(join, actor).catchUp();
                 })

@@ -48,7 +48,7 @@ final class Judge {
   }
 
   /** Records delivery samples, and each message's slowest. */
-  void timeDeliveries(Figures figures, Tally.Builder tally) {
+  void timeDeliveries(Cohorts cohorts, Figures figures, Tally.Builder tally) {
     for (int message = 0; message < ledger.messages(); message++) {
       List<Latencies> homes = homesOf(message, figures);
       int slowest = Latencies.NONE;
@@ -56,8 +56,24 @@ final class Judge {
         int sample = sample(message, slot);
         slowest = Math.max(slowest, sample);
         homes.forEach(home -> home.record(sample));
+        if (!homes.isEmpty()) {
+          timeApart(cohorts, message, ledger.device(slot), sample, figures);
+        }
       }
       tally.addSlowestMicros(slowest);
+    }
+  }
+
+  private void timeApart(Cohorts cohorts, int message, int device, int sample, Figures figures) {
+    long at = ledger.atMicros(message);
+    if (cohorts.isFullDevice().test(device) && workload.isMeasured(at)) {
+      figures.get(Figures.DELIVERY_FULL_DEVICES).record(sample);
+    }
+    if (fates.getHit(message) || cohorts.isHitUser().test(attendance.owner(device))) {
+      figures.hitInSecond((int) (at / 1_000_000)).record(sample);
+      if (workload.isMeasured(at)) {
+        figures.get(Figures.DELIVERY_HIT).record(sample);
+      }
     }
   }
 

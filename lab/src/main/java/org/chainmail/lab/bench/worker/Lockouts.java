@@ -63,7 +63,7 @@ final class Lockouts {
 
   private void check(Actor actor, Seat seat, List<Hash> denied) {
     ConversationId id = stage.library.id(seat.conversation());
-    View view = actor.store.view(id);
+    View view = actor.view(id);
     if (view != null && denied.stream().anyMatch(view.keyring()::has)) {
       stage.findings.add(
           Violation.READ_AFTER_REMOVAL, "device " + actor.number + " holds a later key of " + id);

@@ -20,6 +20,7 @@ final class Performance {
   private final Fleet fleet;
   private final Joins joins;
   private final Replacements replacements;
+  private final Readers readers;
   private final Map<EventLoop, Player> players = new HashMap<>();
   private final Figures figures = new Figures();
   private final Tally.Builder tally = Tally.newBuilder();
@@ -30,6 +31,7 @@ final class Performance {
     this.fleet = fleet;
     this.joins = joins;
     this.replacements = new Replacements(stage, fleet);
+    this.readers = new Readers(stage, fleet);
     for (Event event : stage.script.own()) {
       players
           .computeIfAbsent(
@@ -40,6 +42,7 @@ final class Performance {
 
   void start() {
     players.values().forEach(Player::start);
+    readers.start();
   }
 
   private void play(Event event) {
@@ -102,7 +105,7 @@ final class Performance {
     fleet.suspend();
     fleet.collectSightings();
     Outcomes.Builder outcomes = Outcomes.newBuilder();
-    stage.sends.writeTo(outcomes, stage.stopMicros());
+    stage.sends.writeTo(outcomes, stage.cohorts, stage.stopMicros());
     replacements.writeTo(outcomes.getFatesBuilder(), figures);
     Ledger ledger = stage.script.ledger();
     IntStream.range(0, ledger.messages()).map(ledger::number).forEach(outcomes::addAddressedHere);
@@ -112,12 +115,13 @@ final class Performance {
   Tally.Builder judge(Fates fates) {
 
     Judge judge = new Judge(stage.run.workload(), stage.script, fates, stage.stopMicros());
-    judge.timeDeliveries(figures, tally);
+    judge.timeDeliveries(stage.cohorts, figures, tally);
     judge.timeCatchUps(catchUps(), figures);
     judge.checkOrder(stage.findings);
     judge.checkReaders(stage.findings);
     replacements.checkLandings(fates.getLandingsList());
     joins.writeTo(figures);
+    readers.writeTo(figures, tally);
     players.values().forEach(player -> player.addLatenessTo(figures));
     figures.writeTo(tally);
     return tally

@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Latencies;
-import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Workload;
 
@@ -47,7 +46,10 @@ final class Player implements Runnable {
         var _ = loop.schedule(this, event.atMicros() - now, TimeUnit.MICROSECONDS);
         return;
       }
-      noteLateness(event.atMicros(), now);
+      // A full device's thread is late only by its own work, as a real one would be.
+      if (!stage.run.isFullDevice(event.device())) {
+        noteLateness(event.atMicros(), now);
+      }
       // As a task of its own, so that the library's work on one event comes before the next.
       var _ =
           CompletableFuture.runAsync(() -> action.accept(event), loop).exceptionally(stage::crash);
@@ -67,8 +69,6 @@ final class Player implements Runnable {
   }
 
   void addLatenessTo(Figures figures) {
-    Tally.Builder own = Tally.newBuilder();
-    loop.submit(() -> lateness.writeTo(own)).syncUninterruptibly();
-    figures.addAll(own.build());
+    loop.submit(() -> figures.addAll(lateness)).syncUninterruptibly();
   }
 }

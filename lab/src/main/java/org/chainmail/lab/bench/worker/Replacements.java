@@ -62,7 +62,7 @@ final class Replacements {
   }
 
   private void noteOpenEpochs(Event.Replace change) {
-    View view = fleet.actor(change.device()).store.view(stage.library.id(change.conversation()));
+    View view = fleet.actor(change.device()).view(stage.library.id(change.conversation()));
     if (view != null) {
       view.access()
           .openEpochs()

@@ -20,14 +20,12 @@ import org.chainmail.lab.workload.Schedule;
  *
  * @param own what its devices do, in order
  * @param changes every worker's changes of members, by number
- * @param used the conversations in which its devices send or receive
  */
 record Script(
     List<Event> own,
     Ledger ledger,
     Attendance attendance,
     List<Event.Replace> changes,
-    BitSet used,
     int unsendable) {
 
   static Script of(Run run) {
@@ -48,7 +46,6 @@ record Script(
     /** By conversation, the users here whom a change has named, so that only its chain can tell. */
     private final SetMultimap<Integer, Integer> unsure = LinkedHashMultimap.create();
 
-    private final BitSet used = new BitSet();
     private final BitSet devicesHere = new BitSet();
 
     /** Empty for the users of other workers. */
@@ -72,14 +69,13 @@ record Script(
     Script read() {
       Schedule schedule = run.schedule();
       schedule.forEachRemaining(this::take);
-      return new Script(own, new Ledger(ledger), attendance, changes, used, schedule.unsendable());
+      return new Script(own, new Ledger(ledger), attendance, changes, schedule.unsendable());
     }
 
     private void take(Event event) {
       if (event instanceof Event.Join join && run.isHere(join.user())) {
         devicesHere.set(join.device());
         devicesOf[join.user()] = Ints.concat(devicesOf[join.user()], new int[] {join.device()});
-        used.set(join.conversation());
       }
       boolean isOwn = devicesHere.get(event.device());
       if (isOwn) {
@@ -89,7 +85,6 @@ record Script(
         case Event.Send send -> address(send, isOwn);
         case Event.Replace change -> {
           attendance.note(change);
-          used.set(change.conversation());
           changes.add(change);
           IntStream.of(change.removed(), change.added())
               .filter(run::isHere)
@@ -113,7 +108,6 @@ record Script(
       }
       if (timed.length > 0 || others.length > 0 || isOwn) {
         ledger.add(send, timed, others);
-        used.set(send.conversation());
       }
     }
 

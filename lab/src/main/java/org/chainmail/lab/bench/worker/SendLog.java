@@ -94,21 +94,25 @@ final class SendLog {
         || sends.get(settledBefore).atMicros() >= workload.endMicros();
   }
 
-  synchronized void writeTo(Outcomes.Builder outcomes, long stopMicros) {
+  synchronized void writeTo(Outcomes.Builder outcomes, Cohorts cohorts, long stopMicros) {
     for (int i = 0; i < numbers.length; i++) {
       Event.Send send = sends.get(i);
       ConversationId conversation = conversations[i];
+      int slot = conversation == null ? 0 : conversation.slot();
       outcomes
           .addNumber(send.number())
           .addAtMicros(send.atMicros())
           .addRace(send.race() + 1)
           .addRaceStartMicros(send.raceStartMicros())
-          .addSlot(conversation == null ? 0 : conversation.slot())
+          .addSlot(slot)
           .addLink(workload.links().indexOf(attendance.link(send.device())))
           .addSignatures(signatures[i])
           .getFatesBuilder()
           .addStanding(standing(i, stopMicros))
           .addSavedMicros(savedMicros[i])
+          .addHit(
+              cohorts.isHitSlot().test(slot)
+                  || cohorts.isHitUser().test(attendance.owner(send.device())))
           .addPlace(places[i]);
     }
   }

@@ -3,6 +3,8 @@ package org.chainmail.lab.bench.worker;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.chainmail.client.Message;
+import org.chainmail.client.Payload;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.lab.bench.control.Run;
 import org.chainmail.lab.bench.control.Violation;
@@ -20,8 +22,10 @@ final class Stage {
   final RunClock clock;
   final SendLog sends;
   final Landings landings;
+  final Cohorts cohorts;
   final Findings findings = new Findings();
 
+  final LongAdder readingFailures = new LongAdder();
   final LongAdder hostileOffers = new LongAdder();
   final CompletableFuture<Throwable> crashed = new CompletableFuture<>();
   private volatile long stopMicros = Attendance.FOREVER;
@@ -33,6 +37,7 @@ final class Stage {
     this.library = library;
     this.clock = clock;
     this.sends = new SendLog(run.workload(), script);
+    this.cohorts = Cohorts.of(run);
     this.landings = new Landings(script.changes(), cast, library, findings);
   }
 
@@ -60,7 +65,7 @@ final class Stage {
   @Nullable Stamp checkContent(Message message) {
     Letter letter = message.letter().orElse(null);
     Stamp stamp = letter == null ? null : Stamp.read(letter.id());
-    if (letter == null || stamp == null || !stamp.matches(letter.payload())) {
+    if (letter == null || stamp == null || !holds(stamp, letter.payload())) {
       findings.add(
           Violation.WRONG_CONTENT,
           describe(message) + " is " + message.legibility() + " but not as sent");
@@ -72,6 +77,12 @@ final class Stage {
           describe(message) + " was loaded at " + stamp.historyIndex());
     }
     return stamp;
+  }
+
+  private static boolean holds(Stamp stamp, Payload payload) {
+    return stamp.source() == Stamp.Source.READER
+        ? Content.in(payload).filter(Content::isAcknowledgement).isPresent()
+        : stamp.matches(payload);
   }
 
   private static String describe(Message message) {

@@ -1,13 +1,15 @@
 package org.chainmail.lab.bench.worker;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,8 +29,10 @@ import org.chainmail.lab.bench.preload.Cast;
 import org.chainmail.lab.bench.preload.Genesis;
 import org.chainmail.lab.bench.preload.Library;
 import org.chainmail.lab.bench.preload.Loader;
+import org.chainmail.lab.bench.preload.WitnessFiller;
 import org.chainmail.lab.link.Ticker;
 import org.chainmail.protocol.Signer;
+import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketClient;
@@ -51,7 +55,6 @@ public final class Worker {
   private final int threads;
   private final ControlLink control;
   private final EventLoopGroup group;
-  private final EventLoopGroup forLoners;
   private final RunClock clock = new RunClock(System::nanoTime);
   private volatile Consumer<Progress.Builder> reporter = _ -> {};
   private volatile boolean done;
@@ -67,7 +70,6 @@ public final class Worker {
     this.threads = threads;
     this.control = dial(false);
     this.group = Transport.newGroup("devices", threads);
-    this.forLoners = Transport.newGroup("loners", threads);
   }
 
   /** The arguments are the cluster's folder, the coordinator's address and a number of threads. */
@@ -105,7 +107,8 @@ public final class Worker {
     List<HostAndPort> nodes = cluster.nodes().stream().map(Server::address).toList();
     Stage stage = load(run, relays, nodes);
     var _ = stage.crashed.thenAccept(this::crash);
-    Fleet fleet = new Fleet(stage, group, forLoners, Fleet.Servers.of(cluster));
+    Path disks = Files.createTempDirectory(cluster.dir().resolve("bench"), "devices-");
+    Fleet fleet = new Fleet(stage, group, disks, Fleet.Servers.of(cluster));
     Joins joins = new Joins(stage, fleet);
     joins.invite(cluster);
     Performance performance = new Performance(stage, fleet, joins);
@@ -117,7 +120,7 @@ public final class Worker {
     System.gc(); // So that the garbage of setting up is not collected in timed seconds.
     List<HostileMember> hostile =
         HostileMember.enlist(stage, cluster, relays, new Ticker(group.next()));
-    WorkerUsage usage = new WorkerUsage(run.workload(), Iterables.concat(group, forLoners));
+    WorkerUsage usage = new WorkerUsage(run.workload(), group);
     control.send(Notice.newBuilder().setReady(true));
 
     clock.start(expect(Order.KindCase.START_NANOS).getStartNanos());
@@ -137,6 +140,8 @@ public final class Worker {
     tally.setAudited(new RelayAudit(stage, relays, nodes).run());
     stage.findings.writeTo(tally);
     usage.writeTo(tally);
+    fleet.close();
+    MoreFiles.deleteRecursively(disks, RecursiveDeleteOption.ALLOW_INSECURE);
     control.send(Notice.newBuilder().setTally(tally.setClockUncertaintyMicros(uncertainty)));
   }
 
@@ -148,11 +153,19 @@ public final class Worker {
       cast.certify(expect(Order.KindCase.CERTIFICATES).getCertificates().getCertificatesList());
     }
     Genesis genesis = new Genesis(run, cast);
-    Loader loader = new Loader(run, genesis, relays, nodes, operator);
+    Loader loader = new Loader(run, cast, genesis, relays, nodes, operator);
     reporter = progress -> progress.setDone(loader.loadedEntries()).setTotal(loader.totalEntries());
     CompletableFuture<Void> loaded = loader.load(threads);
-    Library library = new Library(run, genesis);
-    library.prepare(script.join().used());
+    Signer node = Identity.load(cluster.nodes().getFirst().identityDir()).signer();
+    Library library = new Library(run, genesis, node);
+    library.prepare();
+    new WitnessFiller(
+            run,
+            cast,
+            library,
+            new WebSocketClient(group, cluster.trustAnchor(), ServerRole.WITNESS),
+            cluster.witnesses().stream().map(Server::address).toList())
+        .fill();
     loaded.join();
     return new Stage(run, script.join(), cast, library, clock);
   }

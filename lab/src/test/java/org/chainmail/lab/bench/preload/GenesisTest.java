@@ -72,7 +72,7 @@ class GenesisTest {
 
   @Test
   void devicesCanShowTheWitnessWhoBelongs() {
-    Library library = new Library(run, genesis);
+    Library library = new Library(run, genesis, issuer.newIdentity(Role.RELAY, "n1").signer());
     Map.of(0, 1, ward, 13)
         .forEach(
             (conversation, rosterEntries) -> {
@@ -100,7 +100,7 @@ class GenesisTest {
 
   @Test
   void deviceThatStartsOfflineLacksTheUnreadMessages() {
-    Library library = new Library(run, genesis);
+    Library library = new Library(run, genesis, issuer.newIdentity(Role.RELAY, "n1").signer());
     Map<Boolean, Set<Long>> heads = Map.of(true, new HashSet<>(), false, new HashSet<>());
     for (int device :
         Arrays.stream(population.members(ward)).flatMap(population::devicesOf).toArray()) {

@@ -4,18 +4,20 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.stream.IntStream;
 import org.chainmail.lab.bench.control.Assignment;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class FleetTest {
   @Test
-  void everyLoopGetsItsShareWhicheverUsersAreSeatedHere() {
+  void everyLoopGetsItsShareWhicheverUsersAreSeatedHere(@TempDir Path disks) {
     Assignment.Builder everyEighth = OfflineWorker.assignment("dense").setScale(0.4).setWorkers(8);
     IntStream.range(0, 400).forEach(user -> everyEighth.addWorkerOfUser(user % 8));
 
-    try (OfflineWorker worker = new OfflineWorker(everyEighth, 8)) {
+    try (OfflineWorker worker = new OfflineWorker(everyEighth, 8, disks)) {
       Collection<Long> devicesByLoop =
           worker.fleet.actors().stream()
               .collect(groupingBy(actor -> actor.loop, counting()))

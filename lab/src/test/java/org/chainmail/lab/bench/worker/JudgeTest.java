@@ -3,7 +3,6 @@ package org.chainmail.lab.bench.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,8 @@ class JudgeTest {
   private static final long T = 20_000_000; // In the measured phase.
   private static final long STOP = 60_000_000;
   private static final int CONVERSATION = 7;
+  private static final int FULL = 50;
+  private static final int HIT = 60;
 
   private final Workload workload = Workloads.named("dense");
   private final Attendance attendance = new Attendance(new Population(workload));
@@ -53,7 +54,11 @@ class JudgeTest {
             atMicros, 0, number, 0, CONVERSATION, devices, 1, false, Event.Send.NO_RACE, 0),
         devices,
         unscheduled);
-    fates.addStanding(standing).addSavedMicros(20_000).addPlace(place(10 * (number + 1)));
+    fates
+        .addHit(false)
+        .addStanding(standing)
+        .addSavedMicros(20_000)
+        .addPlace(place(10 * (number + 1)));
   }
 
   /** A send at whose moment the schedule does not count the device's user as a member. */
@@ -83,10 +88,10 @@ class JudgeTest {
 
   private Judge judge() {
     ledger = ledger == null ? new Ledger(addressed) : ledger;
-    Script script = new Script(List.of(), ledger, attendance, changes, new BitSet(), 0);
+    Script script = new Script(List.of(), ledger, attendance, changes, 0);
     Judge judge = new Judge(workload, script, fates.build(), STOP);
     Findings findings = new Findings();
-    judge.timeDeliveries(figures, tally);
+    judge.timeDeliveries(new Cohorts(d -> d == FULL, u -> u == HIT, _ -> false), figures, tally);
     judge.checkOrder(findings);
     judge.checkReaders(findings);
     findings.writeTo(tally);
@@ -120,6 +125,25 @@ class JudgeTest {
     judge();
     assertThat(figures.get(Figures.DELIVERY).count()).isEqualTo(1);
     assertThat(tally.getSlowestMicrosList()).containsExactly(1000, Latencies.NONE);
+  }
+
+  @Test
+  void fullDevicesAndThoseThatAFailureHitsAreAlsoTimedApart() {
+    send(T, Standing.TIMED, 1, FULL, HIT);
+    send(T, Standing.TIMED, 1);
+    fates.setHit(1, true);
+    show(0, 1, T + 100);
+    show(0, FULL, T + 200);
+    show(0, HIT, T + 300);
+    show(1, 1, T + 400);
+
+    judge();
+
+    assertThat(figures.get(Figures.DELIVERY).count()).isEqualTo(4);
+    assertThat(figures.get(Figures.DELIVERY_FULL_DEVICES).percentile(1)).isEqualTo(200);
+    assertThat(figures.get(Figures.DELIVERY_FULL_DEVICES).count()).isEqualTo(1);
+    assertThat(figures.hitInSecond(20).percentile(1)).isEqualTo(300);
+    assertThat(figures.get(Figures.DELIVERY_HIT).count()).isEqualTo(2);
   }
 
   @Test

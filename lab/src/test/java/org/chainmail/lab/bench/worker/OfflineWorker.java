@@ -2,6 +2,7 @@ package org.chainmail.lab.bench.worker;
 
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.chainmail.lab.bench.control.Assignment;
@@ -22,18 +23,19 @@ final class OfflineWorker implements AutoCloseable {
   final Stage stage;
   final Fleet fleet;
 
-  OfflineWorker(Assignment.Builder assignment, int threads) {
+  OfflineWorker(Assignment.Builder assignment, int threads, Path disks) {
     Run run = Run.of(assignment.build());
     Cast cast = new Cast(run, issuer.newIdentity(Role.OPERATOR, "op").signer());
     cast.certify(
         IntStream.range(0, run.population().devices())
             .mapToObj(device -> Protos.bytes(issuer.certify(cast.claims(device)).encode()))
             .toList());
-    Library library = new Library(run, new Genesis(run, cast));
+    Library library =
+        new Library(run, new Genesis(run, cast), issuer.newIdentity(Role.RELAY, "n1").signer());
     group = Transport.newGroup("offline", threads);
     stage = new Stage(run, Script.of(run), cast, library, new RunClock(() -> 5_000_000_000L));
     List<HostAndPort> nowhere = List.of(HostAndPort.fromParts("127.0.0.1", 1));
-    fleet = new Fleet(stage, group, group, new Fleet.Servers(issuer.anchor(), nowhere, List.of()));
+    fleet = new Fleet(stage, group, disks, new Fleet.Servers(issuer.anchor(), nowhere, List.of()));
   }
 
   static Assignment.Builder assignment(String workload) {
@@ -48,6 +50,7 @@ final class OfflineWorker implements AutoCloseable {
 
   @Override
   public void close() {
+    fleet.close();
     Transport.shutDown(group);
   }
 }

@@ -8,6 +8,8 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -51,12 +53,17 @@ import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.transport.WebSocketServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Each counter that must be zero is tripped here or in {@link JudgeTest}, and stays 0 otherwise.
  */
 class ViolationsTest {
-  private final OfflineWorker worker = new OfflineWorker(OfflineWorker.assignment("smoke"), 1);
+  @TempDir static Path disks;
+
+  private final OfflineWorker worker =
+      new OfflineWorker(
+          OfflineWorker.assignment("smoke"), 1, Files.createTempDirectory(disks, "worker"));
   private final Issuer issuer = worker.issuer;
   private final EventLoopGroup group = worker.group;
   private final Stage stage = worker.stage;
@@ -77,6 +84,8 @@ class ViolationsTest {
               .filter(device -> device != send.device())
               .findFirst()
               .orElseThrow());
+
+  ViolationsTest() throws IOException {}
 
   @AfterEach
   void shutDown() {
@@ -123,8 +132,8 @@ class ViolationsTest {
       altered.bytes()[i] ^= 1;
       show(odd, altered);
     }
-    show(odd, new Payload("data", Arrays.copyOf(odd.payload().bytes(), 20)));
-    show(odd, new Payload("text", odd.payload().bytes()));
+    show(odd, new Payload("text", Arrays.copyOf(odd.payload().bytes(), 20)));
+    show(odd, new Payload("data", odd.payload().bytes()));
 
     assertThat(violations()).isEqualTo(Map.of("wrong_content", 23L));
   }

@@ -243,7 +243,12 @@ final class Actor implements DeviceListener {
       var _ =
           list.update(message.conversation())
               .thenRun(() -> sightings.add(send, number, place, turn, stage.clock.nowMicros()))
-              .exceptionally(stage::crash);
+              .exceptionally(
+                  failure -> {
+                    stage.findings.add(
+                        Violation.FAILED_DEVICES, "device " + number + " cannot list: " + failure);
+                    return null;
+                  });
     }
   }
 

@@ -122,9 +122,11 @@ public final class WitnessFiller {
           .setEntry(Protos.bytes(chain.seed().founding()));
       lastOfSlot.put(chain.id().slot(), Protos.bytes(chain.id()));
     }
+    long nowMillis = System.currentTimeMillis();
     return post.addAllAsks(lastOfSlot.values())
         .addAllLags(lastOfSlot.values())
-        .setSignature(Protos.bytes(new Endorsement.Batch(digests).sign(signer)))
+        .setSignedAt(nowMillis)
+        .setSignature(Protos.bytes(new Endorsement.Batch(digests, nowMillis).sign(signer)))
         .build();
   }
 

@@ -103,7 +103,7 @@ final class CheckRoutes {
 
   private void transcript(Conversation conversation, Call call) throws IOException {
     Writer out = new BufferedWriter(new OutputStreamWriter(call.stream(), StandardCharsets.UTF_8));
-    Transcript.write(conversation, ZoneId.systemDefault(), out);
+    Transcript.write(device, conversation.id(), ZoneId.systemDefault(), out);
     out.flush();
   }
 

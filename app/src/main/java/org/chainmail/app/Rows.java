@@ -115,6 +115,7 @@ final class Rows {
             answers.given().stream().map(excerpts::of).toList(),
             people.of(answers.outstanding()),
             answers.outstanding().contains(me),
+            message.isFromFeed(),
             message.timing() == Message.Timing.ON_TIME
                 ? null
                 : new View.Timing(View.word(message.timing()), message.writtenAtMillis()),

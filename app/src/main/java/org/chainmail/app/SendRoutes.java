@@ -20,6 +20,7 @@ import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.content.Pages;
+import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Remarks;
 import org.chainmail.client.content.Sight;
@@ -130,7 +131,7 @@ final class SendRoutes {
     if (reading.saw(saw == null ? Spans.of(0, head) : Spans.of(saw))) {
       marks.onReadHere(conversation.id());
     }
-    return reading.sight(Spans.NONE, head);
+    return reading.sight(ReadMark.NONE, head);
   }
 
   private void cancel(Conversation conversation, Call call) throws IOException {

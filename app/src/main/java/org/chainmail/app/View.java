@@ -83,10 +83,13 @@ final class View {
       List<Excerpt> acknowledgements,
       List<Person> outstanding,
       boolean owed,
+      boolean feed,
       @Nullable Timing timing,
       @Nullable String stopped) {
     static final Body NONE =
-        new Body(false, null, null, null, List.of(), null, List.of(), List.of(), false, null, null);
+        new Body(
+            false, null, null, null, List.of(), null, List.of(), List.of(), false, false, null,
+            null);
   }
 
   record Row(

@@ -85,7 +85,7 @@ final class ExportCommand extends DeviceAction {
       out.write(evidenceIn(summary.status()).encode());
     } else if (form.transcript) {
       Writer text = new OutputStreamWriter(out, UTF_8);
-      Transcript.write(device.conversation(summary.id()), ZoneId.systemDefault(), text);
+      Transcript.write(device, summary.id(), ZoneId.systemDefault(), text);
       text.flush();
     } else {
       Exports.write(device, summary.id(), form.keys, out);

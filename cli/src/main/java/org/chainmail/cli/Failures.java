@@ -15,6 +15,7 @@ import org.chainmail.client.ChainmailException;
 import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.Toolbox;
 import org.chainmail.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -37,23 +38,7 @@ final class Failures {
 
   static int report(Throwable thrown, PrintWriter err) {
     Throwable failure = unwrap(thrown);
-    String message =
-        switch (failure) {
-          case NoSuchFileException e -> "There is no " + e.getFile() + ".";
-          case FileAlreadyExistsException e ->
-              e.getFile() + " already exists. Choose another name.";
-          case AccessDeniedException e ->
-              "You have no permission for " + e.getFile() + ". Check its owner and mode.";
-          case CommandFailure _,
-              ChainmailException _,
-              ClusterException _,
-              Toolbox.Failure _,
-              MalformedException _,
-              InvalidPathException _,
-              IOException _ ->
-              Objects.requireNonNullElse(failure.getMessage(), failure.toString());
-          default -> null;
-        };
+    String message = messageOf(failure);
     if (message == null) {
       err.println("chainmail: this is a bug. Please report it with the lines below.");
       err.println(Throwables.getStackTraceAsString(failure).replace("\t", "  "));
@@ -61,6 +46,30 @@ final class Failures {
     }
     err.println("chainmail: " + message.replace("\t", "  "));
     return failure instanceof CommandFailure known ? known.status() : Exit.ERROR;
+  }
+
+  /** For a command that goes on after it. */
+  static String explain(Throwable thrown) {
+    Throwable failure = unwrap(thrown);
+    return Objects.requireNonNullElse(messageOf(failure), failure.toString());
+  }
+
+  private static @Nullable String messageOf(Throwable failure) {
+    return switch (failure) {
+      case NoSuchFileException e -> "There is no " + e.getFile() + ".";
+      case FileAlreadyExistsException e -> e.getFile() + " already exists. Choose another name.";
+      case AccessDeniedException e ->
+          "You have no permission for " + e.getFile() + ". Check its owner and mode.";
+      case CommandFailure _,
+          ChainmailException _,
+          ClusterException _,
+          Toolbox.Failure _,
+          MalformedException _,
+          InvalidPathException _,
+          IOException _ ->
+          Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+      default -> null;
+    };
   }
 
   private static Throwable unwrap(Throwable failure) {

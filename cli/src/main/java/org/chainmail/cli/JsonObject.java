@@ -32,7 +32,11 @@ final class JsonObject {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return text.toString();
+    // A terminal would act on these, and a parser gives them back.
+    return text.toString()
+        .replace("\u200e", "\\u200e")
+        .replace("\u200f", "\\u200f")
+        .replace("\u061c", "\\u061c");
   }
 
   private static void write(@Nullable Object value, JsonGenerator out) throws IOException {

@@ -1,9 +1,19 @@
 package org.chainmail.cli;
 
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
+import org.chainmail.client.content.Acknowledgements;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Caveats;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Legible;
 import org.chainmail.client.content.Transcript;
 import org.chainmail.protocol.UserId;
 
@@ -11,51 +21,81 @@ import org.chainmail.protocol.UserId;
 final class MessageLines {
   private MessageLines() {}
 
-  static String line(Item item) {
+  static String line(Item item, Annotations annotations) {
     return switch (item) {
       case Message message ->
           message.index()
               + "  "
-              + message
-                  .letter()
-                  .map(letter -> Wording.time(letter.writtenAtMillis()) + "  ")
-                  .orElse("")
+              + message.letter().map(_ -> Wording.time(message.atMillis()) + "  ").orElse("")
               + message.author()
-              + flags(message)
+              + caveats(message, annotations)
               + ": "
-              + Wording.indented(Transcript.body(message));
+              + Wording.indented(Legible.withHarmlessFormatting(Transcript.body(message)));
       case MembershipChange change ->
           "%d  * %s %s"
               .formatted(
                   change.index(),
                   change.sender().subject(),
-                  Transcript.describe(change, UserId::name));
+                  Transcript.describeInFull(change, UserId::name));
     };
   }
 
-  static JsonObject json(Message message) {
+  /** Before the colon, where the text of a message cannot put them. */
+  private static String caveats(Message message, Annotations annotations) {
+    return Caveats.of(message, annotations, Wording::time).stream()
+        .map(caveat -> " [" + caveat + "]")
+        .collect(Collectors.joining());
+  }
+
+  static JsonObject json(Message message, Annotations annotations) {
+    Optional<Content> content = message.content();
+    Optional<Citation> cites = content.flatMap(Content::cites);
     JsonObject line =
         new JsonObject()
             .put("index", message.index())
             .put("hash", message.hash())
             .put("sender", message.author())
-            .put("text", Content.in(message).map(Content::describe).orElse(null))
-            .put("crossed", message.crossed());
+            .put("text", message.text().orElse(null))
+            .put("crossed", message.crossed())
+            .put(
+                "time",
+                message.letter().map(_ -> Instant.ofEpochMilli(message.atMillis())).orElse(null))
+            .put("kind", cites.map(cited -> Wording.name(cited.kind())).orElse("message"))
+            .put("body", content.map(Content::text).orElse(null))
+            .put("urgent", content.filter(Content::urgent).isPresent())
+            .put("cites", cites.map(Citation::index).orElse(null))
+            .put("file", content.flatMap(Content::file).map(MessageLines::json).orElse(null))
+            .put("corrected_by", annotations.successorOf(message).map(Message::index).orElse(null));
+    putExceptions(line, message, annotations);
+    return line;
+  }
+
+  private static JsonObject json(Attachment file) {
+    return new JsonObject()
+        .put("name", file.name())
+        .put("type", file.type())
+        .put("size", file.size());
+  }
+
+  private static void putExceptions(JsonObject line, Message message, Annotations annotations) {
+    if (message.content().filter(Content::urgent).isPresent()) {
+      Acknowledgements answers = annotations.acknowledgementsOf(message);
+      List<UserId> given = answers.given().stream().map(Message::author).toList();
+      line.put("acknowledged_by", given).put("outstanding", answers.outstanding());
+    }
+    if (message.timing() != Message.Timing.ON_TIME) {
+      line.put("timing", Wording.name(message.timing()))
+          .put("written", Instant.ofEpochMilli(message.writtenAtMillis()));
+    }
+    annotations.stopOf(message).ifPresent(stop -> line.put("despite", Wording.name(stop)));
+    if (message.isFromFeed()) {
+      line.put("feed", true);
+    }
     if (message.legibility() != Message.Legibility.READABLE) {
       line.put("unreadable", Wording.name(message.legibility()));
     }
-    return message.overstated() ? line.put("overstated", true) : line;
-  }
-
-  /** Before the colon, where the text of a message cannot put them. */
-  private static String flags(Message message) {
-    String crossed =
-        message.crossed()
-            ? message
-                .letter()
-                .map(letter -> " [crossed: had read only through " + letter.seen() + "]")
-                .orElse(" [crossed]")
-            : "";
-    return message.overstated() ? crossed + " [claims to have read more than it had]" : crossed;
+    if (message.overstated()) {
+      line.put("overstated", true);
+    }
   }
 }

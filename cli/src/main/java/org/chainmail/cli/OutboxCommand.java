@@ -10,6 +10,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Legible;
 import org.chainmail.protocol.ConversationId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,7 +49,9 @@ final class OutboxCommand extends DeviceAction {
       print(
           "%s  %s: %s"
               .formatted(
-                  Wording.time(one.writtenAtMillis()), Wording.of(outcome), Wording.indented(text)),
+                  Wording.time(one.writtenAtMillis()),
+                  Wording.of(outcome),
+                  Wording.indented(Legible.withHarmlessFormatting(text))),
           Wording.json(conversation.id(), one.id(), outcome).put("text", text));
       status = Math.max(status, Exit.of(outcome));
       if (clear && outcome instanceof Outcome.Refused) {
@@ -58,6 +61,7 @@ final class OutboxCommand extends DeviceAction {
     if (unsent.isEmpty()) {
       tell("Nothing is pending or refused: every message from this device is saved.");
     }
+    new Reminders(this, device, conversation).tellAuthor();
     return conclude(conversation, status);
   }
 

@@ -2,26 +2,24 @@ package org.chainmail.cli;
 
 import com.google.common.collect.Comparators;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
-import org.chainmail.client.Payload;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
-import org.chainmail.client.Unsent;
+import org.chainmail.client.content.Content;
 import org.chainmail.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,6 +61,23 @@ final class SendCommand extends DeviceAction {
       description = "32 hex digits. Sending again under the same id never posts twice.")
   @Nullable String id;
 
+  @Option(names = "--urgent", description = "Ask every member to acknowledge it.")
+  boolean urgent;
+
+  @Option(names = "--file", paramLabel = "FILE", description = "Attach a file of up to 25 MB.")
+  @Nullable Path file;
+
+  @Option(names = "--reply", paramLabel = "INDEX", description = "Reply to that message.")
+  @Nullable Long reply;
+
+  @Option(names = "--correct", paramLabel = "INDEX", description = "Replace that message of yours.")
+  @Nullable Long correct;
+
+  @Option(
+      names = "--feed",
+      description = "For a program that never reads: readers see that, and nothing is crossed.")
+  boolean feed;
+
   /** A send, or with none the end of the input. */
   private record InFlight(@Nullable Send send, long sentNanos) {}
 
@@ -74,15 +89,14 @@ final class SendCommand extends DeviceAction {
         && !spec.commandLine().getParseResult().originalArgs().contains("--")) {
       throw misuse("Unknown option '%s'. To send it as text, put '--' before it.".formatted(text));
     }
+    SendOptions chosen = options();
     Conversation conversation = findToWrite(device, name);
-    if (id != null) {
-      refuseIfUsedForOtherText(device, conversation, SendId.parse(id));
-    }
-    ReadMark mark = new ReadMark(device, conversation);
-    SendOptions options = options().withSeen(mark.seen());
+    SendOptions options =
+        feed ? chosen.asFeed() : new Shown(device, conversation).sight().declareIn(chosen);
     int status;
     if (!text.equals("-")) {
-      status = reportWithin(patience, conversation.send(text, options));
+      Composition message = new Composition(text, urgent, reply, correct, file);
+      status = reportWithin(patience, message.send(this, device, conversation, options));
     } else {
       Lines lines = new Lines(System.in, Limits.TEXT_BYTES);
       status =
@@ -91,8 +105,12 @@ final class SendCommand extends DeviceAction {
     if (status == Exit.PENDING) {
       tellPending();
     }
+    if (status == Exit.REFUSED && id != null) {
+      tell("That id stays refused. If the message still applies, send it under a new one.");
+    }
+    new Reminders(this, device, conversation).tellAuthor();
     if (lastSaved >= 0) {
-      checkCrossing(conversation, mark);
+      checkCrossing(conversation);
       tellOfAudience(conversation);
     }
     return conclude(conversation, status);
@@ -107,31 +125,12 @@ final class SendCommand extends DeviceAction {
   }
 
   /** The send is saved whatever comes of this, so a slow answer is no error. */
-  private void checkCrossing(Conversation conversation, ReadMark mark) throws Exception {
+  private void checkCrossing(Conversation conversation) throws Exception {
     CompletableFuture<List<Item>> own = conversation.from(lastSaved, 1);
     for (Item item : finishes(own, patience) ? own.get() : List.<Item>of()) {
       if (item instanceof Message message && message.crossed()) {
         tell("It crossed messages that you had not read, and readers are told so. Read them now.");
-      } else if (item instanceof Message) {
-        mark.advanceTo(lastSaved);
       }
-    }
-  }
-
-  /** The library would report the earlier send's outcome, as if this text had been saved. */
-  private void refuseIfUsedForOtherText(Device device, Conversation conversation, SendId send)
-      throws Exception {
-    // The outbox first, because a send may leave it at any moment by being saved.
-    List<Unsent> unsent = conversation.unsent().get();
-    Optional<Outcome> earlier = device.outcome(send).get();
-    Stream<Payload> sent =
-        earlier.orElse(Outcome.PENDING) instanceof Outcome.Saved saved
-            ? await(conversation.from(saved.index(), 1)).stream()
-                .filter(item -> item.hash().equals(saved.hash()))
-                .flatMap(item -> item instanceof Message m ? m.payload().stream() : Stream.empty())
-            : unsent.stream().filter(one -> one.id().equals(send)).map(Unsent::payload);
-    if (earlier.isPresent() && sent.noneMatch(Payload.ofText(text)::equals)) {
-      throw new CommandFailure("That --id belongs to another message, so this one was not sent.");
     }
   }
 
@@ -139,8 +138,12 @@ final class SendCommand extends DeviceAction {
     if (expiry != null && expiry.isZero()) {
       throw misuse("--expiry must be more than 0");
     }
-    if (id != null && text.equals("-")) {
-      throw misuse("--id names one message, so it does not go with '-'");
+    if (text.equals("-") && (id != null || file != null || reply != null || correct != null)) {
+      throw misuse(
+          "--id, --file, --reply and --correct are for one message, so they do not go with '-'");
+    }
+    if (feed && strict) {
+      throw misuse("--strict depends on what was read, so it does not go with --feed");
     }
     Duration life =
         expiry != null ? expiry : Comparators.max(SendOptions.DEFAULT.expiry(), patience);
@@ -148,12 +151,16 @@ final class SendCommand extends DeviceAction {
     return id == null ? options : options.withId(SendId.parse(id));
   }
 
+  private Content lineOf(String line) {
+    return urgent ? Content.of(line).asUrgent() : Content.of(line);
+  }
+
   /** Each strict line must directly follow the one before, so the first miss ends the input. */
   private int sendInTurn(Conversation conversation, Lines lines, SendOptions first)
       throws IOException, InterruptedException {
     SendOptions options = first;
     for (String line = lines.next(); line != null; line = lines.next()) {
-      int status = reportWithin(patience, conversation.send(line, options));
+      int status = reportWithin(patience, lineOf(line).sendTo(conversation, options));
       if (status != Exit.DONE) {
         tell("Any further lines were not sent.");
         return status;
@@ -170,22 +177,23 @@ final class SendCommand extends DeviceAction {
       throws InterruptedException, ExecutionException {
     BlockingQueue<InFlight> window = new LinkedBlockingQueue<>();
     Semaphore room = new Semaphore(WINDOW);
-    FutureTask<Boolean> feed =
+    FutureTask<Boolean> input =
         new FutureTask<>(
             () -> {
               try {
                 for (String line = lines.next(); line != null; line = lines.next()) {
                   room.acquire();
-                  window.put(new InFlight(conversation.send(line, options), System.nanoTime()));
+                  window.put(
+                      new InFlight(lineOf(line).sendTo(conversation, options), System.nanoTime()));
                 }
                 return true;
               } finally {
                 window.put(new InFlight(null, 0));
               }
             });
-    Thread.ofPlatform().name("input").daemon().start(feed);
+    Thread.ofPlatform().name("input").daemon().start(input);
     int status = reportInOrder(window, room);
-    feed.get();
+    input.get();
     return status;
   }
 

@@ -51,9 +51,16 @@ final class Ward implements AutoCloseable {
 
   /** The locale is the hardest one for Unicode, and the home folder is the test's own. */
   Typed type(String... words) {
-    ProcessBuilder command =
-        new ProcessBuilder(
-            Stream.concat(Stream.of(LAUNCHER.toString()), Stream.of(words)).toList());
+    return run(Stream.concat(Stream.of(LAUNCHER.toString()), Stream.of(words)).toList());
+  }
+
+  /** A program that is given the launcher, and a device's folder, as its last arguments. */
+  Typed bot(String device, String... words) {
+    return run(List.of(with(words, LAUNCHER.toString(), WAIT, "--home", home(device).toString())));
+  }
+
+  private Typed run(List<String> words) {
+    ProcessBuilder command = new ProcessBuilder(words);
     command.environment().keySet().removeIf(name -> name.startsWith("CHAINMAIL_"));
     command.environment().put("LC_ALL", "C");
     command.environment().put("HOME", folder.toString());

@@ -71,6 +71,11 @@ public record Message(
     return content().map(Content::describe);
   }
 
+  /** Whether it says that its author reads nothing here, so that it answers and crosses nothing. */
+  public boolean isFromFeed() {
+    return letter.filter(Letter::isFromFeed).isPresent();
+  }
+
   /** As its sender's device claims, or zero if it is not readable. */
   public long writtenAtMillis() {
     return letter.map(Letter::writtenAtMillis).orElse(0L);

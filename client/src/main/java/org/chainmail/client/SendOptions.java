@@ -69,6 +69,11 @@ public record SendOptions(
     return new SendOptions(strict, expiry, seen, skipped, id, chunks);
   }
 
+  /** For a program that posts and never reads. Readers are told that, and not what it crossed. */
+  public SendOptions asFeed() {
+    return withSeen(0).withSkipped(Spans.of(0, 0));
+  }
+
   public SendOptions withId(SendId id) {
     return new SendOptions(strict, expiry, seen, skipped, Optional.of(id), chunks);
   }

@@ -59,7 +59,7 @@ public final class LabResultsBot {
     // An id is posted once, however often it is sent. A result is still wanted after an outage.
     SendId id =
         SendId.startOf(Hash.digest((ward.id() + line).getBytes(StandardCharsets.UTF_8)).bytes());
-    SendOptions options = SendOptions.DEFAULT.withId(id).withExpiry(Duration.ofHours(12));
+    SendOptions options = SendOptions.DEFAULT.asFeed().withId(id).withExpiry(Duration.ofHours(12));
 
     Outcome outcome = content.sendTo(ward, options).await(PATIENCE);
     String report =

@@ -74,6 +74,14 @@ public record Content(
     return new Content(text, urgent, Optional.of(citation), file);
   }
 
+  /** In place of the author's earlier message. It is urgent if that was, so nobody misses it. */
+  public Content correcting(Message original) {
+    Content correction = citing(Citation.of(Citation.Kind.CORRECTION, original));
+    return original.content().filter(Content::urgent).isPresent()
+        ? correction.asUrgent()
+        : correction;
+  }
+
   /** With its citation, if it has one, as no more than a reply. */
   public Content asReply() {
     return cites

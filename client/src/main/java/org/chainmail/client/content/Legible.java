@@ -28,7 +28,8 @@ public final class Legible {
   private static final CharMatcher BRACKETS = between(0x202a, 0x202d).or(between(0x2066, 0x2069));
 
   private static final Pattern LINE_BREAK = Pattern.compile("\r\n|[\\u2028\\u2029]");
-  private static final CharMatcher UNSHOWABLE = STEERING.and(CharMatcher.isNot('\t'));
+  private static final CharMatcher UNSHOWABLE =
+      STEERING.and(CharMatcher.isNot('\t')).and(BRACKETS.negate());
   private static final int LONGEST_PADDING = 8;
   private static final char MARK = '�';
 
@@ -37,16 +38,20 @@ public final class Legible {
   /** A message, with its lines and tabs kept. Show each line in its own direction. */
   public static String text(String text) {
     String lines = LINE_BREAK.matcher(text).replaceAll("\n");
-    return withHarmlessMarks(UNSHOWABLE.replaceFrom(BRACKETS.removeFrom(lines), MARK));
+    return withHarmlessFormatting(UNSHOWABLE.replaceFrom(lines, MARK));
   }
 
   /** A name, a title or a file name, which must not pass for two lines. */
   public static String line(String text) {
-    return withHarmlessMarks(CharMatcher.whitespace().trimAndCollapseFrom(text(text), ' '));
+    return withHarmlessFormatting(CharMatcher.whitespace().trimAndCollapseFrom(text(text), ' '));
   }
 
-  /** Leaves out each direction mark that could turn a line, or split a number, unseen. */
-  public static String withHarmlessMarks(String text) {
+  /**
+   * Leaves out the formatting that could turn a line, or split a number, unseen. What else steers
+   * is left for the caller to escape.
+   */
+  public static String withHarmlessFormatting(String formatted) {
+    String text = BRACKETS.removeFrom(formatted);
     return DIRECTION_MARKS.matchesNoneOf(text)
         ? text
         : Splitter.on('\n')

@@ -109,13 +109,13 @@ public final class Reading {
   /**
    * What a message that is written now should declare.
    *
-   * @param alsoSeen what the author has been given besides what their mark holds
+   * @param also what the author has been given besides what their mark holds
    * @param head the newest index that they could have known of
    */
-  public synchronized Sight sight(Spans alsoSeen, long head) {
+  public synchronized Sight sight(ReadMark also, long head) {
     Summary summary = Pages.await(conversation.summary());
-    ReadMark mark = marks.own();
-    Spans seen = mark.seen().plus(alsoSeen).plus(beforeAdmission(summary));
+    ReadMark mark = marks.own().plus(also);
+    Spans seen = mark.seen().plus(beforeAdmission(summary));
     long nowMillis = nowMillis();
     lookBack(
         summary,

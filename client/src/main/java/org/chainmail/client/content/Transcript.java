@@ -10,14 +10,20 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 
 /** A whole conversation as plain text, for people to read. It proves nothing by itself. */
@@ -30,24 +36,64 @@ public final class Transcript {
   private Transcript() {}
 
   /** Blocks, and fetches what the device lacks. Never call it on the device's thread. */
-  public static void write(Conversation conversation, ZoneId zone, Writer out) throws IOException {
+  public static void write(Device device, ConversationId id, ZoneId zone, Writer out)
+      throws IOException {
+    Conversation conversation = device.conversation(id);
     Summary summary = conversation.summary().join();
+    page(conversation, 0); // Fetches all the rest, faster than reading back to it would.
+    Annotations annotations = new Reading(device, conversation).annotationsSince(0, summary);
     out.write("%s\nConversation %s\n".formatted(Legible.line(summary.title()), summary.id()));
     if (summary.status().state().accuses()) {
       out.write("WARNING: tampering was detected in this conversation.\n");
     }
+    out.write(members(device, summary));
     for (long next = 0; next <= summary.shown(); ) {
-      List<Item> items =
-          conversation
-              .from(next, BATCH)
-              .orTimeout(BATCH_PATIENCE.toSeconds(), TimeUnit.SECONDS)
-              .join();
+      List<Item> items = page(conversation, next);
       for (Item item : items) {
-        out.write(entry(item, zone));
+        if (item.index() <= summary.shown()) {
+          out.write(entry(item, annotations, zone));
+        }
       }
       next = items.isEmpty() ? Long.MAX_VALUE : items.getLast().index() + 1;
     }
     out.write("\nEnd of transcript.\n");
+  }
+
+  private static List<Item> page(Conversation conversation, long from) {
+    return conversation
+        .from(from, BATCH)
+        .orTimeout(BATCH_PATIENCE.toSeconds(), TimeUnit.SECONDS)
+        .join();
+  }
+
+  private static String members(Device device, Summary summary) {
+    Set<UserId> users = summary.members().keySet();
+    if (device.isOnline()) {
+      Pages.await(device.colleagues().lookUp(users).exceptionally(_ -> List.of()));
+    }
+    StringBuilder list = new StringBuilder("\nMembers at the end:\n");
+    new TreeMap<>(summary.members())
+        .forEach(
+            (user, member) ->
+                list.append(
+                    "    @%s%s, since #%d: %s\n"
+                        .formatted(
+                            user,
+                            member.admin() ? ", admin" : "",
+                            member.admittedAt(),
+                            device.colleagues().of(user).label())));
+    return list.toString();
+  }
+
+  /** As {@link #describe}, and a founding names its members, however many they are. */
+  public static String describeInFull(MembershipChange change, Function<UserId, String> nameOf) {
+    List<String> others =
+        change.added().stream()
+            .filter(seat -> change.index() == 0 && !seat.user().equals(change.sender().subject()))
+            .map(seat -> nameOf.apply(seat.user()) + (seat.admin() ? " (admin)" : ""))
+            .toList();
+    return describe(change, nameOf)
+        + (others.isEmpty() ? "" : " with " + String.join(", ", others));
   }
 
   /** What a change did, such as "added Bob", with its author left for the caller to name. */
@@ -80,7 +126,7 @@ public final class Transcript {
     }
   }
 
-  private static String entry(Item item, ZoneId zone) {
+  private static String entry(Item item, Annotations annotations, ZoneId zone) {
     String heading =
         "\n#%d @%s (%s)"
             .formatted(
@@ -88,24 +134,23 @@ public final class Transcript {
                 item.sender().subject(),
                 Legible.line(item.sender().claims().displayName()));
     return switch (item) {
-      case MembershipChange change -> heading + " " + describe(change, user -> "@" + user) + "\n";
+      case MembershipChange change ->
+          heading + " " + describeInFull(change, user -> "@" + user) + "\n";
       // Indented, so that no text can pass for another message's heading.
       case Message message ->
-          heading + circumstances(message, zone) + "\n" + Legible.text(body(message)).indent(4);
+          heading
+              + circumstances(message, annotations, zone)
+              + "\n"
+              + Legible.text(body(message)).indent(4);
     };
   }
 
-  private static String circumstances(Message message, ZoneId zone) {
-    return message
-        .letter()
-        .map(
-            letter ->
-                ", "
-                    + TIME.format(Instant.ofEpochMilli(letter.writtenAtMillis()).atZone(zone))
-                    + (message.crossed()
-                        ? ", without seeing anything after #" + letter.seen()
-                        : ""))
-        .orElse("");
+  /** On a line of their own, where a right-to-left name cannot reorder them. */
+  private static String circumstances(Message message, Annotations annotations, ZoneId zone) {
+    LongFunction<String> time = millis -> TIME.format(Instant.ofEpochMilli(millis).atZone(zone));
+    List<String> lines = new ArrayList<>(Caveats.of(message, annotations, time));
+    message.letter().ifPresent(_ -> lines.addFirst(time.apply(message.atMillis())));
+    return lines.stream().map(line -> "\n  " + line).collect(Collectors.joining());
   }
 
   /** What a message says, or why that is not known. */

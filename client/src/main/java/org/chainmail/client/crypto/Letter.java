@@ -19,6 +19,11 @@ public record Letter(SendId id, long writtenAtMillis, long seen, Spans skipped, 
     this(id, writtenAtMillis, seen, Spans.NONE, payload);
   }
 
+  /** Whether its author reads nothing here. Only such a one has skipped even the founding. */
+  public boolean isFromFeed() {
+    return skipped.contains(0);
+  }
+
   /** All but the id, which travels outside the encryption. */
   Encoder write(Encoder out) {
     payload.write(out.u64(writtenAtMillis).u64(seen));

@@ -45,8 +45,9 @@ final class Crossings {
     }
     UserId author = stored.entry().sender().subject();
     boolean crossed =
-        letter.filter(it -> !it.skipped().isEmpty()).isPresent()
-            || followsAnother(author, seen(stored.entry(), letter));
+        letter.filter(Letter::isFromFeed).isEmpty()
+            && (letter.filter(it -> !it.skipped().isEmpty()).isPresent()
+                || followsAnother(author, seen(stored.entry(), letter)));
     note(author, stored.index());
     return crossed;
   }

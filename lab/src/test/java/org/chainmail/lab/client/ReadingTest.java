@@ -26,6 +26,7 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Spans;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Remarks;
 import org.chainmail.client.content.Search;
@@ -49,7 +50,7 @@ class ReadingTest {
     }
 
     Send send(String text, SendOptions options) {
-      return ward.send(text, reading.sight(Spans.NONE, Long.MAX_VALUE).declareIn(options));
+      return ward.send(text, reading.sight(ReadMark.NONE, Long.MAX_VALUE).declareIn(options));
     }
 
     Message last() {
@@ -114,7 +115,7 @@ class ReadingTest {
 
     assertThat(hers.overview().unread().count()).isZero();
     assertThat(hers.reading.marks().own().seen().contains(3)).isFalse();
-    assertThat(hers.reading.sight(Spans.NONE, 5).skipped()).isEqualTo(Spans.of(3, 4));
+    assertThat(hers.reading.sight(ReadMark.NONE, 5).skipped()).isEqualTo(Spans.of(3, 4));
   }
 
   @Test

@@ -1,0 +1,122 @@
+package org.chainmail.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Message;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Send;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.Unsent;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OutgoingFile;
+import org.jspecify.annotations.Nullable;
+
+/** A message as a command or a program asks for it, with what it cites given by index. */
+record Composition(
+    String text,
+    boolean urgent,
+    @Nullable Long reply,
+    @Nullable Long correct,
+    @Nullable Path file) {
+  Composition {
+    if (reply != null && correct != null) {
+      throw new CommandFailure("A message is a reply or a correction, not both.");
+    }
+  }
+
+  /** A repeat under the same id uploads nothing, and gives the first send. */
+  Send send(DeviceAction action, Device device, Conversation conversation, SendOptions options)
+      throws IOException, InterruptedException, ExecutionException {
+    Content content = urgent ? Content.of(text).asUrgent() : Content.of(text);
+    if (reply != null) {
+      content =
+          content.citing(
+              Citation.of(Citation.Kind.REPLY, Messages.at(action, conversation, reply)));
+    } else if (correct != null) {
+      content = content.correcting(own(device, Messages.at(action, conversation, correct)));
+    }
+    Optional<OutgoingFile> attached = file == null ? Optional.empty() : Optional.of(read(file));
+    if (options.id().isPresent() && device.outcome(options.id().get()).get().isPresent()) {
+      // The library would report the earlier send's outcome, as if this message had been saved.
+      Optional<Content> earlier = sentUnder(options.id().get(), action, device, conversation);
+      if (earlier.isEmpty() || !isSame(earlier.get(), content, attached)) {
+        throw new CommandFailure("That id belongs to another message, so this one was not sent.");
+      }
+      return earlier.get().sendTo(conversation, options);
+    }
+    if (attached.isPresent()) {
+      content = content.with(upload(conversation, attached.get()));
+    }
+    return content.sendTo(conversation, options);
+  }
+
+  private static Message own(Device device, Message original) {
+    if (!original.author().equals(device.user())) {
+      throw new CommandFailure(
+          "Only %s can correct #%d, so nothing was sent. Reply to it instead."
+              .formatted(original.author(), original.index()));
+    }
+    return original;
+  }
+
+  private static OutgoingFile read(Path path) throws IOException {
+    if (Files.isDirectory(path)) {
+      throw new CommandFailure(path + " is a folder, so nothing was sent.");
+    }
+    String name = String.valueOf(path.getFileName());
+    String type =
+        Objects.requireNonNullElse(
+            URLConnection.guessContentTypeFromName(name), "application/octet-stream");
+    try (InputStream in = Files.newInputStream(path)) {
+      return new OutgoingFile(name, type, in.readNBytes(Attachment.MAX_BYTES + 1));
+    }
+  }
+
+  private static Attachment upload(Conversation conversation, OutgoingFile file)
+      throws InterruptedException {
+    try {
+      return Attachment.upload(conversation, file).get();
+    } catch (ExecutionException e) {
+      throw new CommandFailure(
+          "Nothing was sent, because the file was not saved: " + Messages.whyNotMoved(e) + ".");
+    }
+  }
+
+  private static Optional<Content> sentUnder(
+      SendId id, DeviceAction action, Device device, Conversation conversation)
+      throws InterruptedException, ExecutionException {
+    // The outbox first, because a send may leave it at any moment by being saved.
+    List<Unsent> unsent = conversation.unsent().get();
+    if (device.outcome(id).get().orElse(Outcome.PENDING) instanceof Outcome.Saved saved) {
+      return action.await(conversation.from(saved.index(), 1)).stream()
+          .filter(item -> item.hash().equals(saved.hash()))
+          .findAny()
+          .flatMap(item -> ((Message) item).content());
+    }
+    return unsent.stream()
+        .filter(one -> one.id().equals(id))
+        .findAny()
+        .flatMap(one -> Content.in(one.payload()));
+  }
+
+  /** A file is encrypted afresh each time, so it goes by its name and size. */
+  private static boolean isSame(Content earlier, Content wanted, Optional<OutgoingFile> file) {
+    return earlier.equals(earlier.file().map(wanted::with).orElse(wanted))
+        && earlier
+            .file()
+            .map(it -> List.of(it.name(), it.size()))
+            .equals(file.map(it -> List.of(it.name(), it.size())));
+  }
+}

@@ -1,0 +1,45 @@
+package org.chainmail.cli;
+
+import java.nio.file.Path;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Send;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The commands that act on one message. */
+final class MessageCommands {
+  private MessageCommands() {}
+
+  abstract static class OnMessage extends DeviceAction {
+    @Parameters(index = "0", paramLabel = "CONV", description = CONVERSATION)
+    String name;
+
+    @Parameters(index = "1", paramLabel = "INDEX", description = "The message's number.")
+    long index;
+  }
+
+  @Command(name = "acknowledge", description = "Say that you have read an urgent message.")
+  static final class Acknowledge extends OnMessage {
+    @Override
+    int run(Device device) throws Exception {
+      Conversation conversation = findToWrite(device, name);
+      Send send = Messages.acknowledge(device, Messages.at(this, conversation, index));
+      return conclude(conversation, report(send, send.await(patience)));
+    }
+  }
+
+  @Command(name = "save", description = "Save a message's file.")
+  static final class Save extends OnMessage {
+    @Parameters(index = "2", paramLabel = "FILE", description = "Where to. It must not exist.")
+    Path file;
+
+    @Override
+    int run(Device device) throws Exception {
+      Conversation conversation = find(device, name);
+      Messages.saveFile(conversation, Messages.at(this, conversation, index), file);
+      print("Wrote " + file + ".", new JsonObject().put("file", file));
+      return conclude(conversation, Exit.DONE);
+    }
+  }
+}

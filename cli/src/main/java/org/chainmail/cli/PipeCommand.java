@@ -1,0 +1,223 @@
+package org.chainmail.cli;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Message;
+import org.chainmail.client.Overruled;
+import org.chainmail.client.Send;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.Subscription;
+import org.chainmail.client.content.Remarks;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+
+/**
+ * A device for a program in any language, which starts this as its child. There is no port and no
+ * token to guard, and it ends when its parent does.
+ */
+@Command(
+    name = "pipe",
+    description = "Take JSON requests on standard input, and answer on standard output.")
+final class PipeCommand extends DeviceAction {
+  /** Room for a message in which every byte is escaped. */
+  private static final int LINE_BYTES = 8 * Limits.TEXT_BYTES;
+
+  /** Past this many unanswered sends, the input is read only as they settle. */
+  private static final int WINDOW = 1024;
+
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .build();
+
+  record Request(
+      @Nullable String ref,
+      @Nullable String op,
+      @Nullable String conversation,
+      @Nullable String text,
+      @Nullable String id,
+      boolean urgent,
+      boolean strict,
+      boolean feed,
+      @Nullable Long reply,
+      @Nullable Long correct,
+      @Nullable String file,
+      @Nullable Long expiry,
+      @Nullable Long index,
+      long from) {}
+
+  private final Map<ConversationId, Shown> shown = new HashMap<>();
+  private final Semaphore window = new Semaphore(WINDOW);
+
+  /** In order, and off the device's thread, which must never wait for the program. */
+  private final Executor answers = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+
+  @Override
+  int run(Device device) throws Exception {
+    Lines lines = new Lines(System.in, LINE_BYTES);
+    for (String line = lines.next(); line != null; line = lines.next()) {
+      String ref = null;
+      try {
+        if (!line.isBlank()) {
+          JsonNode tree = JSON.readTree(line);
+          ref = tree.path("ref").asText(null);
+          handle(device, required(JSON.treeToValue(tree, Request.class), "op"));
+        }
+      } catch (JsonProcessingException e) {
+        emit(error(ref, notUnderstood(e)));
+      } catch (IOException | ExecutionException | RuntimeException e) {
+        emit(error(ref, Failures.explain(e)));
+      }
+    }
+    return window.tryAcquire(WINDOW, patience.toMillis(), TimeUnit.MILLISECONDS)
+        ? Exit.DONE
+        : Exit.PENDING;
+  }
+
+  private void handle(Device device, Request request)
+      throws IOException, InterruptedException, ExecutionException {
+    Conversation conversation =
+        device.conversation(ConversationId.parse(required(request.conversation, "conversation")));
+    Shown given = shown.computeIfAbsent(conversation.id(), _ -> new Shown(device, conversation));
+    switch (required(request.op, "op")) {
+      case "send" -> answerOnceSettled(device, request, send(device, conversation, given, request));
+      case "acknowledge" ->
+          answerOnceSettled(
+              device, request, Messages.acknowledge(device, messageIn(conversation, request)));
+      case "save" -> {
+        Messages.saveFile(
+            conversation,
+            messageIn(conversation, request),
+            Path.of(required(request.file, "file")));
+        emit(
+            new JsonObject()
+                .put("file", request.file)
+                .put("event", "saved_file")
+                .put("ref", request.ref));
+      }
+      case "follow" ->
+          Thread.startVirtualThread(() -> follow(device, conversation, given, request));
+      default -> throw new CommandFailure("\"op\" is send, acknowledge, save or follow.");
+    }
+  }
+
+  private Send send(Device device, Conversation conversation, Shown given, Request request)
+      throws IOException, InterruptedException, ExecutionException {
+    SendOptions options = SendOptions.DEFAULT.withStrict(request.strict);
+    if (request.id != null) {
+      options = options.withId(SendId.parse(request.id));
+    }
+    if (request.expiry != null) {
+      options = options.withExpiry(Duration.ofSeconds(request.expiry));
+    }
+    options = request.feed ? options.asFeed() : given.sight().declareIn(options);
+    Path file = request.file == null ? null : Path.of(request.file);
+    return new Composition(
+            required(request.text, "text"), request.urgent, request.reply, request.correct, file)
+        .send(this, device, conversation, options);
+  }
+
+  private Message messageIn(Conversation conversation, Request request)
+      throws InterruptedException, ExecutionException {
+    return Messages.at(this, conversation, required(request.index, "index"));
+  }
+
+  private void answerOnceSettled(Device device, Request request, Send send)
+      throws InterruptedException {
+    window.acquire();
+    var _ =
+        send.settled()
+            .thenAcceptAsync(
+                outcome -> {
+                  JsonObject answer = Wording.json(send.conversation().id(), send.id(), outcome);
+                  for (Overruled went : Remarks.explainOverruled(device, send.conversation())) {
+                    if (went.id().equals(send.id())) {
+                      answer.put("despite", Wording.name(went.stop()));
+                    }
+                  }
+                  emit(answer.put("event", "outcome").put("ref", request.ref));
+                },
+                answers)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure != null) {
+                    emit(error(request.ref, Failures.explain(failure)));
+                  }
+                  window.release();
+                },
+                answers);
+  }
+
+  private void follow(Device device, Conversation conversation, Shown given, Request request) {
+    Playback playback = new Playback(this, conversation, given.reading());
+    playback.startAt(Math.max(0, request.from));
+    try (Subscription _ = device.listen(playback)) {
+      conversation.catchUp().get();
+      playback.follow(
+          () ->
+              given.printToProgram(
+                  playback,
+                  (item, annotations) -> {
+                    if (item instanceof Message message) {
+                      emit(
+                          MessageLines.json(message, annotations)
+                              .put("event", "message")
+                              .put("ref", request.ref));
+                    }
+                  }),
+          warning ->
+              emit(
+                  new JsonObject()
+                      .put("event", "warning")
+                      .put("ref", request.ref)
+                      .put("text", warning)));
+      emit(error(request.ref, "TAMPER ALARM: the conversation is forked, and so frozen."));
+    } catch (InterruptedException | ExecutionException | RuntimeException e) {
+      emit(error(request.ref, Failures.explain(e)));
+    }
+  }
+
+  private static <T> T required(@Nullable T value, String field) {
+    if (value == null) {
+      throw new CommandFailure("The request lacks \"" + field + "\".");
+    }
+    return value;
+  }
+
+  /** The parser's own message quotes the input, which may be a patient's data. */
+  private static String notUnderstood(JsonProcessingException failure) {
+    return failure instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()
+        ? "The field \"%s\" is unknown, or of the wrong type."
+            .formatted(mapping.getPath().getFirst().getFieldName())
+        : "A request is one JSON object on one line.";
+  }
+
+  private static JsonObject error(@Nullable String ref, String text) {
+    return new JsonObject().put("event", "error").put("ref", ref).put("text", text);
+  }
+
+  private void emit(JsonObject line) {
+    out().println(line);
+    out().flush();
+  }
+}

@@ -1,0 +1,130 @@
+package org.chainmail.cli;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Spans;
+import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.ReadMark;
+import org.chainmail.client.content.Reading;
+import org.chainmail.protocol.ConversationId;
+
+/**
+ * Goes through a conversation from an index on, as it grows. As a listener it only wakes the
+ * printing thread: the device's own must never wait for a terminal.
+ */
+final class Playback implements DeviceListener {
+  static final int PAGE = 1000;
+
+  private final DeviceAction action;
+  private final Conversation conversation;
+  private final Reading reading;
+  private final Semaphore changes = new Semaphore(0);
+  private long start;
+  private long next;
+
+  Playback(DeviceAction action, Conversation conversation, Reading reading) {
+    this.action = action;
+    this.conversation = conversation;
+    this.reading = reading;
+  }
+
+  void startAt(long index) {
+    start = index;
+    next = index;
+  }
+
+  /**
+   * Gives the printer what is new, and says what it was able to read. What came before the start
+   * was set aside by choice.
+   */
+  ReadMark printNew(BiConsumer<Item, Annotations> printer)
+      throws InterruptedException, ExecutionException {
+    Summary summary = conversation.summary().join();
+    long first = next;
+    if (first > summary.shown()) {
+      return ReadMark.NONE;
+    }
+    // This also fetches whatever the device lacks from there on.
+    List<Item> page = action.await(conversation.from(first, PAGE));
+    Annotations annotations = reading.annotationsSince(first, summary);
+    List<Spans.Span> locked = new ArrayList<>();
+    while (next <= summary.shown()) {
+      next =
+          Math.min(page.isEmpty() ? Long.MAX_VALUE - 1 : page.getLast().index(), summary.shown())
+              + 1;
+      CompletableFuture<List<Item>> coming = // Read while this page is printed.
+          next <= summary.shown()
+              ? conversation.from(next, PAGE)
+              : CompletableFuture.completedFuture(List.of());
+      for (Item item : page) {
+        if (item.index() < next) {
+          printer.accept(item, annotations);
+          if (item instanceof Message message
+              && message.legibility() == Message.Legibility.AWAITING_KEY) {
+            locked.add(new Spans.Span(item.index(), item.index()));
+          }
+        }
+      }
+      if (action.out().checkError()) {
+        throw new CommandFailure("The output was closed or is full, so reading stopped.");
+      }
+      page = action.await(coming);
+    }
+    return new ReadMark(Spans.of(first, next - 1).minus(Spans.of(locked)), start);
+  }
+
+  interface Step {
+    void run() throws InterruptedException, ExecutionException;
+  }
+
+  /** Takes a step after each change, and gives each new warning, until the conversation forks. */
+  void follow(Step step, Consumer<String> warn) throws InterruptedException, ExecutionException {
+    List<String> warned = List.of();
+    while (true) {
+      Status status = conversation.summary().join().status();
+      if (status.state() == Status.State.FORKED) {
+        return;
+      }
+      List<String> warnings = Wording.warnings(status);
+      if (!warnings.equals(warned)) {
+        warnings.forEach(warn);
+        warned = warnings;
+      }
+      step.run();
+      changes.acquire();
+      changes.drainPermits();
+    }
+  }
+
+  /** False if nothing changed in time. */
+  boolean awaitChange(Duration patience) throws InterruptedException {
+    boolean changed = changes.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
+    changes.drainPermits();
+    return changed;
+  }
+
+  @Override
+  public void onChanged(ConversationId changed) {
+    if (changed.equals(conversation.id())) {
+      changes.release();
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    onChanged(message.conversation());
+  }
+}

@@ -1,0 +1,68 @@
+package org.chainmail.cli;
+
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Message;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Overruled;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.Spans;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Reading;
+import org.chainmail.client.content.Remarks;
+import org.chainmail.cluster.Waiting;
+
+/** What the page shows as banners, on standard error. */
+record Reminders(DeviceAction action, Device device, Conversation conversation) {
+  /** After messages were printed: what still calls for attention, among them or not. */
+  void tellReader(Reading reading) {
+    if (!action.json) {
+      Reading.Overview overview = reading.overview(conversation.summary().join());
+      List<Message> owed = overview.annotations().owedBy(device.user());
+      if (!owed.isEmpty()) {
+        action.tell(
+            "URGENT, and not acknowledged by you: %s. See 'chainmail acknowledge'."
+                .formatted(indexes(owed)));
+      }
+      List<Message> awaited = overview.annotations().awaitedBy(device.user());
+      if (!awaited.isEmpty()) {
+        action.tell("Not everyone has acknowledged your urgent " + indexes(awaited) + ".");
+      }
+    }
+    tellAuthor();
+  }
+
+  /** Of messages that went against the user's will, once, and of a clock that is wrong. */
+  void tellAuthor() {
+    List<Overruled> overruled = Remarks.explainOverruled(device, conversation);
+    for (Overruled message : overruled) {
+      action.tell(
+          "#%d WAS SENT: it had already left when %s. Readers are told so. To withdraw it, send with --correct %d."
+              .formatted(
+                  message.index(),
+                  message.stop() == Refusal.CANCELLED ? "you cancelled it" : "it expired",
+                  message.index()));
+      conversation.dismiss(message.id());
+    }
+    if (!overruled.isEmpty()) {
+      boolean _ = Waiting.until(action.patience, () -> !device.isOnline() || !hasPendingRemark());
+    }
+    long errorMinutes = Duration.ofMillis(device.time().join().errorMillis()).toMinutes();
+    if (errorMinutes != 0) {
+      action.tell(
+          "This device's clock is about %,d minutes %s. Messages are dated by the hospital's."
+              .formatted(Math.abs(errorMinutes), errorMinutes > 0 ? "fast" : "slow"));
+    }
+  }
+
+  private boolean hasPendingRemark() {
+    return conversation.unsent().join().stream()
+        .anyMatch(it -> it.outcome() instanceof Outcome.Pending && Content.isRemark(it.payload()));
+  }
+
+  private static Spans indexes(List<Message> messages) {
+    return Spans.of(messages.stream().map(it -> new Spans.Span(it.index(), it.index())).toList());
+  }
+}

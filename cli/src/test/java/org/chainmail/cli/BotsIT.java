@@ -1,0 +1,153 @@
+package org.chainmail.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Urgent messages, corrections and files, for a person at a terminal and for a program. */
+@Tag("release")
+class BotsIT {
+  private static final String LAB_BOT =
+      Path.of("../examples/lab_bot.py").toAbsolutePath().toString();
+
+  @TempDir static Path folder;
+  private static Ward ward;
+
+  @BeforeAll
+  static void start() {
+    ward = new Ward(folder);
+    ward.up();
+    ward.enroll("alice", "bob", "lab");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    ward.close();
+  }
+
+  @Test
+  void theTerminalAndTheTranscriptShowWhatStandsWhatWasSkippedAndWhoIsOutstanding()
+      throws IOException {
+    String chat = ward.create("alice", "Doses", "bob,lab");
+    Path scan = Files.writeString(folder.resolve("scan.txt"), "clear");
+    ward.as("alice", "send", chat, "5000 units", "--urgent").succeeds();
+    ward.as("alice", "send", chat, "2500 units", "--correct=1").succeeds();
+    ward.as("alice", "send", chat, "1000 units", "--correct=1", "--file", scan.toString())
+        .succeeds();
+
+    assertThat(ward.as("bob", "read", chat, "--last=1").succeeds().err()).contains("URGENT", "#3");
+    ward.as("bob", "acknowledge", chat, "3").succeeds();
+    ward.as("bob", "send", chat, "no", "--correct=3").exitsWith(Exit.ERROR);
+    assertThat(ward.as("bob", "send", chat, "given", "--reply=3").succeeds().err())
+        .contains("crossed");
+    ward.as("bob", "save", chat, "3", "copy.txt").succeeds();
+    ward.as("alice", "export", chat, "ward.txt", "--transcript").succeeds();
+
+    assertThat(folder.resolve("copy.txt")).hasContent("clear");
+    for (String shown :
+        List.of(
+            ward.as("alice", "read", chat).succeeds().out(),
+            Files.readString(folder.resolve("ward.txt")))) {
+      assertThat(shown.replace("@", ""))
+          .containsSubsequence(
+              "started this conversation with bob, lab",
+              "CORRECTED: #3",
+              "5000 units",
+              "CORRECTED: #3",
+              "2500 units",
+              "acknowledged by 1 of 2, not by lab",
+              "1000 units",
+              "and not #1-2",
+              "given");
+    }
+    List<JsonNode> read = ward.as("lab", "read", chat, "--json", "--from=2").succeeds().lines();
+    assertThat(read.getFirst().get("corrected_by").asLong()).isEqualTo(3);
+    assertThat(read.get(1).toString())
+        .contains("\"kind\":\"correction\",\"body\":\"1000 units\",\"urgent\":true,\"cites\":1")
+        .contains("\"name\":\"scan.txt\"", "\"outstanding\":[\"lab\"]");
+  }
+
+  @Test
+  void aBadRequestIsAnsweredAndStopsNothing() {
+    String chat = ward.create("lab", "Requests", "bob");
+    String send = "{\"op\":\"send\",\"conversation\":\"" + chat + "\",";
+
+    List<JsonNode> answers =
+        ward.as("lab", "pipe")
+            .input(
+                List.of(
+                    "not json",
+                    "null",
+                    send + "\"ref\":\"typo\",\"text\":\"a\",\"urgnet\":true}",
+                    send + "\"ref\":\"nowhere\",\"text\":\"b\",\"reply\":7}",
+                    send + "\"ref\":\"good\",\"text\":\"c\"}"))
+            .succeeds()
+            .lines();
+
+    assertThat(answers)
+        .extracting(it -> it.get("event").asText())
+        .containsExactly("error", "error", "error", "error", "outcome");
+    assertThat(answers.get(2).get("text").asText()).contains("urgnet");
+    assertThat(answers.getLast().get("index").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void thePythonBotPostsAndAnswersEverythingOnceHoweverOftenItIsKilled() throws IOException {
+    String chat = ward.create("alice", "Results", "lab");
+    int count = 60;
+    Path results =
+        Files.write(
+            folder.resolve("results"),
+            IntStream.range(0, count)
+                .mapToObj(i -> "A%d|Bed %d|K 4.1|normal".formatted(i, i))
+                .toList());
+    String[] bot = {"python3", LAB_BOT, chat, results.toString(), "position"};
+    Typed reader = ward.as("alice", "read", chat, "--follow", "--json");
+    Typed asker = ward.as("alice", "send", chat, "-");
+
+    for (int round = 0; round < 3; round++) {
+      asker.input(
+          IntStream.range(round * 20, round * 20 + 20).mapToObj(i -> "result A" + i).toList());
+      int before = round == 0 ? 0 : ofBot(reader, "reply").size();
+      Typed running = ward.bot("lab", bot);
+      String awaited = round == 0 ? "message" : "reply";
+      await().atMost(Typed.PATIENCE).until(() -> ofBot(reader, awaited).size() > before);
+      running.kill();
+    }
+    asker.input(List.of("result LAST")).succeeds();
+    ward.bot("lab", bot);
+    await().atMost(Typed.PATIENCE).until(() -> reader.out().contains("No result yet for LAST"));
+
+    List<Long> questions =
+        reader.lines().stream()
+            .filter(it -> it.get("sender").asText().equals("alice"))
+            .map(it -> it.get("index").asLong())
+            .toList();
+    assertThat(ofBot(reader, "reply"))
+        .extracting(it -> it.get("cites").asLong())
+        .hasSize(count + 1)
+        .isEqualTo(questions);
+    assertThat(ofBot(reader, "message"))
+        .hasSize(count)
+        .noneMatch(it -> it.get("crossed").asBoolean());
+    assertThat(Ward.texts(ofBot(reader, "message"))).doesNotHaveDuplicates();
+  }
+
+  private static List<JsonNode> ofBot(Typed reader, String kind) {
+    return reader.lines().stream()
+        .filter(
+            it -> it.get("sender").asText().equals("lab") && it.get("kind").asText().equals(kind))
+        .toList();
+  }
+}

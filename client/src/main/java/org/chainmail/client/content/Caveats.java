@@ -1,0 +1,66 @@
+package org.chainmail.client.content;
+
+import com.google.common.base.Joiner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.chainmail.client.Message;
+import org.chainmail.client.crypto.Letter;
+
+/** What a reader must know of a message besides its words, for interfaces that show only text. */
+public final class Caveats {
+  private Caveats() {}
+
+  /** Short phrases, which hold nothing that a sender wrote. {@code time} writes out a moment. */
+  public static List<String> of(
+      Message message, Annotations annotations, LongFunction<String> time) {
+    List<String> caveats = new ArrayList<>();
+    annotations
+        .successorOf(message)
+        .ifPresent(current -> caveats.add("CORRECTED: #" + current.index() + " stands instead"));
+    annotations.stopOf(message).map(Caveats::stopped).ifPresent(caveats::add);
+    if (message.crossed()) {
+      caveats.add(message.letter().map(Caveats::crossed).orElse("crossed"));
+    }
+    if (message.overstated()) {
+      caveats.add("claims to have read more than it had");
+    }
+    if (message.isFromFeed()) {
+      caveats.add("feed");
+    }
+    switch (message.timing()) {
+      case ON_TIME -> {}
+      case LATE ->
+          caveats.add(
+              "arrived late: written %s by its sender's clock"
+                  .formatted(time.apply(message.writtenAtMillis())));
+      case AHEAD ->
+          caveats.add(
+              "its sender's clock is wrong: it said " + time.apply(message.writtenAtMillis()));
+    }
+    Acknowledgements answers = annotations.acknowledgementsOf(message);
+    if (answers.expected() > 0) {
+      caveats.add(acknowledged(answers));
+    }
+    return caveats;
+  }
+
+  private static String stopped(Citation.Kind stop) {
+    return stop == Citation.Kind.CANCELLED
+        ? "went although its sender had cancelled it"
+        : "went although its sender's device had given up on it";
+  }
+
+  private static String crossed(Letter letter) {
+    return "crossed: had read only through "
+        + letter.seen()
+        + (letter.skipped().isEmpty() ? "" : ", and not " + letter.skipped());
+  }
+
+  private static String acknowledged(Acknowledgements answers) {
+    String count = "acknowledged by %d of %d".formatted(answers.given().size(), answers.expected());
+    return answers.outstanding().isEmpty()
+        ? count
+        : count + ", not by " + Joiner.on(", ").join(answers.outstanding());
+  }
+}

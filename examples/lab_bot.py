@@ -34,6 +34,7 @@ class Event(TypedDict, total=False):
     body: str | None
     corrected_by: int | None
     unreadable: str
+    disowned: bool
     outcome: str
     reason: str
 
@@ -104,8 +105,9 @@ def read_results(file: Path) -> list[Result]:
 
 def answer(pipe: Pipe, message: Event, latest: dict[str, Result]) -> bool:
     """False if the message is not a question."""
+    stands = message["corrected_by"] is None and not message.get("disowned")
     match (message["body"] or "").split():
-        case [word, accession] if word.lower() == "result" and message["corrected_by"] is None:
+        case [word, accession] if word.lower() == "result" and stands:
             result = latest.get(accession.upper())
             text = result.text if result else f"No result yet for {accession}"
             pipe.send(message["hash"], str(message["index"]), text, reply=message["index"])

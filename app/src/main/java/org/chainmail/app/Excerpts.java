@@ -26,7 +26,12 @@ record Excerpts(Annotations annotations, People people) {
 
   View.Excerpt of(Message message, String text) {
     return new View.Excerpt(
-        message.index(), people.of(message.sender()), text, message.atMillis(), current(message));
+        message.index(),
+        people.of(message.sender()),
+        text,
+        message.atMillis(),
+        message.disowned(),
+        current(message));
   }
 
   /** What stands in a message's place, if it has been corrected. */

@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the user has had on screen, and what the other members have. */
 record ReadRoutes(Readings readings, MarkTraffic marks, People people) {
-  record Seen(@Nullable List<Spans.Span> saw, long index) {}
+  record Seen(List<Spans.Span> saw) {
+ Seen {
+ saw = List.copyOf(saw);
+}
+}
 
   record Skip(@JsonProperty(required = true) long through) {}
 
@@ -28,15 +32,13 @@ record ReadRoutes(Readings readings, MarkTraffic marks, People people) {
                 mark ->
                     new View.Reader(
                         people.of(mark.getKey()),
-                        mark.getValue().seen().last(),
+                        
                         mark.getValue().seen().list()))
             .toList());
   }
 
   private void read(Conversation conversation, Call call) throws IOException {
-    Seen seen = call.json(Seen.class);
-    Spans saw = seen.saw == null ? Spans.of(0, seen.index) : Spans.of(seen.saw);
-    if (readings.of(conversation.id()).saw(saw)) {
+    if (readings.of(conversation.id()).saw(Spans.of(call.json(Seen.class).saw))) {
       marks.onReadHere(conversation.id());
     }
     call.done();

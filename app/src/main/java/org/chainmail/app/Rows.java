@@ -97,21 +97,20 @@ final class Rows {
         people.of(item.sender()),
         text,
         0,
+        item instanceof Message message && message.disowned(),
         View.Body.NONE);
   }
 
   private View.Row readable(Message message, Content content) {
     Annotations annotations = excerpts.annotations();
     Acknowledgements answers = annotations.acknowledgementsOf(message);
-    View.Excerpt current = excerpts.current(message);
     View.Body body =
         new View.Body(
             content.urgent(),
             Excerpts.fileOf(content),
             content.cites().map(citation -> cited(citation, message)).orElse(null),
             message.crossed() ? crossing(message) : null,
-            current == null ? List.of() : List.of(current),
-            current,
+excerpts.current(message),
             answers.given().stream().map(excerpts::of).toList(),
             people.of(answers.outstanding()),
             answers.outstanding().contains(me),
@@ -127,6 +126,7 @@ final class Rows {
         people.of(message.sender()),
         Legible.text(content.text()),
         message.atMillis(),
+        message.disowned(),
         body);
   }
 
@@ -144,8 +144,7 @@ final class Rows {
     return new View.Citation(
         View.word(citation.kind()),
         quoted.map(View.Excerpt::index).orElse(citation.index()),
-        quoted.orElse(null),
-        quoted.filter(it -> it.current() != null).isPresent());
+        quoted.orElse(null));
   }
 
   /** None are listed if they are far back or not on this device, and the warning still stands. */

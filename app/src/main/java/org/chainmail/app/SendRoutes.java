@@ -77,7 +77,6 @@ final class SendRoutes {
     routes.post("cancel", this::cancel);
     routes.post("discard", this::discard);
     routes.post("stage", this::stage);
-    routes.post("upload", this::stage);
     routes.get("file", this::download);
   }
 
@@ -128,7 +127,7 @@ final class SendRoutes {
 
   private Sight sight(Conversation conversation, @Nullable List<Spans.Span> saw, long head) {
     Reading reading = readings.of(conversation.id());
-    if (reading.saw(saw == null ? Spans.of(0, head) : Spans.of(saw))) {
+    if (reading.saw(Spans.of(Objects.requireNonNullElse(saw, List.of())))) {
       marks.onReadHere(conversation.id());
     }
     return reading.sight(ReadMark.NONE, head);

@@ -17,7 +17,13 @@ final class View {
 
   record Member(Person person, boolean admin) {}
 
-  record Excerpt(long index, Person sender, String text, long at, @Nullable Excerpt current) {}
+  record Excerpt(
+      long index,
+      Person sender,
+      String text,
+      long at,
+      boolean disowned,
+      @Nullable Excerpt current) {}
 
   record Unanswered(@JsonUnwrapped Excerpt message, int acknowledged, List<Person> outstanding) {}
 
@@ -67,7 +73,7 @@ final class View {
 
   record FileLabel(String name, long size, String type) {}
 
-  record Citation(String kind, long index, @Nullable Excerpt original, boolean corrected) {}
+  record Citation(String kind, long index, @Nullable Excerpt original) {}
 
   record Crossing(int count, List<Excerpt> latest) {}
 
@@ -78,7 +84,6 @@ final class View {
       @Nullable FileLabel file,
       @Nullable Citation cites,
       @Nullable Crossing crossed,
-      List<Excerpt> corrections,
       @Nullable Excerpt current,
       List<Excerpt> acknowledgements,
       List<Person> outstanding,
@@ -87,9 +92,7 @@ final class View {
       @Nullable Timing timing,
       @Nullable String stopped) {
     static final Body NONE =
-        new Body(
-            false, null, null, null, List.of(), null, List.of(), List.of(), false, false, null,
-            null);
+        new Body(false, null, null, null, null, List.of(), List.of(), false, false, null, null);
   }
 
   record Row(
@@ -99,11 +102,12 @@ final class View {
       Person sender,
       String text,
       long at,
+      boolean disowned,
       @JsonUnwrapped Body body) {}
 
   record Page(long from, long through, List<Row> rows, Detail detail) {}
 
-  record Reader(Person person, long index, List<Spans.Span> saw) {}
+  record Reader(Person person, List<Spans.Span> saw) {}
 
   record Notice(String id, String kind, String text, long at) {}
 

@@ -88,6 +88,9 @@ final class MessageLines {
           .put("written", Instant.ofEpochMilli(message.writtenAtMillis()));
     }
     annotations.stopOf(message).ifPresent(stop -> line.put("despite", Wording.name(stop)));
+    if (message.disowned()) {
+      line.put("disowned", true);
+    }
     if (message.isFromFeed()) {
       line.put("feed", true);
     }

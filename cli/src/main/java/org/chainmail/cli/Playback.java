@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -17,9 +18,12 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Caveats;
+import org.chainmail.client.content.Pages;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Limits;
 
 /**
  * Goes through a conversation from an index on, as it grows. As a listener it only wakes the
@@ -60,7 +64,7 @@ final class Playback implements DeviceListener {
     // This also fetches whatever the device lacks from there on.
     List<Item> page = action.await(conversation.from(first, PAGE));
     Annotations annotations = reading.annotationsSince(first, summary);
-    List<Spans.Span> locked = new ArrayList<>();
+    List<Message> locked = new ArrayList<>();
     while (next <= summary.shown()) {
       next =
           Math.min(page.isEmpty() ? Long.MAX_VALUE - 1 : page.getLast().index(), summary.shown())
@@ -74,7 +78,7 @@ final class Playback implements DeviceListener {
           printer.accept(item, annotations);
           if (item instanceof Message message
               && message.legibility() == Message.Legibility.AWAITING_KEY) {
-            locked.add(new Spans.Span(item.index(), item.index()));
+            locked.add(message);
           }
         }
       }
@@ -83,7 +87,7 @@ final class Playback implements DeviceListener {
       }
       page = action.await(coming);
     }
-    return new ReadMark(Spans.of(first, next - 1).minus(Spans.of(locked)), start);
+    return new ReadMark(Spans.of(first, next - 1).minus(Spans.ofEach(locked)), start);
   }
 
   interface Step {
@@ -93,8 +97,14 @@ final class Playback implements DeviceListener {
   /** Takes a step after each change, and gives each new warning, until the conversation forks. */
   void follow(Step step, Consumer<String> warn) throws InterruptedException, ExecutionException {
     List<String> warned = List.of();
+    int disowning = conversation.summary().join().disowning();
     while (true) {
-      Status status = conversation.summary().join().status();
+      Summary summary = conversation.summary().join();
+      if (summary.disowning() != disowning) {
+        disowning = summary.disowning();
+        disownedSincePrinted().ifPresent(warn);
+      }
+      Status status = summary.status();
       if (status.state() == Status.State.FORKED) {
         return;
       }
@@ -107,6 +117,18 @@ final class Playback implements DeviceListener {
       changes.acquire();
       changes.drainPermits();
     }
+  }
+
+  /** Word of a revocation can come after the messages that it disowns. */
+  private Optional<String> disownedSincePrinted() {
+    return Optional.of(
+            Spans.ofEach(
+                Pages.messages(conversation, Math.max(start, next - Limits.BASE_REACH), next - 1)
+                    .stream()
+                    .filter(Message::disowned)
+                    .toList()))
+        .filter(disowned -> !disowned.isEmpty())
+        .map(disowned -> disowned + ": " + Caveats.DISOWNED + ".");
   }
 
   /** False if nothing changed in time. */

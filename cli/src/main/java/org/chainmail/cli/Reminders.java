@@ -24,11 +24,11 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
       if (!owed.isEmpty()) {
         action.tell(
             "URGENT, and not acknowledged by you: %s. See 'chainmail acknowledge'."
-                .formatted(indexes(owed)));
+                .formatted(Spans.ofEach(owed)));
       }
       List<Message> awaited = overview.annotations().awaitedBy(device.user());
       if (!awaited.isEmpty()) {
-        action.tell("Not everyone has acknowledged your urgent " + indexes(awaited) + ".");
+        action.tell("Not everyone has acknowledged your urgent " + Spans.ofEach(awaited) + ".");
       }
     }
     tellAuthor();
@@ -60,9 +60,5 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
   private boolean hasPendingRemark() {
     return conversation.unsent().join().stream()
         .anyMatch(it -> it.outcome() instanceof Outcome.Pending && Content.isRemark(it.payload()));
-  }
-
-  private static Spans indexes(List<Message> messages) {
-    return Spans.of(messages.stream().map(it -> new Spans.Span(it.index(), it.index())).toList());
   }
 }

@@ -1,6 +1,7 @@
 package org.chainmail.client;
 
 import java.util.Optional;
+import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.protocol.Certificate;
@@ -61,14 +62,20 @@ public record Message(
     return letter.map(Letter::payload);
   }
 
-  /** Its text, urgency, citation and file. Empty if it is unreadable or of a program's own type. */
+  /**
+   * Its text, urgency, citation and file, as far as they count: a disowned message is not urgent
+   * and corrects nothing. Empty if it is unreadable, or of a program's own type.
+   */
   public Optional<Content> content() {
-    return payload().flatMap(Content::in).map(it -> miscorrects ? it.asReply() : it);
+    return payload()
+        .flatMap(Content::in)
+        .map(it -> miscorrects || disowned ? it.correctingNothing() : it)
+        .map(it -> disowned ? new Content(it.text(), false, it.cites(), it.file()) : it);
   }
 
   /** All of its {@link #content} as text, such as "[urgent] [corrects #12] 5 mg". */
   public Optional<String> text() {
-    return content().map(Content::describe);
+    return content().map(it -> (disowned ? "[" + Caveats.DISOWNED + "] " : "") + it.describe());
   }
 
   /** Whether it says that its author reads nothing here, so that it answers and crosses nothing. */

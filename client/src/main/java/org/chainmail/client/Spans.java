@@ -47,6 +47,10 @@ public final class Spans {
             spans.stream().map(span -> Range.closedOpen(span.from, span.through + 1)).toList()));
   }
 
+  public static Spans ofEach(List<? extends Item> items) {
+    return of(items.stream().map(item -> new Span(item.index(), item.index())).toList());
+  }
+
   /** In order, with a gap after each. */
   public List<Span> list() {
     return ranges.asRanges().stream()

@@ -18,6 +18,7 @@ import org.chainmail.protocol.UserId;
  *     ever been in it. Either may have left
  * @param unconfirmed members whom only a revoked device admitted. They get no key until an admin
  *     adds them again
+ * @param disowning changes when other messages may be {@linkplain Message#disowned disowned}
  * @param head the verified head, whose index is -1 before anything has arrived
  * @param shown the last index that reads return; it trails the head only while a key is on its way
  * @param oldest the first index on this device; anything earlier is fetched when it is read
@@ -27,6 +28,7 @@ public record Summary(
     String title,
     Map<UserId, Access.Member> members,
     Set<UserId> unconfirmed,
+    int disowning,
     Optional<UserId> partner,
     Head head,
     Optional<Receipt> receipt,

@@ -31,6 +31,9 @@ public final class Annotations {
   }
 
   public synchronized void add(Message message) {
+    if (message.disowned()) {
+      return;
+    }
     Content content = message.content().orElse(Content.of(""));
     if (content.isRemark()) {
       remarks.put(content.cites().orElseThrow(), message);

@@ -27,6 +27,7 @@ final class Annotator {
   private long from;
   private long through = -1;
   private long oldest;
+  private int disowning;
   private long lackedOriginal = -1;
   private long awaitingKey = -1;
 
@@ -60,12 +61,18 @@ final class Annotator {
   /** Takes in what is new, or starts again if what was read may now read differently. */
   void advance(Summary summary) {
     oldest = summary.oldest();
-    if (through < 0 || through + 1 < oldest || lackedOriginal >= oldest || isUnlocked()) {
+    if (through < 0
+        || through + 1 < oldest
+        || lackedOriginal >= oldest
+        || disowning != summary.disowning()
+        || isUnlocked()) {
       annotations = new Annotations(this::stored);
       roll = new Roll(me);
       revision = REVISIONS.incrementAndGet();
       through = summary.shown();
       from = through + 1;
+      disowning = summary.disowning();
+      last = null;
       lackedOriginal = -1;
       awaitingKey = -1;
     }

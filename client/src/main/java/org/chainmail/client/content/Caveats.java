@@ -9,12 +9,17 @@ import org.chainmail.client.crypto.Letter;
 
 /** What a reader must know of a message besides its words, for interfaces that show only text. */
 public final class Caveats {
+  public static final String DISOWNED = "FROM A REVOKED DEVICE: do not act on it";
+
   private Caveats() {}
 
   /** Short phrases, which hold nothing that a sender wrote. {@code time} writes out a moment. */
   public static List<String> of(
       Message message, Annotations annotations, LongFunction<String> time) {
     List<String> caveats = new ArrayList<>();
+    if (message.disowned()) {
+      caveats.add(DISOWNED);
+    }
     annotations
         .successorOf(message)
         .ifPresent(current -> caveats.add("CORRECTED: #" + current.index() + " stands instead"));

@@ -82,9 +82,10 @@ public record Content(
         : correction;
   }
 
-  /** With its citation, if it has one, as no more than a reply. */
-  public Content asReply() {
+  /** With a correction's citation as no more than a reply's. */
+  public Content correctingNothing() {
     return cites
+        .filter(cited -> cited.kind() == Citation.Kind.CORRECTION)
         .map(cited -> citing(new Citation(Citation.Kind.REPLY, cited.index(), cited.hash())))
         .orElse(this);
   }

@@ -1,5 +1,6 @@
 package org.chainmail.client.content;
 
+import com.google.common.collect.Maps;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -181,7 +182,11 @@ public final class Reading {
   }
 
   private Annotations annotations(Summary summary, long nowMillis) {
-    annotator.annotations().update(summary.members(), annotator.roll().oldThrough(nowMillis));
+    annotator
+        .annotations()
+        .update(
+            Maps.filterKeys(summary.members(), user -> !summary.unconfirmed().contains(user)),
+            annotator.roll().oldThrough(nowMillis));
     return annotator.annotations();
   }
 

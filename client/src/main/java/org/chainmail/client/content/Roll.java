@@ -37,13 +37,13 @@ final class Roll {
         message.index(),
         new Line(
             message.author(),
-            message.letter().isPresent(),
+            message.letter().isPresent() && !message.disowned(),
             message.writtenAtMillis(),
             message.arrivedAtMillis()));
     if (lines.size() > DeviceListener.LOOK_BACK) {
       forgottenThrough = Math.max(forgottenThrough, lines.pollFirstEntry().getKey());
     }
-    if (message.author().equals(me) && message.letter().isPresent()) {
+    if (message.author().equals(me) && !message.disowned() && message.letter().isPresent()) {
       Letter letter = message.letter().get();
       Spans read = Spans.of(0, Math.min(letter.seen(), message.index())).minus(letter.skipped());
       declared = declared.plus(read);

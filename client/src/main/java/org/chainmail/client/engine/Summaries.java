@@ -23,6 +23,7 @@ final class Summaries {
         view.keyring().title(),
         view.access().members(),
         room.roster().cutoffs().unconfirmed(),
+        room.roster().cutoffs().revision(),
         Partners.in(view, room.engine.user(), room.engine.store),
         view.head(),
         Optional.ofNullable(view.receipt()),

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
@@ -67,6 +68,11 @@ public final class Cutoffs {
         && (entry.header().seq() > lastSeq(entry.header().device())
             || index > unconfirmed.getOrDefault(sender, Long.MAX_VALUE)
             || neverConfirmed.get(sender).stream().anyMatch(seat -> seat.contains(index)));
+  }
+
+  /** Changes when what is disowned may have. */
+  public int revision() {
+    return lastSeqs.isEmpty() ? 0 : Objects.hash(lastSeqs, unconfirmed, neverConfirmed);
   }
 
   /** A key that was wrapped on an earlier base may have reached someone who is now unconfirmed. */

@@ -29,6 +29,7 @@ class AnnotationsTest {
   private final Map<Long, Message> chain = new HashMap<>();
   private final Map<UserId, Access.Member> members = new HashMap<>();
   private final Annotations annotations = fresh();
+  private boolean disowning;
 
   @Test
   void oneVersionStandsHoweverCorrectionsChainAndBranchAndInWhateverOrderTheyAreRead() {
@@ -94,6 +95,19 @@ class AnnotationsTest {
   }
 
   @Test
+  void aDisownedMessageSaysSoAndNeitherCorrectsNorAcknowledgesNorAlarms() {
+    admit(0, "doctor", "ann");
+    Message order = add(1, "doctor", Content.of("5 mg").asUrgent());
+    disowning = true;
+    Message forged = add(2, "doctor", correcting(order, "50 mg").asUrgent());
+    add(3, "ann", Content.acknowledging(order));
+
+    assertThat(annotations.successorOf(order)).isEmpty();
+    assertThat(annotations.owedBy(new UserId("ann"))).containsExactly(order);
+    assertThat(forged.text()).contains("[" + Caveats.DISOWNED + "] [replies to #1] 50 mg");
+  }
+
+  @Test
   void noOneSendersClockMakesAMessageOld() {
     Roll roll = new Roll(new UserId("me"));
     roll.add(message(1, "slow", Content.of("a"), LAST_WEEK));
@@ -149,7 +163,7 @@ class AnnotationsTest {
             false,
             false,
             false,
-            false,
+            disowning,
             Optional.of(new Arrival(NOW, false)).filter(it -> !it.bearsOut(writtenAtMillis)));
     chain.put(index, message);
     return message;

@@ -192,7 +192,7 @@ class StolenDeviceTest extends Story {
   private List<String> disowned(Device device) {
     return get(in(device).last(100)).stream()
         .filter(Message::disowned)
-        .map(message -> message.text().orElseThrow())
+        .map(message -> message.content().orElseThrow().text())
         .toList();
   }
 

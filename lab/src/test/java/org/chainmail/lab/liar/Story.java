@@ -25,6 +25,7 @@ import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.heads.Compared;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.heads.Confirmation;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
@@ -100,7 +101,11 @@ abstract class Story {
     }
     long from = Math.max(summary.oldest(), summary.head().index() - 16);
     return get(in(device).from(from, 100)).stream()
-        .flatMap(item -> item instanceof Message message ? message.text().stream() : Stream.empty())
+        .flatMap(
+            item ->
+                item instanceof Message message
+                    ? message.content().map(Content::text).stream()
+                    : Stream.empty())
         .toList();
   }
 

@@ -6,15 +6,14 @@ import java.util.List;
 import org.chainmail.app.http.Call;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Spans;
-import org.jspecify.annotations.Nullable;
 
 /** What the user has had on screen, and what the other members have. */
 record ReadRoutes(Readings readings, MarkTraffic marks, People people) {
   record Seen(List<Spans.Span> saw) {
- Seen {
- saw = List.copyOf(saw);
-}
-}
+    Seen {
+      saw = List.copyOf(saw);
+    }
+  }
 
   record Skip(@JsonProperty(required = true) long through) {}
 
@@ -28,12 +27,7 @@ record ReadRoutes(Readings readings, MarkTraffic marks, People people) {
   private void readers(Conversation conversation, Call call) throws IOException {
     call.answer(
         marks.of(conversation.id()).entrySet().stream()
-            .map(
-                mark ->
-                    new View.Reader(
-                        people.of(mark.getKey()),
-                        
-                        mark.getValue().seen().list()))
+            .map(mark -> new View.Reader(people.of(mark.getKey()), mark.getValue().seen().list()))
             .toList());
   }
 

@@ -110,7 +110,7 @@ final class Rows {
             Excerpts.fileOf(content),
             content.cites().map(citation -> cited(citation, message)).orElse(null),
             message.crossed() ? crossing(message) : null,
-excerpts.current(message),
+            excerpts.current(message),
             answers.given().stream().map(excerpts::of).toList(),
             people.of(answers.outstanding()),
             answers.outstanding().contains(me),

@@ -67,9 +67,9 @@ final class Handle implements Conversation {
         () -> {
           View view = room().view();
           // What this step has verified so far has not been shown to anybody.
-          long seen = Math.min(options.seen().orElse(view.shown()), view.shown());
+          long seen = Math.max(0, Math.min(options.seen().orElse(view.shown()), view.shown()));
           Spans skipped = options.skipped().through(seen).joinedTo(Letter.MOST_SKIPPED_SPANS);
-          return new Outgoing.Post(copy, Math.max(0, seen), skipped, options.strict(), chunks);
+          return new Outgoing.Post(copy, seen, skipped, options.strict(), chunks);
         });
   }
 

@@ -156,7 +156,7 @@ public final class Transcript {
   /** What a message says, or why that is not known. */
   public static String body(Message message) {
     return switch (message.legibility()) {
-      case READABLE -> Content.in(message).map(Content::describe).orElse("[not text]");
+      case READABLE -> message.content().map(Content::describe).orElse("[not text]");
       case AWAITING_KEY -> "[this device has no key for it]";
       case UNREADABLE -> "[unreadable]";
       case ERASED -> "[erased]";

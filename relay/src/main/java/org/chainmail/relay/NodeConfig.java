@@ -79,7 +79,11 @@ public record NodeConfig(
             : OptionalLong.empty(),
         (long) settings.integer("max_user_mib", 1, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
         settings.integer("snapshot_every_bytes", 0, Integer.MAX_VALUE, 0),
-        settings.choice("contention", List.of(Contention.Policy.values())));
+        Contention.Policy.named(settings.string("contention", Contention.Policy.OFFERS.name()))
+            .orElseThrow(
+                () ->
+                    settings.mistake(
+                        "contention", "must be \"offers\", unless bench runs the node")));
   }
 
   /** Every thread is woken for every batch, so one that is not needed costs CPU. */

@@ -12,7 +12,9 @@ import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.RaftCluster;
 import org.chainmail.protocol.Role;
 import org.chainmail.relay.gateway.Gateway;
+import org.chainmail.relay.shard.Services;
 import org.chainmail.relay.shard.Shards;
+import org.chainmail.relay.shard.ThreadScheduler;
 import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
@@ -68,17 +70,21 @@ public final class RelayNode implements AutoCloseable {
     parts.register(() -> Transport.shutDown(loops));
     Cluster cluster = new RaftCluster(clusterOptions(config, identity, mirror), meters);
     Tuning tuning = new Tuning((long) config.storageMemoryMib() << 20);
+    ThreadScheduler scheduler = new ThreadScheduler();
+    parts.register(scheduler::close);
     Shards shards =
         new Shards(
-            cluster,
-            identity.signer(),
-            mirror.directory(),
-            tuning,
-            DataDisk.of(config.data(), config.minFreeBytes()),
-            new Budgets(config.maxUserBytes()),
-            config.contention(),
-            meters,
-            failure::complete);
+            new Services(
+                cluster,
+                scheduler,
+                identity.signer(),
+                mirror.directory(),
+                tuning,
+                DataDisk.of(config.data(), config.minFreeBytes()),
+                new Budgets(config.maxUserBytes()),
+                config.contention(),
+                meters,
+                failure::complete));
     Gateway gate =
         new Gateway(
             cluster,

@@ -1,6 +1,7 @@
 package org.chainmail.relay.contention;
 
-import java.util.Random;
+import java.util.Optional;
+import java.util.ServiceLoader;
 
 /**
  * Decides who goes next in one conversation while senders race. Reads no clock and is not
@@ -17,20 +18,35 @@ public interface Contention {
   /** Whether nobody is waiting. */
   boolean isIdle();
 
-  /** All but {@link #OFFERS} exist to be measured against it. */
-  enum Policy {
-    OFFERS,
-    TURNS,
-    BACKOFF,
-    RELINK;
+  /** Makes one for each conversation. The lab provides others, to measure offers against. */
+  interface Policy {
+    Policy OFFERS = new Offers();
 
+    /** As a node's settings name it. */
+    String name();
+
+    Contention create();
+
+    static Optional<Policy> named(String name) {
+      return name.equals(OFFERS.name())
+          ? Optional.of(OFFERS)
+          : ServiceLoader.load(Policy.class).stream()
+              .map(ServiceLoader.Provider::get)
+              .filter(policy -> policy.name().equals(name))
+              .findFirst();
+    }
+  }
+
+  /** The product's one policy. */
+  record Offers() implements Policy {
+    @Override
+    public String name() {
+      return "offers";
+    }
+
+    @Override
     public Contention create() {
-      return switch (this) {
-        case OFFERS -> new Plan(Plan.MAX_ENTRIES);
-        case TURNS -> new Plan(1);
-        case BACKOFF -> new Relink(Relink.DOUBLINGS, new Random());
-        case RELINK -> new Relink(0, new Random());
-      };
+      return new Plan(Plan.MAX_ENTRIES);
     }
   }
 }

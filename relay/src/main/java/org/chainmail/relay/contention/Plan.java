@@ -17,7 +17,7 @@ import org.chainmail.wire.relay.Failure;
  * losers will produce, and let them all sign at once: a race costs two round trips in all, where
  * taking turns costs one for each racer.
  */
-final class Plan implements Contention {
+public final class Plan implements Contention {
   /** Half of a base's reach, so that a full plan does not age its own senders out. */
   static final int MAX_ENTRIES = Limits.BASE_REACH / 2;
 
@@ -78,7 +78,8 @@ final class Plan implements Contention {
   /** No place is overdue before this. */
   private long firstDeadlineNanos = Long.MAX_VALUE;
 
-  Plan(int maxEntries) {
+  /** It plans no further ahead than {@code maxEntries}. */
+  public Plan(int maxEntries) {
     this.maxEntries = maxEntries;
   }
 

@@ -66,7 +66,7 @@ public record Run(Head previous, List<Entry> entries, Append frame, Consumer<Rel
   }
 
   /** Asks the sender to sign again, for the position after a head. */
-  void offer(Head head) {
+  public void offer(Head head) {
     Offer.Builder offer =
         Offer.newBuilder()
             .setConversation(frame.getConversation())

@@ -1,6 +1,6 @@
 package org.chainmail.relay.shard;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.Replica;
@@ -12,7 +12,7 @@ import org.chainmail.wire.relay.Append;
 final class Batch {
   private final Command.Builder command = Command.newBuilder();
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
-  private final Map<Lane, Long> lastIndexes = new HashMap<>();
+  private final Map<Lane, Long> lastIndexes = new LinkedHashMap<>();
   private long bytes;
   private boolean awaited;
 

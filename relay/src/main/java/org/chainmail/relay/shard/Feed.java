@@ -43,13 +43,16 @@ final class Feed {
 
   private final int shard;
   private final Services services;
+  private final Whereabouts whereabouts;
   private final Set<String> followers = new HashSet<>();
   private final Deque<Change> recent = new ArrayDeque<>();
   private long forgottenThrough;
   private long position;
-  private long cursorsSentNanos = System.nanoTime();
+  private long cursorsSentNanos;
 
-  Feed(int shard, Services services) {
+  Feed(int shard, Services services, Whereabouts whereabouts) {
+    this.whereabouts = whereabouts;
+    cursorsSentNanos = services.scheduler().nanoTime();
     this.shard = shard;
     this.services = services;
   }
@@ -75,7 +78,7 @@ final class Feed {
     }
     List<Receipt> receipts =
         Receipt.signAll(Lists.transform(landed, l -> l.state().statement()), services.signer());
-    Dispatch dispatch = new Dispatch(services.whereabouts());
+    Dispatch dispatch = new Dispatch(whereabouts);
     for (int i = 0; i < landed.size(); i++) {
       Landed each = landed.get(i);
       Receipt receipt = receipts.get(i);
@@ -83,7 +86,7 @@ final class Feed {
           Reads.delivery(each.previous(), each.entries(), receipt, receipt.head().index()),
           recipients(each.state(), each.removed()));
     }
-    long now = System.nanoTime();
+    long now = services.scheduler().nanoTime();
     boolean toAll = now - cursorsSentNanos > CURSOR_NANOS;
     if (toAll) {
       cursorsSentNanos = now;
@@ -97,7 +100,7 @@ final class Feed {
 
   /** Pushes something that is not on a chain, and that its recipient will ask for if it is lost. */
   void notify(RelayFrame frame, Collection<UserId> users) {
-    Dispatch dispatch = new Dispatch(services.whereabouts());
+    Dispatch dispatch = new Dispatch(whereabouts);
     dispatch.add(frame, users);
     for (String gateway : dispatch.gateways()) {
       services.cluster().send(gateway, dispatch.messageFor(gateway, shard, 0));
@@ -124,12 +127,12 @@ final class Feed {
       if (services.cluster().unsentBytes(gateway) > REPLAY_UNSENT_BYTES) {
         return false;
       }
-      Dispatch dispatch = new Dispatch(services.whereabouts());
+      Dispatch dispatch = new Dispatch(whereabouts);
       for (long bytes = 0; bytes < REPLAY_BATCH_BYTES && rest.hasNext(); ) {
         Change change = rest.next();
         ChainState state = store.chain(change.conversation).state();
         Iterable<UserId> recipients = recipients(state, change.removed);
-        if (Iterables.any(recipients, user -> services.whereabouts().of(user).contains(gateway))) {
+        if (Iterables.any(recipients, user -> whereabouts.of(user).contains(gateway))) {
           RelayFrame delivery = reads.delivery(state, change.index, 1, change.index);
           dispatch.add(delivery, recipients);
           bytes += delivery.getSerializedSize();

@@ -65,6 +65,7 @@ final class Leadership {
   private final Sequencer sequencer;
   private final Feed feed;
   private final Services services;
+  private final Whereabouts whereabouts;
   private final SpaceCheck space;
   private final Consumer<Throwable> onFailure;
   private final Reads reads;
@@ -76,6 +77,7 @@ final class Leadership {
       Sequencer sequencer,
       Feed feed,
       Services services,
+      Whereabouts whereabouts,
       SpaceCheck space,
       Consumer<Throwable> onFailure) {
     this.shard = shard;
@@ -83,6 +85,7 @@ final class Leadership {
     this.sequencer = sequencer;
     this.feed = feed;
     this.services = services;
+    this.whereabouts = whereabouts;
     this.space = space;
     this.onFailure = onFailure;
     reads = new Reads(store, services.signer());
@@ -165,7 +168,9 @@ final class Leadership {
   private CompletableFuture<RelayFrame> upload(Caller caller, PutChunk chunk) {
     requireRoom(Account.ordinary(caller.user()));
     Operation.Builder put =
-        op().setUser(caller.user().name()).setAtMillis(System.currentTimeMillis()).setChunk(chunk);
+        op().setUser(caller.user().name())
+            .setAtMillis(services.scheduler().wallMillis())
+            .setChunk(chunk);
     return stored(() -> store.uploads().hasRoomFor(caller.user()))
         .thenCompose(
             hasRoom -> {
@@ -231,9 +236,8 @@ final class Leadership {
   private List<UserId> granters(Caller caller, WantKeys request) {
     Access access = reads.asMember(caller.user(), request.getConversation()).access();
     List<UserId> online = new ArrayList<>(access.members().keySet());
-    online.removeIf(
-        user -> user.equals(caller.user()) || services.whereabouts().of(user).isEmpty());
-    Collections.shuffle(online);
+    online.removeIf(user -> user.equals(caller.user()) || whereabouts.of(user).isEmpty());
+    Collections.shuffle(online, services.scheduler().random());
     online.addFirst(caller.user());
     return online.subList(0, Math.min(online.size(), 1 + GRANTERS_ASKED));
   }
@@ -327,7 +331,7 @@ final class Leadership {
           }
           return read.get();
         },
-        services.readers());
+        services.scheduler()::read);
   }
 
   @SuppressWarnings("NullAway") // The value of a CompletableFuture<Void>.

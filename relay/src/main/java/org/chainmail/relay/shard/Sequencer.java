@@ -5,19 +5,17 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.chainmail.consensus.Replica;
@@ -41,7 +39,7 @@ import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.RelayFrame;
 
 /**
- * Orders a shard's appends for one term of leadership, on a thread of its own. All that it holds is
+ * Orders a shard's appends for one term of leadership, on a worker of its own. All that it holds is
  * a guess about what will commit: the state machine repeats the compare-and-swap as it applies.
  */
 final class Sequencer {
@@ -63,8 +61,10 @@ final class Sequencer {
   private final SpaceCheck space;
   private final Consumer<Throwable> onFailure;
   private final LoadingCache<ConversationId, Contention> contentions;
-  private final Thread thread;
-  private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
+  private final Scheduler scheduler;
+  private final Scheduler.Worker worker;
+  private final Queue<Work> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean turnIsComing = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicInteger inFlight = new AtomicInteger();
 
@@ -72,10 +72,11 @@ final class Sequencer {
   private final Queue<Runnable> chores = new ConcurrentLinkedQueue<>();
 
   private final Map<ConversationId, Lane> lanes = new HashMap<>();
-  private final Set<Lane> contended = new HashSet<>();
+  private final Set<Lane> contended = new LinkedHashSet<>();
   private final Set<ConversationId> discarding = new HashSet<>();
   private Batch batch = new Batch();
   private CompletableFuture<Void> lastProposal = CompletableFuture.completedFuture(null);
+  private boolean tickIsComing;
   private volatile boolean stopped;
 
   Sequencer(
@@ -83,10 +84,12 @@ final class Sequencer {
       long term,
       ChainStore store,
       Replica replica,
+      Scheduler scheduler,
       Contention.Policy policy,
       SpaceCheck space,
       Consumer<Throwable> onFailure) {
     this.store = store;
+    this.scheduler = scheduler;
     this.replica = replica;
     this.term = term;
     this.space = space;
@@ -96,19 +99,16 @@ final class Sequencer {
         Caffeine.newBuilder()
             .maximumSize(10_000)
             .expireAfterAccess(Duration.ofMinutes(5))
+            .ticker(scheduler::nanoTime)
             .executor(Runnable::run)
             .build(_ -> policy.create());
-    thread = Thread.ofPlatform().daemon().name("sequencer-" + shard).unstarted(this::work);
-  }
-
-  void start() {
-    thread.start();
+    worker = scheduler.newWorker("sequencer-" + shard);
   }
 
   /** Queued work is dropped. Gateways tell their devices to repeat it to the next leader. */
   void stop() {
     stopped = true;
-    thread.interrupt();
+    worker.close();
   }
 
   boolean isStopped() {
@@ -167,25 +167,46 @@ final class Sequencer {
     }
     queuedBytes.addAndGet(weight);
     queue.add(new Work(weight, run));
+    wake();
+  }
+
+  /** An idle shard takes its turn the moment that work arrives. */
+  private void wake() {
+    if (!turnIsComing.get() && turnIsComing.compareAndSet(false, true)) {
+      worker.schedule(this::work, 0);
+    }
   }
 
   private void work() {
     try {
-      while (!stopped) {
-        if (inFlight.get() >= BATCHES_IN_FLIGHT || takeTurn()) {
-          LockSupport.parkNanos(PACE_NANOS);
-        }
+      if (stopped || inFlight.get() >= BATCHES_IN_FLIGHT || takeTurn()) {
+        worker.schedule(this::work, PACE_NANOS);
+      } else {
+        rest();
       }
-    } catch (InterruptedException e) {
-      // Stopped.
     } catch (RuntimeException e) {
       onFailure.accept(e);
     }
   }
 
-  /** Gives whether it submitted a batch. An idle shard submits the moment that work arrives. */
-  private boolean takeTurn() throws InterruptedException {
-    Work work = contended.isEmpty() ? queue.take() : queue.poll(PACE_NANOS, TimeUnit.NANOSECONDS);
+  private void rest() {
+    turnIsComing.set(false);
+    if (!queue.isEmpty()) {
+      wake();
+    } else if (!contended.isEmpty() && !tickIsComing) {
+      tickIsComing = true;
+      worker.schedule(
+          () -> {
+            tickIsComing = false;
+            wake();
+          },
+          PACE_NANOS);
+    }
+  }
+
+  /** Gives whether it submitted a batch. */
+  private boolean takeTurn() {
+    Work work = queue.poll();
     for (Runnable chore = chores.poll(); chore != null; chore = chores.poll()) {
       chore.run();
     }
@@ -193,7 +214,7 @@ final class Sequencer {
       queuedBytes.addAndGet(-work.bytes);
       work.run.run();
     }
-    long now = System.nanoTime();
+    long now = scheduler.nanoTime();
     for (Lane lane : List.copyOf(contended)) {
       lane.onTick(now);
       review(lane);
@@ -230,7 +251,7 @@ final class Sequencer {
         return;
       }
       lane = lane == null ? openLane(state) : lane;
-      lane.onRun(run, System.nanoTime());
+      lane.onRun(run, scheduler.nanoTime());
       review(lane);
     }
   }

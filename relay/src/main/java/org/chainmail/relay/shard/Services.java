@@ -1,7 +1,6 @@
 package org.chainmail.relay.shard;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.protocol.Signer;
@@ -14,18 +13,16 @@ import org.chainmail.wire.directory.Roster;
 /**
  * What all the shards of a node share.
  *
- * @param readers runs whatever reads the disk for a device, and refuses work when it is far behind
  * @param onFatal stops the node
  */
-record Services(
+public record Services(
     Cluster cluster,
+    Scheduler scheduler,
     Signer signer,
     Roster directory,
     Tuning tuning,
     DataDisk disk,
     Budgets budgets,
     Contention.Policy policy,
-    Whereabouts whereabouts,
-    Executor readers,
     MeterRegistry meters,
     Consumer<Throwable> onFatal) {}

@@ -36,6 +36,8 @@ final class Shard implements ShardMachine {
   private final Path folder;
   private final Replica replica;
   private final Services services;
+  private final Scheduler scheduler;
+  private final Whereabouts whereabouts;
   private final Consumer<Shard> onClose;
   private final Feed feed;
   private final Backlog backlog = new Backlog();
@@ -48,16 +50,24 @@ final class Shard implements ShardMachine {
   private volatile ChainStore store;
   private volatile @Nullable Leadership leadership;
 
-  Shard(int number, Path folder, Replica replica, Services services, Consumer<Shard> onClose)
+  Shard(
+      int number,
+      Path folder,
+      Replica replica,
+      Services services,
+      Whereabouts whereabouts,
+      Consumer<Shard> onClose)
       throws IOException {
     this.number = number;
     this.folder = folder;
     this.replica = replica;
     this.services = services;
+    this.whereabouts = whereabouts;
+    scheduler = services.scheduler();
     this.onClose = onClose;
-    feed = new Feed(number, services);
-    upkeep = new Upkeep(number, System::nanoTime);
-    rewriter = new Rewriter(number, services.disk()::spareBytes, System::nanoTime);
+    feed = new Feed(number, services, whereabouts);
+    upkeep = new Upkeep(number, scheduler::nanoTime);
+    rewriter = new Rewriter(number, services.disk()::spareBytes, scheduler::nanoTime);
     onDiskSpace(services.cluster().self(), services.disk().measure());
     entries = services.meters().counter("chainmail.entries.saved");
     refusals = new SpaceRefusals(number, services.meters());
@@ -82,7 +92,7 @@ final class Shard implements ShardMachine {
     }
     Consumer<ChainStore> replay = feed.follow(gateway, request);
     // Not behind the readers' queue: every send through this gateway waits for it.
-    Thread.startVirtualThread(() -> withStore(replay));
+    scheduler.spawn(() -> withStore(replay));
     return true;
   }
 
@@ -126,11 +136,11 @@ final class Shard implements ShardMachine {
   }
 
   void onDiskSpace(String node, DiskSpace disk) {
-    spare.onReport(node, disk, System.nanoTime());
+    spare.onReport(node, disk, scheduler.nanoTime());
   }
 
   private Optional<Failure> refusalOf(Account account) {
-    Optional<Failure> refusal = services.budgets().refusal(account, spare, System.nanoTime());
+    Optional<Failure> refusal = services.budgets().refusal(account, spare, scheduler.nanoTime());
     refusal.ifPresent(refusals::record);
     return refusal;
   }
@@ -141,7 +151,7 @@ final class Shard implements ShardMachine {
       return;
     }
     try {
-      sweep.step(current, System.currentTimeMillis()).forEach(leading.sequencer()::discard);
+      sweep.step(current, scheduler.wallMillis()).forEach(leading.sequencer()::discard);
     } catch (Refusal _) {
       // The shard is overloaded, and the next pass finds the same drafts.
     }
@@ -162,8 +172,8 @@ final class Shard implements ShardMachine {
 
   @Override
   public void apply(long position, ByteBuffer command) throws IOException {
-    backlog.add(position, Command.parseFrom(command), System.nanoTime());
-    if (leadership != null || backlog.isDue(System.nanoTime())) {
+    backlog.add(position, Command.parseFrom(command), scheduler.nanoTime());
+    if (leadership != null || backlog.isDue(scheduler.nanoTime())) {
       onDisk(this::applyBacklog);
     }
   }
@@ -175,7 +185,7 @@ final class Shard implements ShardMachine {
   private void applyNow(long position, List<Command> commands) {
     Transaction.Outcome outcome =
         Transaction.apply(store, position, commands, services.directory()::isRevoked);
-    long now = System.nanoTime();
+    long now = scheduler.nanoTime();
     outcome.written().forEach((account, bytes) -> services.budgets().charge(account, bytes, now));
     feed.publish(position, outcome.landed());
     Leadership current = leadership;
@@ -222,10 +232,25 @@ final class Shard implements ShardMachine {
     }
     Sequencer sequencer =
         new Sequencer(
-            number, term, store, replica, services.policy(), this::refusalOf, this::onFailure);
-    sequencer.start();
+            number,
+            term,
+            store,
+            replica,
+            scheduler,
+            services.policy(),
+            this::refusalOf,
+            this::onFailure);
+
     leadership =
-        new Leadership(number, store, sequencer, feed, services, this::refusalOf, this::onFailure);
+        new Leadership(
+            number,
+            store,
+            sequencer,
+            feed,
+            services,
+            whereabouts,
+            this::refusalOf,
+            this::onFailure);
   }
 
   @Override

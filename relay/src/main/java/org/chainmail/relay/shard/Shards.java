@@ -1,23 +1,15 @@
 package org.chainmail.relay.shard;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.Replica;
 import org.chainmail.consensus.ShardMachine;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Signer;
-import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.Forwarded;
@@ -25,73 +17,46 @@ import org.chainmail.relay.peer.NotLeading;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.peer.Probe;
-import org.chainmail.relay.space.Budgets;
-import org.chainmail.relay.space.DataDisk;
-import org.chainmail.relay.store.Tuning;
-import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.relay.DeviceFrame;
 
 /** The replicas on this node, and what gateways ask of them. Thread-safe. */
 public final class Shards implements ShardMachine.Factory, AutoCloseable {
-  private static final int READERS = 4;
-  private static final int QUEUED_READS = 16_384;
-  private static final long TIDY_EVERY_SECONDS = 5;
+  private static final Duration TIDY_EVERY = Duration.ofSeconds(5);
 
   private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
   private final Whereabouts whereabouts = new Whereabouts();
-  private final ExecutorService readers =
-      new ThreadPoolExecutor(
-          READERS,
-          READERS,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(QUEUED_READS),
-          Thread.ofPlatform().daemon().name("reader-", 0).factory());
-
-  /** A thread for each job, so that none waits for another: a rewrite can take hours. */
-  private final ScheduledExecutorService upkeep =
-      Executors.newScheduledThreadPool(
-          3, Thread.ofPlatform().daemon().name("upkeep-", 0).factory());
-
   private final Services services;
+  private final List<Scheduler.Worker> upkeep;
 
-  public Shards(
-      Cluster cluster,
-      Signer signer,
-      Roster directory,
-      Tuning tuning,
-      DataDisk disk,
-      Budgets budgets,
-      Contention.Policy policy,
-      MeterRegistry meters,
-      Consumer<Throwable> onFatal) {
-    services =
-        new Services(
-            cluster,
-            signer,
-            directory,
-            tuning,
-            disk,
-            budgets,
-            policy,
-            whereabouts,
-            readers,
-            meters,
-            onFatal);
-    repeat(Shard::tidy, TIDY_EVERY_SECONDS);
-    repeat(Shard::rewriteFiles, TIDY_EVERY_SECONDS);
-    repeat(Shard::reportDiskSpace, 1);
+  public Shards(Services services) {
+    this.services = services;
+    // A worker for each job, so that none waits for another: a rewrite can take hours.
+    upkeep =
+        List.of(
+            repeat("upkeep", Shard::tidy, TIDY_EVERY),
+            repeat("rewriter", Shard::rewriteFiles, TIDY_EVERY),
+            repeat("disk-space", Shard::reportDiskSpace, Duration.ofSeconds(1)));
   }
 
-  private void repeat(Consumer<Shard> job, long everySeconds) {
-    var _ =
-        upkeep.scheduleWithFixedDelay(
-            () -> shards.values().forEach(job), everySeconds, everySeconds, TimeUnit.SECONDS);
+  private Scheduler.Worker repeat(String name, Consumer<Shard> job, Duration every) {
+    Scheduler.Worker worker = services.scheduler().newWorker(name);
+    repeat(worker, job, every);
+    return worker;
+  }
+
+  private void repeat(Scheduler.Worker worker, Consumer<Shard> job, Duration every) {
+    worker.schedule(
+        () -> {
+          shards.values().forEach(job);
+          repeat(worker, job, every);
+        },
+        every.toNanos());
   }
 
   @Override
   public ShardMachine open(int number, Path folder, Replica replica) throws IOException {
-    Shard shard = new Shard(number, folder, replica, services, s -> shards.remove(number, s));
+    Shard shard =
+        new Shard(number, folder, replica, services, whereabouts, s -> shards.remove(number, s));
     shards.put(number, shard);
     return shard;
   }
@@ -145,7 +110,6 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
 
   @Override
   public void close() {
-    upkeep.shutdownNow();
-    readers.shutdownNow();
+    upkeep.forEach(Scheduler.Worker::close);
   }
 }

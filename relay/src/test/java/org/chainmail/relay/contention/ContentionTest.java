@@ -8,23 +8,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.protocol.Limits;
-import org.chainmail.relay.contention.Contention.Policy;
 import org.chainmail.relay.contention.SimulatedWard.Habits;
 import org.chainmail.relay.contention.SimulatedWard.Member;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. */
 class ContentionTest {
   private static final Map<Double, List<Member>> UNDISTURBED = new HashMap<>();
 
-  @ParameterizedTest
-  @EnumSource
-  void everyRacerIsSavedExactlyOnce(Policy policy) {
-    var ward = new SimulatedWard(policy, 1);
+  @Test
+  void everyRacerIsSavedExactlyOnce() {
+    var ward = new SimulatedWard(1);
     List<Member> racers = ward.members.subList(0, 100);
     racers.forEach(Member::send);
     ward.runFor(30);
@@ -35,7 +32,7 @@ class ContentionTest {
   @ParameterizedTest
   @ValueSource(doubles = {2, 20, 150})
   void aRaceTakesTwoRoundTripsAndTwoSignatures(double roundTripMs) {
-    var ward = new SimulatedWard(Policy.OFFERS, 2);
+    var ward = new SimulatedWard(2);
     List<Member> racers = ward.members.subList(0, 300);
     racers.forEach(racer -> racer.habits = new Habits(roundTripMs, 0, true));
     racers.forEach(Member::send);
@@ -47,7 +44,7 @@ class ContentionTest {
 
   @Test
   void aLoneSendIsSignedOnce() {
-    var ward = new SimulatedWard(Policy.OFFERS, 3);
+    var ward = new SimulatedWard(3);
     ward.members.get(7).send();
     ward.runFor(0.035);
     assertThat(ward.members.get(7).waitsMs).hasSize(1);
@@ -57,7 +54,7 @@ class ContentionTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void stalledAndVanishedRacersDoNotHoldUpTheRest(long seed) {
-    var ward = new SimulatedWard(Policy.OFFERS, seed);
+    var ward = new SimulatedWard(seed);
     List<Member> racers = ward.members.subList(0, 300);
     for (int i = 0; i < racers.size(); i++) {
       racers.get(i).habits = new Habits(20, 0.01, i % 50 != 0);
@@ -69,7 +66,7 @@ class ContentionTest {
 
   @Test
   void aPlanAsksForTicksUntilItHasLetGoOfAVanishedSlowDevicesRun() {
-    var ward = new SimulatedWard(Policy.OFFERS, 4);
+    var ward = new SimulatedWard(4);
     ward.chatter(ward.members.subList(1, 400), 500, 1);
     ward.runFor(0.1);
     Member distant = ward.members.getFirst();
@@ -86,7 +83,7 @@ class ContentionTest {
 
   @Test
   void aDistantDeviceGetsIntoAChannelThatNeverGoesQuiet() {
-    var ward = new SimulatedWard(Policy.OFFERS, 4);
+    var ward = new SimulatedWard(4);
     ward.chatter(ward.members.subList(1, 400), 500, 6);
     ward.runFor(1);
     Member distant = ward.members.getFirst();
@@ -99,7 +96,7 @@ class ContentionTest {
   @ParameterizedTest
   @CsvSource({"400, true", "690, true", "1100, true", "60, true", "400, false"})
   void insistentMembersDoNotKeepADistantDeviceOut(double roundTripMs, boolean signs) {
-    var ward = new SimulatedWard(Policy.OFFERS, 7);
+    var ward = new SimulatedWard(7);
     ward.chatter(ward.members.subList(6, 400), 60, 10);
     ward.members.subList(1, 6).forEach(m -> m.insist(new Habits(roundTripMs, 0, signs)));
     ward.runFor(5);
@@ -112,7 +109,7 @@ class ContentionTest {
 
   @Test
   void distantDevicesShareOneTurn() {
-    var ward = new SimulatedWard(Policy.OFFERS, 8);
+    var ward = new SimulatedWard(8);
     ward.chatter(ward.members.subList(10, 400), 300, 6);
     ward.runFor(1);
     List<Member> distant = ward.members.subList(0, 10);
@@ -128,7 +125,7 @@ class ContentionTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void slowMembersWhoRaceFirstDoNotSetEverybodysPatience(boolean signs) {
-    var ward = new SimulatedWard(Policy.OFFERS, 9);
+    var ward = new SimulatedWard(9);
     ward.members.subList(0, 5).forEach(m -> m.insist(new Habits(1100, 0, signs)));
     ward.runFor(3);
     List<Member> honest = ward.members.subList(5, 400);
@@ -139,7 +136,7 @@ class ContentionTest {
 
   @Test
   void aStalledLeaderCutsNobodyWhoseAnswerIsWaitingForIt() {
-    var ward = new SimulatedWard(Policy.OFFERS, 10);
+    var ward = new SimulatedWard(10);
     List<Member> racers = ward.members.subList(0, 50);
     racers.forEach(Member::send);
     ward.runFor(0.02);
@@ -189,7 +186,7 @@ class ContentionTest {
   @ParameterizedTest
   @CsvSource({"65, 1000", "400, 3000"})
   void noLinkClassStarvesInABusyWard(double roundTripMs, double limitMs) {
-    var ward = new SimulatedWard(Policy.OFFERS, 14);
+    var ward = new SimulatedWard(14);
     List<Member> slow = ward.members.subList(0, 8);
     slow.forEach(member -> member.habits = new Habits(roundTripMs, 0, true));
     ward.chatter(ward.members, 100, 30);
@@ -203,7 +200,7 @@ class ContentionTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void noLinkClassStarvesWhileMembersAreReplacedThreeTimesASecond(long seed) {
-    var ward = new SimulatedWard(Policy.OFFERS, seed);
+    var ward = new SimulatedWard(seed);
     List<Member> senders = ward.members.subList(0, 340);
     List<Member> admins = ward.members.subList(340, 399);
     for (int i = 0; i < ward.members.size(); i++) {
@@ -226,7 +223,7 @@ class ContentionTest {
 
   /** The honest members, after a minute beside some others. */
   private static List<Member> beside(double perSecond, int hostile, Habits habits) {
-    var ward = new SimulatedWard(Policy.OFFERS, 5);
+    var ward = new SimulatedWard(5);
     List<Member> honest = ward.members.subList(Math.max(5, hostile), 400);
     ward.chatter(honest, perSecond, 60);
     ward.runFor(2);
@@ -242,7 +239,7 @@ class ContentionTest {
   @CsvSource({"800, true, 100", "300, true, 600", "20, false, 100"})
   void aMemberWhoSendsOnlyHugeRunsCannotKeepTheWardWaiting(
       double roundTripMs, boolean signs, double limitMs) {
-    var ward = new SimulatedWard(Policy.OFFERS, 12);
+    var ward = new SimulatedWard(12);
     List<Member> honest = ward.members.subList(1, 400);
     ward.chatter(honest, 20, 300);
     Member hostile = ward.members.getFirst();
@@ -256,7 +253,7 @@ class ContentionTest {
 
   @Test
   void anOccasionalHugeRunOnASlowLinkIsWaitedFor() {
-    var ward = new SimulatedWard(Policy.OFFERS, 13);
+    var ward = new SimulatedWard(13);
     ward.chatter(ward.members.subList(1, 400), 100, 10);
     Member admin = ward.members.getFirst();
     admin.padding = ByteString.copyFrom(new byte[Limits.BODY_BYTES]);
@@ -270,7 +267,7 @@ class ContentionTest {
 
   @Test
   void aRacerWhoRelinksWithoutItsBodyIsTurnedAwayAndSpoilsNobodyBehindIt() {
-    var ward = new SimulatedWard(Policy.OFFERS, 11);
+    var ward = new SimulatedWard(11);
     List<Member> racers = ward.members.subList(1, 20);
     racers.forEach(Member::send);
     ward.runFor(0.005);
@@ -287,7 +284,7 @@ class ContentionTest {
 
   @Test
   void aRemovalInMidRaceTurnsAwayThoseBehindItAndStallsNobody() {
-    var ward = new SimulatedWard(Policy.OFFERS, 6);
+    var ward = new SimulatedWard(6);
     List<Member> racers = ward.members.subList(1, 200);
     racers.forEach(Member::send);
     ward.remove(ward.members.getFirst(), racers.getFirst());

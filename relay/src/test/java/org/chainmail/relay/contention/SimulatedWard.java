@@ -26,7 +26,7 @@ import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.RelayFrame;
 
-/** One conversation under a real policy and the real rules, in simulated time. */
+/** One conversation under the real plan and the real rules, in simulated time. */
 final class SimulatedWard implements Tail {
   private static final long MS = 1_000_000;
   private static final long TICK = 3 * MS;
@@ -179,8 +179,8 @@ final class SimulatedWard implements Tail {
   private long stalledUntil;
   private long scheduled;
 
-  SimulatedWard(Contention.Policy policy, long seed) {
-    contention = policy.create();
+  SimulatedWard(long seed) {
+    contention = Contention.Policy.OFFERS.create();
     random = new Random(seed);
     Entry founding = STAFF.founding(members.stream().map(member -> member.name).toList());
     state = ChainState.empty(founding.header().conversation());

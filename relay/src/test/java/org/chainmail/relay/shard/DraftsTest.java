@@ -73,8 +73,15 @@ class DraftsTest implements Replica {
     id = founding.header().conversation();
     apply(op().setAppend(staff.run(Head.NONE, founding)).build());
     sequencer =
-        new Sequencer(0, 1, store, this, Contention.Policy.OFFERS, _ -> Optional.empty(), _ -> {});
-    sequencer.start();
+        new Sequencer(
+            0,
+            1,
+            store,
+            this,
+            new ThreadScheduler(),
+            Contention.Policy.OFFERS,
+            _ -> Optional.empty(),
+            _ -> {});
   }
 
   @AfterEach

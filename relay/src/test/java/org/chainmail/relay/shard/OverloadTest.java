@@ -51,6 +51,7 @@ class OverloadTest {
   private final Staff staff = new Staff();
   private final SlowLink link = new SlowLink();
   private final CompletableFuture<Void> barrier = new CompletableFuture<>();
+  private final ThreadScheduler scheduler = new ThreadScheduler();
   private Shards shards;
   private ShardMachine leader;
   private ChainState state;
@@ -59,15 +60,17 @@ class OverloadTest {
   void lead(@TempDir Path folder) throws IOException {
     shards =
         new Shards(
-            link,
-            staff.node("n1"),
-            new Roster(),
-            new Tuning(64 << 20),
-            new DataDisk(() -> Long.MAX_VALUE, 0),
-            new Budgets(Long.MAX_VALUE),
-            Contention.Policy.OFFERS,
-            new SimpleMeterRegistry(),
-            Throwable::printStackTrace);
+            new Services(
+                link,
+                scheduler,
+                staff.node("n1"),
+                new Roster(),
+                new Tuning(64 << 20),
+                new DataDisk(() -> Long.MAX_VALUE, 0),
+                new Budgets(Long.MAX_VALUE),
+                Contention.Policy.OFFERS,
+                new SimpleMeterRegistry(),
+                Throwable::printStackTrace));
     leader = shards.open(0, folder, new HeldReplica(barrier));
     Entry founding = staff.founding(List.of("alice", "bob"));
     state = ChainState.empty(founding.header().conversation());
@@ -80,6 +83,7 @@ class OverloadTest {
   void close() {
     leader.close();
     shards.close();
+    scheduler.close();
   }
 
   @Test

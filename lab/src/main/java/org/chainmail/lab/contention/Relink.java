@@ -1,14 +1,16 @@
-package org.chainmail.relay.contention;
+package org.chainmail.lab.contention;
 
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.chainmail.protocol.Hash;
+import org.chainmail.relay.contention.Contention;
+import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.contention.Tail;
 
 /** The plain rule: a loser is told the newest head, at once or after a random, doubling wait. */
 final class Relink implements Contention {
-  static final int DOUBLINGS = 7;
   private static final long FIRST_WAIT_NANOS = 20_000_000;
 
   private record Waiting(Run run, long dueNanos) {}

@@ -1,0 +1,155 @@
+package org.chainmail.relay.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.chainmail.consensus.Replica;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Head;
+import org.chainmail.relay.Staff;
+import org.chainmail.relay.command.Command;
+import org.chainmail.relay.contention.Contention;
+import org.chainmail.relay.store.ChainStore;
+import org.chainmail.relay.store.Transaction;
+import org.chainmail.relay.store.Tuning;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.RelayFrame;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A real sequencer, plan and state machine on one thread, under a log that is slow and fails. */
+class SequencerTest {
+  private static final Tuning TUNING = new Tuning(64 << 20);
+  private static final long MILLISECOND = 1_000_000;
+  private static final List<String> RACERS =
+      IntStream.range(0, 40).mapToObj(i -> "nurse" + i).toList();
+  private static final Staff STAFF = new Staff();
+  private static final Entry FOUNDING = STAFF.founding(RACERS);
+  private static final ConversationId WARD = FOUNDING.header().conversation();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void everyRacerLandsOnceAndASeedGivesOneHistory(long seed, @TempDir Path folder)
+      throws IOException {
+    ChainState end = new Race(seed, folder.resolve("first")).run();
+
+    assertThat(end.head().index()).isEqualTo(RACERS.size());
+    assertThat(end.seqs()).hasSize(RACERS.size());
+    assertThat(new Race(seed, folder.resolve("again")).run().head()).isEqualTo(end.head());
+  }
+
+  private static final class Race implements Replica {
+    private final SimulatedScheduler scheduler;
+    private final ChainStore store;
+    private final Sequencer sequencer;
+    private long logFreeAtNanos;
+
+    Race(long seed, Path folder) throws IOException {
+      scheduler = new SimulatedScheduler(seed);
+      store = new ChainStore(0, folder, TUNING);
+      sequencer =
+          new Sequencer(
+              0,
+              1,
+              store,
+              this,
+              scheduler,
+              Contention.Policy.OFFERS,
+              _ -> Optional.empty(),
+              Assertions::fail);
+    }
+
+    ChainState run() {
+      try (store) {
+        sequencer.append(STAFF.run(Head.NONE, FOUNDING).build(), _ -> {}, _ -> {});
+        scheduler.runFor(Duration.ofSeconds(1));
+        RACERS.forEach(racer -> insist(STAFF.message(racer, state(), "give dose")));
+        scheduler.runFor(Duration.ofSeconds(20));
+        return state();
+      }
+    }
+
+    private void insist(Entry entry) {
+      if (state().lastSeq(entry.header().device()) < entry.header().seq()) {
+        sign(entry, state().head());
+        scheduler.after(1000 * MILLISECOND, () -> insist(entry));
+      }
+    }
+
+    private void sign(Entry entry, Head previous) {
+      Consumer<RelayFrame> hear =
+          answer -> {
+            if (answer.hasOffer()) {
+              sign(
+                  entry,
+                  Protos.headBefore(answer.getOffer().getIndex(), answer.getOffer().getPrevious()));
+            }
+          };
+      scheduler.after(
+          scheduler.random().nextLong(10 * MILLISECOND, 30 * MILLISECOND),
+          () -> sequencer.append(STAFF.run(previous, entry).build(), hear, _ -> {}));
+    }
+
+    private ChainState state() {
+      return store.chain(WARD).state();
+    }
+
+    /** Loses one proposal in five, so that those behind it rest on a wrong guess. */
+    @Override
+    public CompletableFuture<Void> propose(long term, byte[] command) {
+      CompletableFuture<Void> applied = new CompletableFuture<>();
+      boolean lost = store.appliedPosition() > 0 && scheduler.random().nextInt(5) == 0;
+      long now = scheduler.nanoTime();
+      logFreeAtNanos =
+          Math.max(logFreeAtNanos, now + scheduler.random().nextLong(20 * MILLISECOND));
+      scheduler.after(
+          logFreeAtNanos - now,
+          () -> {
+            if (lost) {
+              applied.completeExceptionally(new IOException("the log is busy"));
+            } else {
+              apply(command);
+              applied.complete(null);
+            }
+          });
+      return applied;
+    }
+
+    private void apply(byte[] command) {
+      try {
+        List<Command> commands = List.of(Command.parseFrom(command));
+        sequencer.forget(
+            Transaction.apply(store, store.appliedPosition() + 1, commands, _ -> false).missed());
+      } catch (InvalidProtocolBufferException e) {
+        throw new AssertionError(e);
+      }
+    }
+
+    @Override
+    public CompletableFuture<Void> readBarrier() {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public boolean mayHaveLostData() {
+      return false;
+    }
+
+    @Override
+    public void reportDamage(Throwable cause) {
+      throw new AssertionError(cause);
+    }
+  }
+}

@@ -82,8 +82,11 @@ interface Standing {
   state: "confirmed" | "unconfirmed" | "behind" | "withheld" | "broken" | "forked";
   /** Confirmed through, first missing, first bad, or the last that both sides of a fork may share. */
   index: number;
+  /** When the colleagues signed. Zero if not known. */
   at: number;
   colleagues: Person[];
+  /** The date of the list of revoked devices if that is old, or else zero. */
+  revocationsAt: number;
 }
 
 interface Outgoing {
@@ -235,9 +238,11 @@ interface Code {
 }
 
 interface Comparison {
-  verdict: "agreed" | "forked" | "unresolved";
-  index: number;
-
+  tone: "good" | "calm" | "alarm";
+  headline: string;
+  advice: string;
+  /** Whether both sides know the outcome, so that no more codes need pass. */
+  finished: boolean;
   /** The code that brings the colleague to the same verdict. */
   reply: Code;
 }

@@ -1,11 +1,11 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
-import { html, live, nothing, svg } from "../lit.js";
+import { html, live, nothing, ref, svg } from "../lit.js";
 import { icon, inputOf, submitting } from "../views/parts.js";
 import { names } from "../words.js";
-import { showDialog, work } from "./dialog.js";
+import { bringIntoSight, closeDialog, showDialog, work } from "./dialog.js";
 
 /** At most. A whole number of pixels for each square makes the symbol easier to read. */
-const QR_PX = 400;
+const QR_PX = 410;
 
 /** Two colleagues check their histories against each other, with no server between them. @param {OpenConversation} open */
 export function compare(open) {
@@ -28,35 +28,42 @@ export function compare(open) {
     if (photo) void check(() => open.api.comparePhoto(photo));
     inputOf(event).value = "";
   };
+  const exchange = () => html`
+    <h3>1. Give them your code</h3>
+    ${code ? ownCode(code) : nothing}
+    <h3>2. Enter theirs</h3>
+    <form @submit=${submitting(() => check(() => open.api.compare(pasted)))}>
+      <input
+        class="code"
+        required
+        aria-label="Your colleague's code"
+        placeholder="Paste their code"
+        autocomplete="off"
+        .value=${live(pasted)}
+        @input=${(/** @type {Event} */ event) => (pasted = inputOf(event).value)}
+      />
+      <div class="buttons end">
+        <label class="button"
+          >Use a photo of it<input
+            class="unseen"
+            type="file"
+            accept="image/png,image/jpeg"
+            capture="environment"
+            @change=${scan}
+        /></label>
+        <button class="button primary">Compare</button>
+      </div>
+    </form>
+  `;
+  const done = () =>
+    html`<div class="buttons end">
+      <button class="button primary" @click=${closeDialog}>Done</button>
+    </div>`;
   showDialog({
     title: "Compare with a colleague",
     view: () => html`
       ${outcome ? verdict(outcome) : soFar(open.detail?.standing)}
-      <h3>1. Give them your code</h3>
-      ${code ? ownCode(code) : nothing}
-      <h3>2. Enter theirs</h3>
-      <form @submit=${submitting(() => check(() => open.api.compare(pasted)))}>
-        <input
-          class="code"
-          required
-          aria-label="Your colleague's code"
-          placeholder="Paste their code"
-          autocomplete="off"
-          .value=${live(pasted)}
-          @input=${(/** @type {Event} */ event) => (pasted = inputOf(event).value)}
-        />
-        <div class="buttons end">
-          <label class="button"
-            >Use a photo of it<input
-              class="unseen"
-              type="file"
-              accept="image/png,image/jpeg"
-              capture="environment"
-              @change=${scan}
-          /></label>
-          <button class="button primary">Compare</button>
-        </div>
-      </form>
+      ${outcome?.finished ? done() : exchange()}
     `,
   });
   void work(async () => (code = await open.api.code()));
@@ -75,20 +82,10 @@ function soFar(standing) {
 }
 
 /** @param {Comparison} comparison */
-function verdict({ verdict, index }) {
-  const { tone, words } = {
-    agreed: { tone: "good", words: `You both have the same messages, up to #${index}.` },
-    forked: { tone: "alarm", words: "Stop. The two of you were shown different messages." },
-    unresolved: { tone: "calm", words: "Not settled yet." },
-  }[verdict];
-  const next =
-    verdict === "unresolved"
-      ? "Give them your new code, then enter the one that they get."
-      : "Give them your new code, so that their device knows too.";
-  return html`<p class="panel ${tone}" role="status">
-    ${icon(tone === "good" ? "shieldCheck" : "shield")}<span><b>${words}</b> ${next}</span>
+const verdict = ({ tone, headline, advice }) =>
+  html`<p class="panel ${tone}" role="status" ${ref(bringIntoSight)}>
+    ${icon(tone === "good" ? "shieldCheck" : "shield")}<span><b>${headline}</b> ${advice}</span>
   </p>`;
-}
 
 /** @param {Code} code */
 function ownCode({ text, qr }) {

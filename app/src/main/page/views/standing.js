@@ -6,20 +6,18 @@ import { compare } from "../dialogs/compare.js";
 import { download } from "../download.js";
 import { html, nothing } from "../lit.js";
 import { go, goWhenListed } from "../navigation.js";
-import { attempt, now } from "../state.js";
-import { counted, names, sameDay, timeOrDate } from "../words.js";
+import { attempt } from "../state.js";
+import { counted, moment, names } from "../words.js";
 import { icon } from "./parts.js";
 
 /** @param {Standing} standing @returns {{ symbol: IconName, words: string }} */
 function headline({ state, index, at, colleagues }) {
   switch (state) {
-    case "confirmed": {
-      const when = `${sameDay(at, now()) ? "at" : "on"} ${timeOrDate(at)}`;
+    case "confirmed":
       return {
         symbol: "shieldCheck",
-        words: `Checked ${when} with ${names(colleagues)}`,
+        words: `Checked${at > 0 ? ` as of ${moment(at)}` : ""} with ${names(colleagues)}`,
       };
-    }
     case "unconfirmed":
       return { symbol: "shield", words: "Not checked with colleagues lately" };
     case "behind":
@@ -55,7 +53,7 @@ export function standingPanel(open, { standing, waitingFor }) {
     ${open.summary.unchecked > 0 ? unchecked(open.summary.unchecked) : nothing}
     ${waitingFor.includes("KEY") ? keys() : nothing}
     ${waitingFor.includes("CONFIRMATION") ? unconfirmedJoin(open) : nothing}
-    ${waitingFor.includes("REVOCATION_LIST") ? staleRevocations() : nothing}
+    ${waitingFor.includes("REVOCATION_LIST") ? staleRevocations() : standing.revocationsAt > 0 ? oldRevocations(standing.revocationsAt) : nothing}
   `;
 }
 
@@ -165,6 +163,17 @@ const unconfirmedJoin = (open) => html`
       </p>
     </div>
   </div>
+`;
+
+/** @param {number} at */
+const oldRevocations = (at) => html`
+  <p class="panel calm" role="status">
+    ${icon("clock")}
+    <span
+      >The list of lost and stolen devices is from ${moment(at)}. One that was revoked since then
+      may still read what you send.</span
+    >
+  </p>
 `;
 
 const staleRevocations = () => html`

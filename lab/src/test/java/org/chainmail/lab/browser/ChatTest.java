@@ -39,7 +39,7 @@ class ChatTest extends BrowserTest {
     assertThat(alice.texts()).hasText(new String[] {"Can you review bed 4?", "On my way"});
     assertThat(alice.message("review bed 4")).containsText(Pattern.compile("Read by .Dr Bob"));
     assertThat(alice.find(".standing"))
-        .containsText(Pattern.compile("Checked at \\d\\d:\\d\\d with .Dr Bob Lindqvist"));
+        .containsText(Pattern.compile("Checked as of \\d\\d:\\d\\d with .Dr Bob Lindqvist"));
     alice.screenshot("chat");
   }
 

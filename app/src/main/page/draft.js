@@ -7,7 +7,7 @@ import { redraw, state } from "./state.js";
 const FILE_BYTES = 25 * 1024 * 1024;
 const TYPING_PAUSE_MS = 250;
 
-/** @typedef {{ kind: CitationKind, index: number, sender: Person, text: string, current?: Excerpt }} Cited */
+/** @typedef {{ kind: CitationKind, index: number, sender: Person, text: string, current?: Excerpt, disowned: boolean }} Cited */
 /** @typedef {{ text: string, urgent: boolean, strict: boolean, cites?: Cited, files: File[] }} Writing */
 
 /** @returns {Writing} */
@@ -17,11 +17,12 @@ const blank = () => ({ text: "", urgent: false, strict: false, files: [] });
 export const isBlank = ({ text, files }) => !text.trim() && files.length === 0;
 
 /** @param {Row} row @returns {Omit<Cited, "kind">} */
-export const citationOf = ({ index, sender, text, file, current }) => ({
+export const citationOf = ({ index, sender, text, file, current, disowned }) => ({
   index,
   sender,
   text: text || (file?.name ?? ""),
   current,
+  disowned,
 });
 
 /** One conversation's composer. A correction is written apart, so neither text can stray into the other. */

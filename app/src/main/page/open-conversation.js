@@ -83,8 +83,8 @@ export class OpenConversation {
 
   /** The stretch from the first unread message to the top of the screen, if it begins above that. */
   get unreadAbove() {
-    const { firstVisible, firstIsCut } = this.viewport;
-    const cutOff = firstIsCut && !this.sight.hasBegun(firstVisible);
+    const { firstVisible, hiddenOfFirst } = this.viewport;
+    const cutOff = !this.sight.hasTopOf(firstVisible, hiddenOfFirst);
     const last = cutOff ? firstVisible : firstVisible - 1;
     for (const { from, through } of this.summary.unreadSpans) {
       for (let index = from; index <= Math.min(through, last); index++)

@@ -37,9 +37,9 @@ export class Sight {
     return this.#seen.has(index);
   }
 
-  /** Whether the user has seen how this row begins. @param {number} index */
-  hasBegun(index) {
-    return this.has(index) || (this.#parts.get(index)?.down ?? 0) > 0;
+  /** Whether the user has seen a row from its top down to there. @param {number} index @param {number} px */
+  hasTopOf(index, px) {
+    return this.has(index) || (this.#parts.get(index)?.down ?? 0) + SLACK_PX >= px;
   }
 
   /** Call whenever the screen may have changed. What is still there a moment later was seen. */

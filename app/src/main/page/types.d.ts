@@ -12,6 +12,8 @@ interface Person {
 interface Member {
   person: Person;
   admin: boolean;
+  /** Only a revoked device let them in, so they get no key until an admin adds them again. */
+  unconfirmed: boolean;
 }
 
 /** Enough of a message to recognise it by. */
@@ -22,6 +24,7 @@ interface Excerpt {
   at: number;
   /** Its one current version, if it has been corrected. */
   current?: Excerpt;
+  disowned: boolean;
 }
 
 /** Indexes of entries, both ends included. */
@@ -108,7 +111,7 @@ interface Detail {
   outgoing: Outgoing[];
   /** What someone about to write should know. */
   cautions: string[];
-  waitingFor: ("RELAY" | "KEY" | "CONFIRMATION" | "REVOCATION_LIST" | "SUCCESSOR")[];
+  waitingFor: ("RELAY" | "KEY" | "CONFIRMATION" | "ROSTER" | "REVOCATION_LIST" | "SUCCESSOR")[];
   /** Changes when rows that were already sent may read differently. */
   revision: number;
 }
@@ -144,6 +147,8 @@ interface Row {
   current?: Excerpt;
   acknowledgements: Excerpt[];
   outstanding: Person[];
+  /** It came from a revoked device after its cut-off, or from someone whom only such a device let in. */
+  disowned: boolean;
   /** Whether I have yet to acknowledge it. */
   owed: boolean;
   /** If its sender's clock disagrees with its arrival, which is then what `at` gives. */

@@ -56,11 +56,11 @@ export class Viewport {
     return indexOf(this.#firstVisibleRow());
   }
 
-  /** Whether the first visible row begins above the screen. */
-  get firstIsCut() {
+  /** How many pixels of the first visible row are above the screen. */
+  get hiddenOfFirst() {
     const row = this.#firstVisibleRow();
     const top = this.#scroller?.getBoundingClientRect().top ?? 0;
-    return row !== undefined && wordsOf(row).top < top - 1;
+    return row ? top - wordsOf(row).top : 0;
   }
 
   /** What is in sight of each row, by its index. Whatever floats over the timeline hides its height of it. */

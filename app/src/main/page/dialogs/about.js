@@ -65,16 +65,23 @@ export function about(open) {
 }
 
 /** @param {OpenConversation} open @param {Member} member @param {boolean} manages */
-function memberTools(open, { person, admin }, manages) {
+function memberTools(open, { person, admin, unconfirmed }, manages) {
   const editable = manages && !isMe(person);
   return html`
+    ${unconfirmed ? html`<span class="tag">Unconfirmed</span>` : nothing}
     ${admin ? html`<span class="tag">Admin</span>` : nothing}
     ${
       editable
         ? html`<span class="member-tools">
-            <button class="link" @click=${() => setAdmin(open, person, !admin)}>
-              ${admin ? "Dismiss as admin" : "Make admin"}
-            </button>
+            ${
+              unconfirmed
+                ? html`<button class="link" @click=${() => confirmMember(open, person)}>
+                    Confirm
+                  </button>`
+                : html`<button class="link" @click=${() => setAdmin(open, person, !admin)}>
+                    ${admin ? "Dismiss as admin" : "Make admin"}
+                  </button>`
+            }
             <button
               class="link"
               aria-label="Remove ${person.name}"
@@ -103,6 +110,24 @@ function addPeople(open) {
         </div>
       </form>
     `,
+  });
+}
+
+/** @param {OpenConversation} open @param {Person} person */
+function confirmMember(open, person) {
+  askToConfirm({
+    title: `Does ${nameOf(person)} belong here?`,
+    view: () => html`
+      <ul class="people">
+        ${personLine(person)}
+      </ul>
+      <p>
+        A device that has since been revoked added them. If you confirm them, they will be able to
+        read this conversation.
+      </p>
+    `,
+    verb: "Confirm",
+    action: () => open.api.add([person.user], false),
   });
 }
 

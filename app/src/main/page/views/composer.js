@@ -1,7 +1,7 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 /** @import { Cited, Draft } from "../draft.js" */
 /** @import { IconName } from "./parts.js" */
-import { isBlank } from "../draft.js";
+import { citationOf, isBlank } from "../draft.js";
 import { focusComposer, isForInputMethod, onTouchScreen } from "../keyboard.js";
 import { html, live, nothing, ref, repeat } from "../lit.js";
 import { nameOf } from "../words.js";
@@ -65,13 +65,22 @@ export function composer(open) {
         </label>
         ${toggle(draft, "urgent", "urgent", "Urgent", "Ask everyone to acknowledge this message")}
         ${toggle(draft, "strict", "crossed", "Only if nothing new", "Send only if nothing new has arrived")}
-        <button class="send" aria-label="Send" title="Send" ?disabled=${isBlank(writing)}>
+        <button
+          class="send"
+          aria-label="Send"
+          title="Send"
+          ?disabled=${isBlank(writing)}
+          @mousedown=${keepKeyboardUp}
+        >
           ${icon("send")}
         </button>
       </div>
     </form>
   `;
 }
+
+/** A phone puts its keyboard away when a button takes the focus. @param {MouseEvent} event */
+const keepKeyboardUp = (event) => event.preventDefault();
 
 /** @param {Element | undefined} box */
 function focusOnArrival(box) {
@@ -96,17 +105,22 @@ function toggle(draft, option, symbol, label, hint) {
 }
 
 /** @param {OpenConversation} open @param {Cited} cites */
-const citing = ({ draft, rows }, { kind, index, sender, text, current }) => html`
-  <div class="extra">
-    <p class="quote">
-      <b
-        >${kind === "correction" ? `Correcting #${index}. The original stays visible.` : `Replying to ${nameOf(sender)}`}</b
-      >
-      ${quoted({ text, current: rows.find((row) => row.index === index)?.current ?? current })}
-    </p>
-    ${iconButton("close", `Cancel the ${kind}`, () => draft.stopCiting())}
-  </div>
-`;
+function citing({ draft, rows }, cites) {
+  const { kind, index, sender } = cites;
+  // It may have been corrected since it was cited.
+  const row = rows.find((each) => each.index === index);
+  return html`
+    <div class="extra">
+      <p class="quote">
+        <b
+          >${kind === "correction" ? `Correcting #${index}. The original stays visible.` : `Replying to ${nameOf(sender)}`}</b
+        >
+        ${quoted(row ? citationOf(row) : cites)}
+      </p>
+      ${iconButton("close", `Cancel the ${kind}`, () => draft.stopCiting())}
+    </div>
+  `;
+}
 
 /** @param {Draft} draft @param {File} file */
 const attached = (draft, file) => html`

@@ -7,7 +7,7 @@ import { attempt, isMe } from "../state.js";
 import { counted, moment, nameOf, names, time } from "../words.js";
 import { attachment } from "./attachment.js";
 import { fullName, icon, iconButton, personAvatar } from "./parts.js";
-import { quotation, quoted } from "./quotation.js";
+import { disownment, quotation, quoted } from "./quotation.js";
 import { directed, linked } from "./text.js";
 
 /** @typedef {{ continues: boolean, crossedAlike: boolean, disputed: boolean, acknowledging: boolean }} Look */
@@ -28,6 +28,7 @@ export function message(open, row, look) {
     continues: look.continues,
     disputed: look.disputed,
     corrected: row.current !== undefined,
+    disowned: row.disowned,
   };
   const classes = Object.entries(marks).flatMap(([name, on]) => (on ? name : []));
   return html`
@@ -57,7 +58,8 @@ export const urgentLabel = () => html`<p class="label urgent">${icon("urgent")} 
 function contents(open, row) {
   const { current } = row;
   return html`
-    ${row.urgent ? urgentLabel() : nothing} ${row.cites ? citation(open, row.cites) : nothing}
+    ${row.disowned ? disownment() : nothing} ${row.urgent ? urgentLabel() : nothing}
+    ${row.cites ? citation(open, row.cites) : nothing}
     ${row.file ? attachment(open, row.index, row.file) : nothing} ${words(row.text)}
     ${current ? quotation(open, current.index, `Corrected in #${current.index} to`, quoted(current)) : nothing}
   `;

@@ -100,6 +100,7 @@ function progress(send, waitingFor) {
   if (waitingFor.includes("SUCCESSOR")) return "The servers will not take it";
   if (waitingFor.includes("CONFIRMATION") || waitingFor.includes("REVOCATION_LIST"))
     return "Waiting for the check above";
+  if (waitingFor.includes("ROSTER")) return "Checking who the members are";
   return waitingFor.includes("KEY") ? "Waiting for the key" : "Sending…";
 }
 

@@ -4,12 +4,16 @@
 import { html } from "../lit.js";
 import { directed } from "./text.js";
 
-/** @param {{ text: string, current?: Excerpt }} excerpt @param {unknown} [words] its text, drawn otherwise */
-export const quoted = ({ text, current }, words = directed(text)) =>
-  current
-    ? html`<s class="quoted">${words}</s>
-        <span class="quoted"><b>Corrected to:</b> <bdi>${directed(current.text)}</bdi></span>`
-    : html`<span class="quoted">${words}</span>`;
+export const disownment = () =>
+  html`<b class="disownment">From a revoked device: do not act on it.</b>`;
+
+/** @param {{ text: string, current?: Excerpt, disowned?: boolean }} excerpt @param {unknown} [words] its text, drawn otherwise */
+export function quoted({ text, current, disowned }, words = directed(text)) {
+  if (disowned) return html`${disownment()} <s class="quoted">${words}</s>`;
+  if (!current) return html`<span class="quoted">${words}</span>`;
+  return html`<s class="quoted">${words}</s>
+    <span class="quoted"><b>Corrected to:</b> <bdi>${directed(current.text)}</bdi></span>`;
+}
 
 /** Leads to the message. @param {OpenConversation} open @param {number} index @param {string} heading @param {unknown} body */
 export const quotation = (open, index, heading, body) =>

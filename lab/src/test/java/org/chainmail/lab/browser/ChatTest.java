@@ -362,5 +362,6 @@ class ChatTest extends BrowserTest {
     wanda.press("Send");
 
     assertThat(wanda.message("Bed 1")).containsText("Saved as #1");
+    assertThat(wanda.composer()).isFocused();
   }
 }

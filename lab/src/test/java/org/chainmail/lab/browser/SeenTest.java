@@ -38,6 +38,8 @@ class SeenTest extends WardTest {
   void aBurstTallerThanTheScreenIsOfferedAndCanBeSkipped() {
     tab.open("Triage");
     HeldLoads loads = new HeldLoads(tab);
+    arrive("Visitor ", 1);
+    loads.awaitOne();
     arrive("Patient ", 50);
     loads.release();
     assertThat(tab.message("Patient 50.")).isInViewport();
@@ -68,16 +70,19 @@ class SeenTest extends WardTest {
     tab.screenshot("tall-note");
     assertThat(tab.line("Triage")).containsText("1 unread");
 
-    // Up and down by small steps, as a reader might, until all of it has stood on screen.
+    tab.press("New messages");
+    tab.press("Unread messages above");
+    assertThat(tab.find(".divider.new")).isInViewport();
+
+    // Down by small steps, as a reader does. A step that passes unseen has them start again.
     tab.page()
         .waitForFunction(
             """
             () => {
-              const timeline = document.querySelector(".timeline");
-              const before = timeline.scrollTop;
-              timeline.scrollBy(0, (window.step ??= 150));
-              if (timeline.scrollTop === before) step = -step;
-              return !document.title.startsWith("(") && !document.querySelector(".missed");
+              if (!document.title.startsWith("(") && !document.querySelector(".to-newest")) return true;
+              const again = document.querySelector(".missed button");
+              if (again) again.click();
+              else document.querySelector(".timeline").scrollBy(0, 200);
             }\
             """,
             null,

@@ -63,9 +63,12 @@ class TamperingTest extends LyingRelayTest {
 
     enterCode(priya, priya);
     assertThat(priya.find("dialog .problem")).containsText("That is your own code");
+    priya.page().setViewportSize(390, 664);
     enterCode(tomas, priya);
     assertThat(priya.find("dialog .panel"))
         .containsText("You both have the same messages, up to #2");
+    assertThat(priya.find("dialog .panel")).containsText("Tomas Weber");
+    priya.assertWhollyInSight(priya.find("dialog .panel"));
     priya.screenshot("compare");
 
     hospital.relay().fork(ward, nurse.device().user());

@@ -32,6 +32,7 @@ class TextTest extends WardTest {
     oscar.say(ward, "Bed 4 مريض 5 mg now");
     oscar.say(ward, "أعط 7 mg morphine الآن");
     oscar.say(ward, "مريض السرير ٤\n5 mg morphine now, max 20");
+    assertThat(tab.line("Triage")).containsText("max 20");
     tab.open("Triage").actOn("max 20", "Reply");
     assertThat(asDrawn(tab.find(".composer .quoted"))).endsWith("5 mg morphine now max 20");
     assertThat(asDrawn(tab.line("Triage").locator(".preview")))
@@ -41,7 +42,7 @@ class TextTest extends WardTest {
     assertThat(asDrawn(tab.texts().nth(0))).isEqualTo("Bed 4 مريض 5 mg now");
     assertThat(asDrawn(tab.texts().nth(1))).isEqualTo("الآن 7 mg morphine أعط");
     assertThat(asDrawn(tab.texts().nth(2))).isEqualTo("٤ السرير مريض 5 mg morphine now max 20");
-    assertThat(asDrawn(tab.message("Given").locator(".quoted")))
+    assertThat(asDrawn(tab.saved("Given").locator(".quoted")))
         .contains("5 mg morphine now max 20");
     tab.screenshot("directions");
   }

@@ -62,7 +62,7 @@ class TamperingTest extends LyingRelayTest {
     tomas.find(".standing").click();
 
     enterCode(priya, priya);
-    assertThat(priya.find("dialog .problem")).containsText("That is your own code");
+    assertThat(priya.find("dialog .problem")).containsText("own code");
     priya.page().setViewportSize(390, 664);
     enterCode(tomas, priya);
     assertThat(priya.find("dialog .panel"))
@@ -70,11 +70,15 @@ class TamperingTest extends LyingRelayTest {
     assertThat(priya.find("dialog .panel")).containsText("Tomas Weber");
     priya.assertWhollyInSight(priya.find("dialog .panel"));
     priya.screenshot("compare");
+    enterCode(priya, tomas);
+    assertThat(tomas.find("dialog .panel")).containsText("finished");
+    assertThat(tomas.find("dialog input")).hasCount(0);
+    tomas.screenshot("compare-finished");
 
     hospital.relay().fork(ward, nurse.device().user());
     doctor.say(ward, "Stop the dose");
     nurse.say(ward, "Giving the dose");
-    tomas.press("Close");
+    tomas.press("Done");
     tomas.find(".standing").click();
     byte[] photo = tomas.find(".qr").screenshot();
     priya.find("dialog [type=file]").setInputFiles(new FilePayload("code.png", "image/png", photo));

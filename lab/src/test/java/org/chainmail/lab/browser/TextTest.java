@@ -42,8 +42,7 @@ class TextTest extends WardTest {
     assertThat(asDrawn(tab.texts().nth(0))).isEqualTo("Bed 4 مريض 5 mg now");
     assertThat(asDrawn(tab.texts().nth(1))).isEqualTo("الآن 7 mg morphine أعط");
     assertThat(asDrawn(tab.texts().nth(2))).isEqualTo("٤ السرير مريض 5 mg morphine now max 20");
-    assertThat(asDrawn(tab.saved("Given").locator(".quoted")))
-        .contains("5 mg morphine now max 20");
+    assertThat(asDrawn(tab.saved("Given").locator(".quoted"))).contains("5 mg morphine now max 20");
     tab.screenshot("directions");
   }
 

@@ -269,6 +269,9 @@
             <forkCount>${test.forks}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            <environmentVariables>
+              <CHAINMAIL_ACCOUNT_KEY>${project.build.directory}/account-key</CHAINMAIL_ACCOUNT_KEY>
+            </environmentVariables>
           </configuration>
         </plugin>
         <plugin>

@@ -131,9 +131,6 @@ final class DeviceRoutes {
 
   private void setPassphrase(Call call) throws IOException {
     PassphraseChange change = call.json(PassphraseChange.class);
-    if (change.next.isBlank()) {
-      throw Problem.badRequest("The new passphrase is empty.");
-    }
     DeviceFolder.setPassphrase(home, change.current.isEmpty() ? null : change.current, change.next);
     call.done();
   }

@@ -1,5 +1,6 @@
 package org.chainmail.authority;
 
+import org.chainmail.wire.identity.AccountKey;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -82,12 +83,23 @@ public final class Authority implements AutoCloseable {
     signHead();
   }
 
+  /** For a trial on one machine, whose folder holds everything and can be copied whole. */
   public static Authority create(Path folder) throws IOException {
     return create(folder, folder.resolve(KEY_FILE));
   }
 
-  /** Makes new keys. Never replaces an authority, since every device has pinned it. */
+  /** The key file is plain, to be handed to a store of secrets. */
   public static Authority create(Path folder, Path keyFile) throws IOException {
+    return create(folder, keyFile, /* sealed= */ false);
+  }
+
+  /** The key is in the folder, encrypted under the {@link AccountKey}. */
+  public static Authority createSealed(Path folder) throws IOException {
+    return create(folder, folder.resolve(KEY_FILE), /* sealed= */ true);
+  }
+
+  /** Never replaces an authority, since every device has pinned it. */
+  private static Authority create(Path folder, Path keyFile, boolean sealed) throws IOException {
     if (Files.exists(folder.resolve(KEY_FILE))
         || Files.exists(folder.resolve(DirectoryLog.FILE_NAME))) {
       throw new IOException(folder + " already holds an authority");
@@ -97,7 +109,7 @@ public final class Authority implements AutoCloseable {
     }
     PrivateFiles.createFolder(folder);
     Issuer issuer = Issuer.generate();
-    issuer.save(keyFile);
+    PrivateFiles.write(keyFile, sealed ? AccountKey.ofThisAccount().seal(issuer.encode()) : issuer.encode());
     DirectoryLog.create(folder, issuer.anchor());
     return open(folder, keyFile);
   }

@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import java.io.OutputStream;
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 
 import com.google.common.io.MoreFiles;
@@ -72,7 +73,9 @@ final class AuditTrust {
     Roster roster = new Roster();
     Path scratch = Files.createTempDirectory("chainmail-audit");
     try {
-      Files.write(scratch.resolve(DirectoryLog.FILE_NAME), Files.readAllBytes(directory));
+      try (OutputStream copy = Files.newOutputStream(scratch.resolve(DirectoryLog.FILE_NAME))) {
+        Files.copy(directory, copy);
+      }
       DirectoryLog.open(
               scratch,
               anchor,

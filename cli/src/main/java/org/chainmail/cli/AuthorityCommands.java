@@ -1,5 +1,7 @@
 package org.chainmail.cli;
 
+import org.chainmail.wire.identity.AccountKey;
+import org.chainmail.wire.identity.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +59,7 @@ final class AuthorityCommands {
     @Option(
         names = "--key",
         paramLabel = "FILE",
-        description = "The authority's key. Default: authority-key in FOLDER.")
+        description = "The authority's key, as a plain file. Default: encrypted, in FOLDER.")
     @Nullable Path key;
 
     abstract Authority open(Path keyFile) throws IOException;
@@ -73,12 +75,19 @@ final class AuthorityCommands {
             """
             The authority in %s has the fingerprint %s.
             Put a copy of %s in a safe, and keep it away from the relay's hosts.
-            The identity in %s can invite, certify and revoke.\
+            The identity in %s can invite, certify and revoke. Move it to the operator's own computer.\
             """
-                .formatted(folder, fingerprint, keyFile, out),
+                .formatted(folder, fingerprint, backedUp(keyFile), out),
             new JsonObject().put("fingerprint", fingerprint).put("operator", out));
       }
       return Exit.DONE;
+    }
+
+    private static String backedUp(Path keyFile) throws IOException {
+      return PrivateFiles.isSealed(keyFile)
+          ? "%s, and of %s, which alone decrypts it,"
+              .formatted(keyFile, AccountKey.ofThisAccount().file())
+          : keyFile.toString();
     }
   }
 
@@ -86,7 +95,7 @@ final class AuthorityCommands {
   static final class Create extends Offline {
     @Override
     Authority open(Path keyFile) throws IOException {
-      return Authority.create(folder, keyFile);
+      return key == null ? Authority.createSealed(folder) : Authority.create(folder, keyFile);
     }
   }
 

@@ -38,6 +38,10 @@ final class DemoUsers {
     return folder.resolve(user);
   }
 
+  boolean isLocked(String user) {
+    return DeviceFolder.isLocked(home(user));
+  }
+
   /** Enrols whoever is not yet enrolled, and gives each user's link. A locked device gets none. */
   Map<String, String> start() throws IOException {
     PrivateFiles.createFolder(folder); // The log holds the links.
@@ -47,7 +51,7 @@ final class DemoUsers {
       }
     }
     List<String> served =
-        NAMES.stream().filter(user -> !DeviceFolder.isLocked(home(user))).toList();
+        NAMES.stream().filter(user -> !isLocked(user)).toList();
     if (served.isEmpty()) {
       return Map.of();
     }

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 final class PassphraseCommand extends Action {
   @Mixin HomeOption home;
 
-  @Option(names = "--remove", description = "Unlock the folder for good.")
+  @Option(names = "--remove", description = "Go back to this account's key, which needs no prompt.")
   boolean remove;
 
   @Override
@@ -18,7 +18,7 @@ final class PassphraseCommand extends Action {
     String old = HomeOption.passphrase(home.path);
     DeviceFolder.setPassphrase(home.path, old, remove ? null : chosen());
     print(
-        home.path + (remove ? " is unlocked." : " is locked. Nobody can recover the passphrase."),
+        home.path + (remove ? " has no passphrase now, and opens only in this account." : " is locked. Nobody can recover the passphrase."),
         new JsonObject().put("locked", !remove));
     return Exit.DONE;
   }

@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import java.util.Map;
 import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -114,13 +115,19 @@ final class UpCommand extends Action {
       DemoUsers demo = new DemoUsers(cluster);
       JsonObject links = new JsonObject();
       text.append("\nChat in a browser, as any of the demo users:\n");
-      demo.start()
-          .forEach(
-              (user, link) -> {
-                links.put(user, link);
-                text.append("  %-5s %s\n".formatted(user, link));
-              });
-      ready.put("links", links);
+      Map<String, String> served = demo.start();
+      served.forEach(links::put);
+      List<String> locked = DemoUsers.NAMES.stream().filter(demo::isLocked).toList();
+      for (String user : DemoUsers.NAMES) {
+        String unserved =
+            "%s no link. For one, run: %s app --home %s"
+                .formatted(
+                    locked.contains(user) ? "has a passphrase, and so" : "has",
+                    run,
+                    Folders.quoted(demo.home(user)));
+        text.append("  %-5s %s\n".formatted(user, served.getOrDefault(user, unserved)));
+      }
+      ready.put("links", links).put("locked", locked);
       text.append(
           """
 

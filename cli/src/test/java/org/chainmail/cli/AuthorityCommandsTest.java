@@ -1,4 +1,5 @@
 package org.chainmail.cli;
+import com.google.common.primitives.Bytes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,6 +128,12 @@ class AuthorityCommandsTest {
         .contains("cy left 0 0", "eve invited 0 1", "lab-bot enrolled");
     assertThat(operate(Exit.DONE, "list", "ann")).contains("\"phone\", enrolled 20");
     assertThat(operate(Exit.DONE, "sync", list, "--keep", "lab-bot")).isEmpty();
+  }
+
+  @Test
+  void byDefaultTheKeyIsNotInAPlainFile() throws IOException {
+    byte[] stored = Files.readAllBytes(root.resolve("ca").resolve(Authority.KEY_FILE));
+    assertThat(Bytes.indexOf(stored, authority.issuer().signingKey().seed())).isNegative();
   }
 
   @Test

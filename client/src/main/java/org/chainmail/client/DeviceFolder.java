@@ -1,4 +1,7 @@
 package org.chainmail.client;
+import org.chainmail.client.store.StoreFailure;
+import static org.chainmail.client.FolderUpkeep.STORE;
+import static org.chainmail.client.FolderUpkeep.KEYS;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -30,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * These calls block, and throw {@link ChainmailException} with a message for the user.
  */
 public final class DeviceFolder {
-  private static final String KEYS = "keys";
+  public static final int SHORTEST_PASSPHRASE = 8;
+
   private static final String DRAFT_KEYS = "keys.enrolling";
-  private static final String STORE = "device.db";
 
   private DeviceFolder() {}
 
@@ -82,16 +85,17 @@ public final class DeviceFolder {
         });
   }
 
-  /** Locks, relocks or (with null) unlocks the folder. Processes that have it open carry on. */
+  /**
+   * Locks, relocks or (with null) unlocks the folder, and encrypts the store under a new key.
+   * Processes that have it open carry on.
+   */
   public static void setPassphrase(Path home, @Nullable String current, @Nullable String next) {
-    if (next != null && next.isEmpty()) {
-      throw new ChainmailException("a passphrase cannot be empty");
+    if (next != null && next.strip().codePoints().count() < SHORTEST_PASSPHRASE) {
+      throw new ChainmailException(
+          "a passphrase needs %d characters or more, so nothing was changed"
+              .formatted(SHORTEST_PASSPHRASE));
     }
-    inFolder(
-        () -> {
-          readKeys(home, current).write(home.resolve(KEYS), next);
-          return home;
-        });
+    inFolder(() -> upkeep(home).changePassphrase(current, next));
   }
 
   record Opened(Credentials credentials, DeviceStore store) {}
@@ -99,20 +103,29 @@ public final class DeviceFolder {
   static Opened open(Path home, @Nullable String passphrase) {
     return inFolder(
         () -> {
-          KeyFile keys = readKeys(home, passphrase);
-          // Each of these loads a native library, which is most of a command's start-up.
-          CompletableFuture<Credentials> credentials =
-              CompletableFuture.supplyAsync(keys::credentials);
-          DeviceStore store = new SqliteStore(home.resolve(STORE), keys.dataKey());
-          return new Opened(credentials.join(), store);
+          try {
+            return open(home, upkeep(home).prepare(passphrase));
+          } catch (StoreFailure e) {
+            if (e.kind() != StoreFailure.Kind.DAMAGED) {
+              throw e;
+            }
+            return open(home, upkeep(home).prepare(passphrase)); // Which now rebuilds it.
+          }
         });
   }
 
-  private static KeyFile readKeys(Path home, @Nullable String passphrase) throws IOException {
+  private static Opened open(Path home, KeyFile keys) throws IOException {
+    // Each of these loads a native library, which is most of a command's start-up.
+    CompletableFuture<Credentials> credentials = CompletableFuture.supplyAsync(keys::credentials);
+    DeviceStore store = new SqliteStore(home.resolve(STORE), keys.dataKey());
+    return new Opened(credentials.join(), store);
+  }
+
+  private static FolderUpkeep upkeep(Path home) {
     if (!isEnrolled(home)) {
       throw new ChainmailException("there is no enrolled device in " + home);
     }
-    return KeyFile.read(home.resolve(KEYS), passphrase);
+    return new FolderUpkeep(home);
   }
 
   private static void requireVacant(Path home) throws IOException {
@@ -126,7 +139,7 @@ public final class DeviceFolder {
   private static byte[][] draftKeys(Path file) throws IOException {
     if (!Files.exists(file)) {
       byte[] secrets = Entropy.bytes(Ed25519.KEY_BYTES + WrappingKey.BYTES);
-      PrivateFiles.write(file, new Encoder().version().raw(secrets).toBytes());
+      PrivateFiles.writeSealed(file, new Encoder().version().raw(secrets).toBytes());
     }
     return PrivateFiles.read(
         file,
@@ -154,11 +167,7 @@ public final class DeviceFolder {
         .write(home.resolve(KEYS), null);
   }
 
-  private interface FileWork<T> {
-    T run() throws IOException;
-  }
-
-  private static <T> T inFolder(FileWork<T> work) {
+  private static <T> T inFolder(FolderLock.Work<T> work) {
     try {
       return work.run();
     } catch (FileSystemException e) {

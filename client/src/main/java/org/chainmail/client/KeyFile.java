@@ -25,9 +25,9 @@ import org.chainmail.wire.identity.TrustAnchor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The secrets in a device's folder, which a passphrase can lock.
+ * The secrets in a device's folder, encrypted under a passphrase or else under the account's key.
  *
- * @param dataKey encrypts the secrets in the store, and stays the same when the passphrase changes
+ * @param dataKey encrypts the secrets in the store
  */
 record KeyFile(byte[] signingSeed, byte[] wrappingSecret, byte[] dataKey, Enrolment enrolment) {
   private static final String WHAT = "device key file";
@@ -49,8 +49,17 @@ record KeyFile(byte[] signingSeed, byte[] wrappingSecret, byte[] dataKey, Enrolm
         enrolment.witnesses());
   }
 
+  KeyFile withNewDataKey() {
+    return new KeyFile(signingSeed, wrappingSecret, Entropy.bytes(Aead.KEY_BYTES), enrolment);
+  }
+
+  /** As the first release left it. */
+  static boolean isPlain(Path file) throws IOException {
+    return !PrivateFiles.isSealed(file) && !isLocked(file);
+  }
+
   static boolean isLocked(Path file) throws IOException {
-    return Stored.read(file).salt.length > 0;
+    return !PrivateFiles.isSealed(file) && Stored.read(file).salt.length > 0;
   }
 
   static KeyFile read(Path file, @Nullable String passphrase) throws IOException {
@@ -87,11 +96,13 @@ record KeyFile(byte[] signingSeed, byte[] wrappingSecret, byte[] dataKey, Enrolm
       out.list(addresses, (address, o) -> o.name(address.toString()));
     }
     byte[] contents = out.toBytes();
-    byte[] salt = Entropy.bytes(passphrase == null ? 0 : SALT_BYTES);
-    if (passphrase != null) {
-      contents = Aead.seal(stretch(passphrase, salt), CONTEXT, contents, Entropy.SOURCE);
+    if (passphrase == null) {
+      PrivateFiles.writeSealed(file, new Stored(new byte[0], contents).encode());
+    } else {
+      byte[] salt = Entropy.bytes(SALT_BYTES);
+      byte[] box = Aead.seal(stretch(passphrase, salt), CONTEXT, contents, Entropy.SOURCE);
+      PrivateFiles.write(file, new Stored(salt, box).encode());
     }
-    PrivateFiles.write(file, new Encoder().version().blob(salt).blob(contents).toBytes());
   }
 
   private static List<HostAndPort> addresses(Decoder in) {
@@ -118,6 +129,10 @@ record KeyFile(byte[] signingSeed, byte[] wrappingSecret, byte[] dataKey, Enrolm
   private record Stored(byte[] salt, byte[] contents) {
     static Stored read(Path file) throws IOException {
       return PrivateFiles.read(file, WHAT, in -> new Stored(in.blob(), in.blob()));
+    }
+
+    byte[] encode() {
+      return new Encoder().version().blob(salt).blob(contents).toBytes();
     }
   }
 }

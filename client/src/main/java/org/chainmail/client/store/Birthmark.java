@@ -17,12 +17,16 @@ import org.chainmail.wire.identity.PrivateFiles;
 final class Birthmark {
   private Birthmark() {}
 
+  static Path markerOf(Path store) {
+    return store.resolveSibling(store.getFileName() + ".born");
+  }
+
   /** No bytes on a file system that has no inodes. */
   static byte[] of(Path store) throws IOException {
     if (!store.getFileSystem().supportedFileAttributeViews().contains("unix")) {
       return new byte[0];
     }
-    Path marker = store.resolveSibling(store.getFileName() + ".born");
+    Path marker = markerOf(store);
     try {
       Files.createFile(
           marker,

@@ -3,13 +3,20 @@ package org.chainmail.client.store;
 import org.chainmail.client.crypto.Aead;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.protocol.MalformedException;
-
-/** Encrypts a store's secret records, each bound to its name. */
+/** Encrypts a store's secret records, each bound to its name. Another process may replace it. */
 final class DataKey {
-  private final byte[] key;
+  private final KeyHolder holder;
+  private byte[] key;
 
-  DataKey(byte[] key) {
+  DataKey(byte[] key, KeyHolder holder) {
     this.key = key.clone();
+    this.holder = holder;
+  }
+
+  /** At the start of each transaction, so that nothing is written under a key that is replaced. */
+  void refresh() {
+    holder.enlist();
+    takeHandedKey();
   }
 
   byte[] lock(byte[] plain, byte[] name) {
@@ -18,7 +25,20 @@ final class DataKey {
 
   byte[] unlock(byte[] box, byte[] name) {
     return Aead.open(key, name, box)
+        .or(
+            () -> {
+              takeHandedKey(); // A read need not be in a transaction.
+              return Aead.open(key, name, box);
+            })
         .orElseThrow(
             () -> new MalformedException("a record is damaged, or belongs to another device"));
+  }
+
+  private void takeHandedKey() {
+    key = holder.handed().orElse(key);
+  }
+
+  void close() {
+    holder.withdraw();
   }
 }

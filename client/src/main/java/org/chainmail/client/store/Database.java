@@ -1,5 +1,7 @@
 package org.chainmail.client.store;
 
+import java.io.IOException;
+import org.chainmail.wire.identity.PrivateFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -18,6 +20,11 @@ import org.sqlite.SQLiteErrorCode;
 
 /** One SQLite connection with its statements prepared once, and errors that name the file. */
 final class Database implements AutoCloseable {
+  /** Ends the name of an empty file beside a database that has been found damaged. */
+  static final String DAMAGE_MARK = ".damaged";
+
+  static final int PAGE_BYTES = 4096;
+
   private static final int BUSY_TIMEOUT_MILLIS = 60_000;
 
   /** Send ids are random, so a feed touches all of their index. */
@@ -34,19 +41,34 @@ final class Database implements AutoCloseable {
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
   Database(Path file) {
+    this(file, durable());
+    // Without it a sync on macOS stops at the drive's cache. The driver's own setting misspells it.
+    run("PRAGMA fullfsync = ON");
+  }
+
+  private Database(Path file, SQLiteConfig config) {
     this.file = file;
-    SQLiteConfig config = new SQLiteConfig();
-    config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
-    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
-    config.setGetGeneratedKeys(false);
-    config.setCacheSize(-CACHE_KIB);
     try {
       connection = config.createConnection("jdbc:sqlite:" + file.toUri());
     } catch (SQLException e) {
       throw failure(e);
     }
-    // Without it a sync on macOS stops at the drive's cache. The driver's own setting misspells it.
-    run("PRAGMA fullfsync = ON");
+  }
+
+  private static SQLiteConfig durable() {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+    config.setGetGeneratedKeys(false);
+    config.setCacheSize(-CACHE_KIB);
+    return config;
+  }
+
+  /** Reads what it can of a file that is shorter than its header says. */
+  static Database forSalvage(Path file) {
+    Database db = new Database(file, new SQLiteConfig());
+    db.run("PRAGMA writable_schema = ON");
+    return db;
   }
 
   void run(String sql, Object... values) {
@@ -102,7 +124,7 @@ final class Database implements AutoCloseable {
     // The extended codes keep the plain one in their low byte.
     int code = cause instanceof SQLException refused ? refused.getErrorCode() & 0xff : 0;
     if (code == SQLiteErrorCode.SQLITE_CORRUPT.code || code == SQLiteErrorCode.SQLITE_NOTADB.code) {
-      return new StoreFailure(StoreFailure.Kind.DAMAGED, file + " is damaged", cause);
+      return damaged(cause);
     }
     if (code == SQLiteErrorCode.SQLITE_FULL.code || (code != 0 && isDiskFull())) {
       String why = "cannot write " + file + ", because its disk is full";
@@ -110,6 +132,17 @@ final class Database implements AutoCloseable {
     }
     String why = "cannot use " + file + ": " + cause.getMessage();
     return new StoreFailure(StoreFailure.Kind.OTHER, why, cause);
+  }
+
+  /** Leaves the mark by which the next opening knows to rebuild the store. */
+  StoreFailure damaged(Exception cause) {
+    try {
+      PrivateFiles.write(file.resolveSibling(file.getFileName() + DAMAGE_MARK), new byte[0]);
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+    }
+    String why = file + " is damaged, and will be rebuilt when the device is next opened";
+    return new StoreFailure(StoreFailure.Kind.DAMAGED, why, cause);
   }
 
   /** SQLite reports a failure to grow its index of the log, or to sync, as any other I/O error. */

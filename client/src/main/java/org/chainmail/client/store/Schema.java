@@ -46,6 +46,9 @@ final class Schema {
     Database db = new Database(file);
     try {
       long version = db.number("PRAGMA user_version");
+      if (version == 0) {
+        throw db.damaged(new IOException("the file is empty"));
+      }
       if (version != VERSION) {
         throw new ChainmailException(
             file + " has format version " + version + ", and this release reads " + VERSION);

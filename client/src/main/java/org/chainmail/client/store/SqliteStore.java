@@ -43,7 +43,7 @@ public final class SqliteStore implements DeviceStore {
   /** Creates the file, for its owner only, if there is none. */
   public SqliteStore(Path file, byte[] dataKey) throws IOException {
     db = Schema.open(file);
-    key = new DataKey(dataKey);
+    key = new DataKey(dataKey, new KeyHolder(db));
     views = new ViewTable(db, key);
     birthmark = Birthmark.of(file);
   }
@@ -51,6 +51,7 @@ public final class SqliteStore implements DeviceStore {
   @Override
   public void begin() {
     db.run("BEGIN IMMEDIATE");
+    key.refresh();
     views.noticeOtherProcesses();
     inTransaction = true;
   }
@@ -267,6 +268,7 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public void close() {
+    key.close();
     db.close();
   }
 

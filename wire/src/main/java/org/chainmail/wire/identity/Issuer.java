@@ -61,10 +61,10 @@ public final class Issuer {
                 TlsKeys.publicKey(in.blob())));
   }
 
-  public void save(Path file) throws IOException {
+  /** The content of a key file. */
+  public byte[] encode() {
     Encoder out = new Encoder().version().raw(signingKey.seed());
-    PrivateFiles.write(
-        file, out.blob(tlsKey.getEncoded()).blob(anchor.tlsKey().getEncoded()).toBytes());
+    return out.blob(tlsKey.getEncoded()).blob(anchor.tlsKey().getEncoded()).toBytes();
   }
 
   public TrustAnchor anchor() {

@@ -1,5 +1,7 @@
 package org.chainmail.wire.identity;
 
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.InvalidPathException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,15 +30,41 @@ public final class PrivateFiles {
 
   /** Durable once it returns. */
   public static void write(Path file, byte[] content) throws IOException {
+    write(file, content, draft -> Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  /** Encrypted under the {@link AccountKey}, which {@link #read} undoes. */
+  public static void writeSealed(Path file, byte[] content) throws IOException {
+    write(file, AccountKey.ofThisAccount().seal(content));
+  }
+
+  /** Of processes that race, the first one's content stays. */
+  public static void writeUnlessPresent(Path file, byte[] content) throws IOException {
+    try {
+      write(file, content, draft -> Files.createLink(file, draft));
+    } catch (FileAlreadyExistsException _) {
+      // Another process got there first.
+    }
+  }
+
+  private interface Placing {
+    void place(Path draft) throws IOException;
+  }
+
+  private static void write(Path file, byte[] content, Placing placing) throws IOException {
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Path draft = Files.createTempFile(folder, ".draft", null); // Owner-only from its creation.
     try {
       Files.write(draft, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      placing.place(draft);
     } finally {
       Files.deleteIfExists(draft);
     }
     syncFolder(folder);
+  }
+
+  public static boolean isSealed(Path file) throws IOException {
+    return AccountKey.isSealed(TextFiles.readBytes(file, KEY_FILE_BYTES));
   }
 
   /** Makes the names in a folder durable. Windows needs no such step, and has none. */
@@ -58,15 +86,16 @@ public final class PrivateFiles {
     if (!Files.isRegularFile(file)) {
       throw new IOException("there is no " + what + " at " + file);
     }
+    byte[] bytes = TextFiles.readBytes(file, mostBytes);
     try {
       return Decoder.whole(
-          TextFiles.readBytes(file, mostBytes),
+          AccountKey.isSealed(bytes) ? AccountKey.ofThisAccount().unseal(bytes, file) : bytes,
           what,
           in -> {
             in.version();
             return read.apply(in);
           });
-    } catch (MalformedException e) {
+    } catch (MalformedException | InvalidPathException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
   }

@@ -1,0 +1,123 @@
+package org.chainmail.client.store;
+
+import org.chainmail.client.crypto.Aead;
+import java.util.Collection;
+import java.time.format.DateTimeFormatter;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.chainmail.client.Outcome;
+import java.nio.file.Path;
+import org.chainmail.wire.identity.PrivateFiles;
+import org.chainmail.client.Refusal;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.time.ZoneOffset;
+import org.chainmail.client.Notice;
+
+/**
+ * Replaces a damaged store. The relay has the conversations, and a device takes its next seq from
+ * the verified chain, so it starts afresh as a new one would. Only its sends are worth saving.
+ */
+public final class Rebuild {
+  private static final List<String> SUFFIXES = List.of("-wal", "-shm", "", Database.DAMAGE_MARK);
+  private static final DateTimeFormatter FOLDER =
+      DateTimeFormatter.ofPattern("'damaged-'uuuuMMdd-HHmmss-SSS", Locale.ROOT)
+          .withZone(ZoneOffset.UTC);
+  private static final String NOTICE =
+      "This device's store was damaged, and what was left of it is now in %s. Conversations are"
+          + " being fetched and checked again. Lost are drafts, what was read, and any earlier"
+          + " tamper alarms. %d unsent messages were found: check the conversation before you send"
+          + " one again. Any others must be written again, and a send that a program repeats under"
+          + " its id may be posted twice.";
+
+  private record Found(long number, byte[] id, byte[] box) {}
+
+  private Rebuild() {}
+
+  /** Whether the store is gone, or is known to be damaged. It does not open it. */
+  public static boolean isNeeded(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return Files.exists(Birthmark.markerOf(file));
+    }
+    // SQLite would fill a last page that is cut short with zeros. Its log mends one that it tore.
+    boolean cutShort =
+        Files.size(file) % Database.PAGE_BYTES != 0 && beside(file, "-wal").toFile().length() == 0;
+    return cutShort || Files.exists(beside(file, Database.DAMAGE_MARK));
+  }
+
+  /** The caller keeps other processes from doing the same. */
+  public static void run(Path file, byte[] dataKey, Instant now) throws IOException {
+    Path aside = file.resolveSibling(FOLDER.format(now));
+    PrivateFiles.createFolder(aside);
+    for (String suffix : SUFFIXES) {
+      Path part = beside(file, suffix);
+      if (Files.exists(part)) {
+        Files.move(part, aside.resolve(part.getFileName()));
+      }
+    }
+    Collection<Outgoing> sends = salvage(aside.resolve(file.getFileName()), dataKey);
+    long unsent =
+        sends.stream()
+            .filter(it -> it.intent() instanceof Outgoing.Post)
+            .filter(it -> !(it.outcome() instanceof Outcome.Saved))
+            .count();
+    try (SqliteStore fresh = new SqliteStore(file, dataKey)) {
+      fresh.begin();
+      sends.forEach(fresh::put);
+      String id = aside.getFileName().toString();
+      String text = NOTICE.formatted(aside, unsent);
+      Notices.add(fresh, new Notice(id, Notice.Kind.REBUILT, text, now.toEpochMilli()));
+      fresh.commit();
+    }
+  }
+
+  /** Reads from each end until it meets the damage. */
+  private static Collection<Outgoing> salvage(Path damaged, byte[] dataKey) {
+    SortedMap<Long, Outgoing> sends = new TreeMap<>();
+    if (!Files.exists(damaged)) {
+      return List.of();
+    }
+    String select = "SELECT number, id, value FROM sends WHERE number %s LIMIT 1";
+    Map<String, Long> starts =
+        Map.of("> ? ORDER BY number", 0L, "< ? ORDER BY number DESC", Long.MAX_VALUE);
+    starts.forEach(
+        (direction, start) -> {
+          try (Database db = Database.forSalvage(damaged)) {
+            Database.Row<Found> read =
+                row -> new Found(row.getLong(1), row.getBytes(2), row.getBytes(3));
+            Optional<Found> next = db.first(select.formatted(direction), read, start);
+            while (next.isPresent() && !sends.containsKey(next.get().number)) {
+              Found found = next.get();
+              usable(found, dataKey).ifPresent(send -> sends.put(found.number, send));
+              next = db.first(select.formatted(direction), read, found.number);
+            }
+          } catch (StoreFailure _) {
+            // That is as far as this end goes.
+          }
+        });
+    return sends.values();
+  }
+
+  /** What was lost may have cancelled a pending send, so it is only settled, and never sent. */
+  private static Optional<Outgoing> usable(Found found, byte[] dataKey) {
+    return Optional.ofNullable(found.box)
+        .filter(_ -> found.id != null)
+        .flatMap(box -> Aead.open(dataKey, found.id, box))
+        .map(Records::decodeOutgoing)
+        .filter(send -> !send.isPending() || send.intent() instanceof Outgoing.Post)
+        .map(
+            send ->
+                send.isPending() && send.doom() == null
+                    ? send.asExposed().doomed(Refusal.SUPERSEDED)
+                    : send);
+  }
+
+  private static Path beside(Path file, String suffix) {
+    return file.resolveSibling(file.getFileName() + suffix);
+  }
+}

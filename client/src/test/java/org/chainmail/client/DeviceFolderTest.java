@@ -1,0 +1,155 @@
+package org.chainmail.client;
+
+import com.google.common.net.HostAndPort;
+import org.chainmail.wire.identity.AccountKey;
+import org.junit.jupiter.api.BeforeEach;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.client.crypto.Entropy;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.chainmail.wire.identity.Issuer;
+import java.util.List;
+import org.chainmail.client.store.Notices;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.io.RandomAccessFile;
+import org.chainmail.protocol.Role;
+import java.sql.SQLException;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.client.store.SqliteStore;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.chainmail.protocol.UserId;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.chainmail.client.crypto.WrappingKey;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import java.sql.DriverManager;
+
+/** What lies on a device's disk, and what a copy of it is worth. */
+class DeviceFolderTest {
+  private static final String PASSPHRASE = "correct horse";
+  private static final byte[] SECRET = "bed 8".getBytes(StandardCharsets.US_ASCII);
+
+  @TempDir Path home;
+  private final SigningKey key = SigningKey.generate(Ed25519.portable());
+
+  @BeforeEach
+  void enrol() {
+    Issuer issuer = Issuer.generate();
+    WrappingKey wrapping = new WrappingKey(Entropy.bytes(WrappingKey.BYTES));
+    Certificate certificate =
+        issuer.certify(
+            new Certificate.Claims(
+                Role.DEVICE, new UserId("ann"), "Ann", key.publicKey(), wrapping.publicKey()));
+    DeviceFolder.create(
+        home,
+        new Credentials(
+            new Signer(certificate, key), wrapping, issuer.anchor(), List.of(HostAndPort.fromParts("127.0.0.1", 1)), List.of()));
+  }
+
+  @Test
+  void keysAreEncryptedFromTheStartAndOnceAnOlderFolderIsOpened() throws IOException {
+    assertThat(holds("keys", key.seed())).isFalse();
+    byte[] sealed = Files.readAllBytes(home.resolve("keys"));
+    Files.write(home.resolve("keys"), AccountKey.ofThisAccount().unseal(sealed, home));
+    assertThat(holds("keys", key.seed())).isTrue();
+
+    DeviceFolder.open(home, null).store().close();
+
+    assertThat(holds("keys", key.seed())).isFalse();
+    assertThat(DeviceFolder.isLocked(home)).isFalse();
+  }
+
+  @Test
+  void aNewPassphraseLeavesNothingThatTheOldKeysOpenAndRunningProcessesGoOn() throws IOException {
+    byte[] oldDataKey = KeyFile.read(home.resolve("keys"), null).dataKey();
+    try (DeviceStore running = DeviceFolder.open(home, null).store()) {
+      put(running, "before");
+
+      DeviceFolder.setPassphrase(home, null, "an earlier choice");
+      DeviceFolder.setPassphrase(home, "an earlier choice", PASSPHRASE);
+
+      assertThat(running.note("before")).isEqualTo(SECRET);
+      put(running, "after");
+    }
+    try (DeviceStore thief = new SqliteStore(home.resolve("device.db"), oldDataKey);
+        DeviceStore owner = DeviceFolder.open(home, PASSPHRASE).store()) {
+      for (String note : List.of("before", "after")) {
+        assertThatThrownBy(() -> thief.note(note)).hasMessageContaining("another device");
+        assertThat(owner.note(note)).isEqualTo(SECRET);
+      }
+    }
+  }
+
+  @Test
+  void aChangeThatFailsAfterTheKeysAreWrittenIsFinishedAtTheNextOpening() throws Exception {
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      put(store, "before");
+    }
+    execute("CREATE TRIGGER stop BEFORE UPDATE ON notes BEGIN SELECT raise(FAIL, 'no'); END");
+    assertThatThrownBy(() -> DeviceFolder.setPassphrase(home, null, PASSPHRASE))
+        .hasMessageContaining("the passphrase is changed");
+    execute("DROP TRIGGER stop");
+
+    try (DeviceStore store = DeviceFolder.open(home, PASSPHRASE).store()) {
+      assertThat(store.note("before")).isEqualTo(SECRET);
+    }
+  }
+
+  @Test
+  void aShortPassphraseIsRefused() {
+    assertThatThrownBy(() -> DeviceFolder.setPassphrase(home, null, "x       "))
+        .hasMessageContaining("8 characters");
+    assertThat(DeviceFolder.isLocked(home)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10, 4096, 20_000, -4096, -1})
+  void aStoreThatIsCutShortIsSetAsideWithANotice(long length) throws IOException {
+    try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+      put(store, "before");
+    }
+    try (RandomAccessFile file = new RandomAccessFile(home.resolve("device.db").toFile(), "rw")) {
+      file.setLength(length < 0 ? file.length() + length : length);
+    }
+
+    for (int opening = 0; opening < 2; opening++) {
+      try (DeviceStore store = DeviceFolder.open(home, null).store()) {
+        assertThat(Notices.in(store)).extracting(Notice::kind).containsExactly(Notice.Kind.REBUILT);
+        assertThat(home.resolve(Notices.in(store).getFirst().id()).resolve("device.db")).exists();
+      }
+    }
+  }
+
+  @Test
+  void aHugeKeyFileIsRefusedUnread() throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(home.resolve("keys").toFile(), "rw")) {
+      file.setLength(3L << 30);
+    }
+    assertThatThrownBy(() -> Device.open(home).close()).hasMessageContaining("keys is too large");
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (var db = DriverManager.getConnection("jdbc:sqlite:" + home.resolve("device.db"));
+        var statement = db.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private static void put(DeviceStore store, String note) {
+    store.begin();
+    store.putNote(note, SECRET);
+    store.commit();
+  }
+
+  private boolean holds(String file, byte[] secret) throws IOException {
+    return Bytes.indexOf(Files.readAllBytes(home.resolve(file)), secret) >= 0;
+  }
+}

@@ -1,6 +1,5 @@
 package org.chainmail.authority;
 
-import org.chainmail.wire.identity.AccountKey;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -35,6 +34,7 @@ import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.directory.Staff;
+import org.chainmail.wire.identity.AccountKey;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.PrivateFiles;
@@ -109,7 +109,8 @@ public final class Authority implements AutoCloseable {
     }
     PrivateFiles.createFolder(folder);
     Issuer issuer = Issuer.generate();
-    PrivateFiles.write(keyFile, sealed ? AccountKey.ofThisAccount().seal(issuer.encode()) : issuer.encode());
+    PrivateFiles.write(
+        keyFile, sealed ? AccountKey.ofThisAccount().seal(issuer.encode()) : issuer.encode());
     DirectoryLog.create(folder, issuer.anchor());
     return open(folder, keyFile);
   }

@@ -1,7 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.wire.identity.AccountKey;
-import org.chainmail.wire.identity.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +11,9 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.identity.AccountKey;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.identity.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

@@ -50,8 +50,7 @@ final class DemoUsers {
         cluster.enroll(user, home(user));
       }
     }
-    List<String> served =
-        NAMES.stream().filter(user -> !isLocked(user)).toList();
+    List<String> served = NAMES.stream().filter(user -> !isLocked(user)).toList();
     if (served.isEmpty()) {
       return Map.of();
     }

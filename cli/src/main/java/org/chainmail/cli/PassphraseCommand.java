@@ -18,7 +18,10 @@ final class PassphraseCommand extends Action {
     String old = HomeOption.passphrase(home.path);
     DeviceFolder.setPassphrase(home.path, old, remove ? null : chosen());
     print(
-        home.path + (remove ? " has no passphrase now, and opens only in this account." : " is locked. Nobody can recover the passphrase."),
+        home.path
+            + (remove
+                ? " has no passphrase now, and opens only in this account."
+                : " is locked. Nobody can recover the passphrase."),
         new JsonObject().put("locked", !remove));
     return Exit.DONE;
   }

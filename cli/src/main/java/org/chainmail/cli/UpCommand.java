@@ -1,11 +1,11 @@
 package org.chainmail.cli;
 
-import java.util.Map;
 import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.chainmail.cluster.ClusterException;

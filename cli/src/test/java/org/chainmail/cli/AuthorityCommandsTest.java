@@ -1,9 +1,9 @@
 package org.chainmail.cli;
-import com.google.common.primitives.Bytes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,7 +1,7 @@
 package org.chainmail.client;
-import org.chainmail.client.store.StoreFailure;
-import static org.chainmail.client.FolderUpkeep.STORE;
+
 import static org.chainmail.client.FolderUpkeep.KEYS;
+import static org.chainmail.client.FolderUpkeep.STORE;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -16,6 +16,7 @@ import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.SqliteStore;
+import org.chainmail.client.store.StoreFailure;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Encoder;

@@ -1,11 +1,11 @@
 package org.chainmail.client;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.nio.file.Path;
-import org.chainmail.wire.identity.PrivateFiles;
-import java.nio.file.StandardOpenOption;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.chainmail.wire.identity.PrivateFiles;
 
 /** Lets one thread of one process at a time replace a device's keys or its store. */
 final class FolderLock {

@@ -1,22 +1,23 @@
 package org.chainmail.client;
 
-import org.chainmail.client.crypto.Aead;
-import org.chainmail.protocol.Decoder;
-import org.chainmail.protocol.Encoder;
-import org.chainmail.client.crypto.Entropy;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.time.Instant;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.chainmail.wire.identity.PrivateFiles;
+import java.time.Instant;
+import java.util.Optional;
+import org.chainmail.client.crypto.Aead;
+import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.store.Rebuild;
 import org.chainmail.client.store.Recipher;
-import java.nio.charset.StandardCharsets;
 import org.chainmail.client.store.StoreFailure;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.wire.identity.PrivateFiles;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Changes to a device's folder as a whole. Each is finished at the next opening if cut short. */
 record FolderUpkeep(Path home) {
   static final String KEYS = "keys";

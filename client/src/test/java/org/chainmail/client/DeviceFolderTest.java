@@ -1,36 +1,36 @@
 package org.chainmail.client;
 
-import com.google.common.net.HostAndPort;
-import org.chainmail.wire.identity.AccountKey;
-import org.junit.jupiter.api.BeforeEach;
-import org.chainmail.protocol.Certificate;
-import org.chainmail.client.store.DeviceStore;
-import org.chainmail.protocol.Ed25519;
-import org.chainmail.client.crypto.Entropy;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.chainmail.wire.identity.Issuer;
-import java.util.List;
-import org.chainmail.client.store.Notices;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.io.RandomAccessFile;
-import org.chainmail.protocol.Role;
-import java.sql.SQLException;
-import org.chainmail.protocol.Signer;
-import org.chainmail.protocol.SigningKey;
-import org.chainmail.client.store.SqliteStore;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.chainmail.protocol.UserId;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.chainmail.client.crypto.WrappingKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.chainmail.client.crypto.Entropy;
+import org.chainmail.client.crypto.WrappingKey;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Notices;
+import org.chainmail.client.store.SqliteStore;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.identity.AccountKey;
+import org.chainmail.wire.identity.Issuer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What lies on a device's disk, and what a copy of it is worth. */
 class DeviceFolderTest {
@@ -51,7 +51,11 @@ class DeviceFolderTest {
     DeviceFolder.create(
         home,
         new Credentials(
-            new Signer(certificate, key), wrapping, issuer.anchor(), List.of(HostAndPort.fromParts("127.0.0.1", 1)), List.of()));
+            new Signer(certificate, key),
+            wrapping,
+            issuer.anchor(),
+            List.of(HostAndPort.fromParts("127.0.0.1", 1)),
+            List.of()));
   }
 
   @Test

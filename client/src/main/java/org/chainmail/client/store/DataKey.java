@@ -3,6 +3,7 @@ package org.chainmail.client.store;
 import org.chainmail.client.crypto.Aead;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.protocol.MalformedException;
+
 /** Encrypts a store's secret records, each bound to its name. Another process may replace it. */
 final class DataKey {
   private final KeyHolder holder;

@@ -1,7 +1,6 @@
 package org.chainmail.client.store;
 
 import java.io.IOException;
-import org.chainmail.wire.identity.PrivateFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.identity.PrivateFiles;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
 

@@ -1,15 +1,15 @@
 package org.chainmail.client.store;
 
-import org.chainmail.client.crypto.Aead;
-import org.chainmail.client.crypto.Entropy;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
-import java.util.Optional;
-import java.security.PublicKey;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PublicKey;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.Optional;
 import javax.crypto.KEM;
+import org.chainmail.client.crypto.Aead;
+import org.chainmail.client.crypto.Entropy;
 
 /**
  * Lets a process that has the store open carry on when its data key is replaced, although it does

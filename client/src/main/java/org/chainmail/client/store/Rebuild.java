@@ -1,23 +1,23 @@
 package org.chainmail.client.store;
 
-import org.chainmail.client.crypto.Aead;
-import java.util.Collection;
-import java.time.format.DateTimeFormatter;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import org.chainmail.client.Outcome;
-import java.nio.file.Path;
-import org.chainmail.wire.identity.PrivateFiles;
-import org.chainmail.client.Refusal;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.time.ZoneOffset;
 import org.chainmail.client.Notice;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.crypto.Aead;
+import org.chainmail.wire.identity.PrivateFiles;
 
 /**
  * Replaces a damaged store. The relay has the conversations, and a device takes its next seq from
@@ -28,12 +28,6 @@ public final class Rebuild {
   private static final DateTimeFormatter FOLDER =
       DateTimeFormatter.ofPattern("'damaged-'uuuuMMdd-HHmmss-SSS", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
-  private static final String NOTICE =
-      "This device's store was damaged, and what was left of it is now in %s. Conversations are"
-          + " being fetched and checked again. Lost are drafts, what was read, and any earlier"
-          + " tamper alarms. %d unsent messages were found: check the conversation before you send"
-          + " one again. Any others must be written again, and a send that a program repeats under"
-          + " its id may be posted twice.";
 
   private record Found(long number, byte[] id, byte[] box) {}
 
@@ -70,10 +64,20 @@ public final class Rebuild {
       fresh.begin();
       sends.forEach(fresh::put);
       String id = aside.getFileName().toString();
-      String text = NOTICE.formatted(aside, unsent);
-      Notices.add(fresh, new Notice(id, Notice.Kind.REBUILT, text, now.toEpochMilli()));
+      Notices.add(
+          fresh, new Notice(id, Notice.Kind.REBUILT, account(aside, unsent), now.toEpochMilli()));
       fresh.commit();
     }
+  }
+
+  private static String account(Path aside, long unsent) {
+    return """
+        This device's store was damaged, and what was left of it is now in %s. Conversations are \
+        fetched and checked again. Lost are drafts, what was read here, and any earlier tamper \
+        alarms. Unsent messages found: %d. Check the conversation before you send one again. Any \
+        others are lost, and a send that a program repeats under its id may be posted twice.\
+        """
+        .formatted(aside, unsent);
   }
 
   /** Reads from each end until it meets the damage. */

@@ -1,11 +1,12 @@
 package org.chainmail.client.store;
 
-import org.chainmail.client.crypto.Aead;
-import org.chainmail.client.crypto.Entropy;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
+import org.chainmail.client.crypto.Aead;
+import org.chainmail.client.crypto.Entropy;
+
 /** Replaces a store's data key. */
 public final class Recipher {
   private static final int ROWS_AT_ONCE = 256;

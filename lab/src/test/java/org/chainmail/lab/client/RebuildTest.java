@@ -1,19 +1,5 @@
 package org.chainmail.lab.client;
 
-import org.chainmail.client.Conversation;
-import org.chainmail.client.Device;
-import org.chainmail.client.DeviceFolder;
-import java.io.IOException;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.io.RandomAccessFile;
-import org.chainmail.client.Refusal;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.chainmail.client.Send;
-import org.chainmail.client.SendId;
-import org.chainmail.client.SendOptions;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.found;
@@ -22,13 +8,28 @@ import static org.chainmail.lab.client.Hospital.refused;
 import static org.chainmail.lab.client.Hospital.saved;
 import static org.chainmail.lab.client.Hospital.texts;
 
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.DeviceFolder;
 import org.chainmail.client.Notice;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.Send;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class RebuildTest {
   @RegisterExtension final Hospital hospital = new Hospital();
 
   @Test
-  void aDeviceWhoseStoreWasCutShortGoesOnAndPostsNothingTwice(@TempDir Path home) throws IOException {
+  void aDeviceWhoseStoreWasCutShortGoesOnAndPostsNothingTwice(@TempDir Path home)
+      throws IOException {
     DeviceFolder.create(home, hospital.enrol("ann"));
     Device ben = hospital.device("ben");
     Device ann = hospital.open(Device.at(home));
@@ -46,8 +47,13 @@ class RebuildTest {
     Device rebuilt = hospital.open(Device.at(home));
     Conversation again = rebuilt.conversation(ward.id());
 
-    assertThat(get(rebuilt.notices())).extracting(Notice::text).singleElement().asString().contains("1 unsent");
-    eventually(() -> get(rebuilt.outcome(unsent.id())).equals(Optional.of(refused(Refusal.SUPERSEDED))));
+    assertThat(get(rebuilt.notices()))
+        .extracting(Notice::text)
+        .singleElement()
+        .asString()
+        .contains("Unsent messages found: 1.");
+    eventually(
+        () -> get(rebuilt.outcome(unsent.id())).equals(Optional.of(refused(Refusal.SUPERSEDED))));
     assertThat(saved(again.send("give dose", once)).index()).isEqualTo(index);
     saved(again.send("stop dose"));
     assertThat(texts(ben, ward)).containsExactly("give dose", "stop dose");

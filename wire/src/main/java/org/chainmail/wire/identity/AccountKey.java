@@ -1,19 +1,19 @@
 package org.chainmail.wire.identity;
 
-import java.util.Arrays;
-import org.chainmail.protocol.Decoder;
-import org.chainmail.protocol.Encoder;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import org.chainmail.protocol.Hash;
 import java.io.IOException;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.nio.charset.StandardCharsets;
-import org.chainmail.wire.TextFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Optional;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.wire.TextFiles;
 
 /**
  * A secret of the operating system's account, under which key files are encrypted so that no prompt

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import org.chainmail.app.http.Call;
 import org.chainmail.app.http.LoopbackServer;
 import org.chainmail.app.http.Problem;
@@ -50,8 +51,10 @@ final class DeviceRoutes {
   private final Device device;
   private final Path home;
   private final Runnable onChanged;
+  private final Consumer<String> onPassphrase;
 
-  DeviceRoutes(Device device, Path home, Runnable onChanged) {
+  DeviceRoutes(Device device, Path home, Runnable onChanged, Consumer<String> onPassphrase) {
+    this.onPassphrase = onPassphrase;
     this.onChanged = onChanged;
     this.device = device;
     this.home = home;
@@ -132,6 +135,7 @@ final class DeviceRoutes {
   private void setPassphrase(Call call) throws IOException {
     PassphraseChange change = call.json(PassphraseChange.class);
     DeviceFolder.setPassphrase(home, change.current.isEmpty() ? null : change.current, change.next);
+    onPassphrase.accept(change.next);
     call.done();
   }
 

@@ -42,6 +42,7 @@ final class Updates implements DeviceListener {
   private final OnScreen onScreen;
   private final Set<Backlog<ConversationId>> pages = ConcurrentHashMap.newKeySet();
   private final Set<ConversationId> listed = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
 
   Updates(Device device, People people, OnScreen onScreen) {
     this.people = people;
@@ -59,7 +60,7 @@ final class Updates implements DeviceListener {
           .forEach(changed::add);
       changed.wake();
       OutputStream out = call.stream();
-      for (int most = Integer.MAX_VALUE; ; most = SUMMARIES_PER_LINE) {
+      for (int most = Integer.MAX_VALUE; !closed; most = SUMMARIES_PER_LINE) {
         List<ConversationId> ids = changed.takeUpTo(most, HEARTBEAT);
         listed.addAll(ids);
         List<View.Summary> summaries =
@@ -107,6 +108,12 @@ final class Updates implements DeviceListener {
       log.warn("Conversation {} cannot be listed", id, e);
       return Optional.empty();
     }
+  }
+
+  /** Ends every page's stream. */
+  void close() {
+    closed = true;
+    wake();
   }
 
   /** Something has changed that is no one conversation's. */

@@ -55,6 +55,23 @@ final class Uploads {
     this.onChanged = onChanged;
   }
 
+  /** Takes over from before the device stopped. The user decides whether each still applies. */
+  void inherit(Uploads earlier) {
+    Map<SendId, Attempt> left = earlier.unfinished();
+    synchronized (this) {
+      left.forEach(
+          (id, attempt) -> {
+            Conversation reopened = device.conversation(attempt.conversation.id());
+            String why = "The device stopped before the file was saved.";
+            put(id, new Attempt(reopened, attempt.file, attempt.content, attempt.options, why));
+          });
+    }
+  }
+
+  private synchronized Map<SendId, Attempt> unfinished() {
+    return new LinkedHashMap<>(attempts);
+  }
+
   /** Holds a file for the message that follows, and gives its ticket. */
   synchronized String stage(ConversationId conversation, OutgoingFile file) {
     long held = attempts.values().stream().mapToLong(attempt -> attempt.file.size()).sum();

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.chainmail.app.AppServer;
-import org.chainmail.client.Device;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -31,11 +30,9 @@ final class AppCommand extends Action {
     }
     try (Closer open = Closer.create()) {
       for (Path home : homes) {
-        Device device = HomeOption.open(home);
-        open.register(device::close);
-        AppServer page = AppServer.start(device, home, port);
+        AppServer page = AppServer.start(HomeOption.builder(home), home, port);
         open.register(page::close);
-        print(page.link(), new JsonObject().put("user", device.user()).put("link", page.link()));
+        print(page.link(), new JsonObject().put("user", page.user()).put("link", page.link()));
       }
       tell("Whoever has the link can act as its user. Ctrl-C stops serving.");
       new CountDownLatch(1).await();

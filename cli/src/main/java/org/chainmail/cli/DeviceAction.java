@@ -96,7 +96,7 @@ abstract class DeviceAction extends Action {
   }
 
   /** What no amount of waiting for the network will mend. */
-  private Optional<String> lastingTrouble() {
+  final Optional<String> lastingTrouble() {
     return device
         .trouble()
         .filter(trouble -> trouble != Trouble.NO_CONNECTION)

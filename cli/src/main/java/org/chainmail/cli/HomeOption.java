@@ -19,11 +19,7 @@ final class HomeOption {
   Path path = Folders.defaultHome();
 
   Device open() {
-    return open(path);
-  }
-
-  static Device open(Path home) {
-    return builder(home).open();
+    return builder(path).open();
   }
 
   static DeviceBuilder builder(Path home) {

@@ -18,6 +18,10 @@ public enum Trouble {
     this.explanation = explanation;
   }
 
+  public boolean hasStopped() {
+    return this == DISK_FULL || this == STOPPED;
+  }
+
   /** Whole sentences, with the device's own account where the cause could be anything. */
   public String describe(Device device) {
     boolean open = this == NO_CONNECTION || this == STOPPED;

@@ -34,12 +34,14 @@ public final class Recipher {
 
   private static void recipher(
       Database db, String table, String name, byte[] oldKey, byte[] newKey) {
-    String select = "SELECT rowid, %s, value FROM %s WHERE rowid > ? ORDER BY rowid LIMIT ?";
+    String select =
+        "SELECT rowid, %s, value FROM %s WHERE rowid > ? ORDER BY rowid LIMIT ?"
+            .formatted(name, table);
     String update = "UPDATE %s SET value = ? WHERE rowid = ?".formatted(table);
     for (long after = 0; ; ) {
       List<Row> rows =
           db.all(
-              select.formatted(name, table),
+              select,
               row -> new Row(row.getLong(1), row.getBytes(2), row.getBytes(3)),
               after,
               ROWS_AT_ONCE);

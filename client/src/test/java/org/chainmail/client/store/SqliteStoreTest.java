@@ -177,4 +177,15 @@ class SqliteStoreTest {
         .isInstanceOf(ChainmailException.class)
         .hasMessageContaining("device.db");
   }
+
+  @Test
+  void aFullDiskIsToldFromOtherFailures() throws IOException {
+    try (Database db = Schema.open(folder.resolve("device.db"))) {
+      db.number("PRAGMA max_page_count = 1");
+      assertThatThrownBy(() -> db.run("INSERT INTO notes VALUES ('big', ?)", new byte[100_000]))
+          .isInstanceOfSatisfying(
+              StoreFailure.class,
+              it -> assertThat(it.kind()).isEqualTo(StoreFailure.Kind.DISK_FULL));
+    }
+  }
 }

@@ -191,8 +191,10 @@ final class Presenter {
     List<View.Member> members =
         Streams.zip(
                 people.of(users).stream(),
-                users.stream().map(summary.members()::get),
-                (person, member) -> new View.Member(person, member.admin()))
+                users.stream(),
+                (person, user) ->
+                    new View.Member(
+                        person, summary.isAdmin(user), summary.unconfirmed().contains(user)))
             .toList();
     return new View.Detail(
         members,

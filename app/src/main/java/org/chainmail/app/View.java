@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class View {
   record Person(String user, String name, String department, String reach) {}
 
-  record Member(Person person, boolean admin) {}
+  record Member(Person person, boolean admin, boolean unconfirmed) {}
 
   record Excerpt(
       long index,

@@ -198,6 +198,9 @@ final class AuthorityCommands {
             "Any invitations are cancelled, but %s had no device to revoke. Check the name."
                 .formatted(name));
       }
+      if (scope.leaver) {
+        tell("Wherever they were the only admin, the members are now told that none is left.");
+      }
       return Exit.DONE;
     }
   }

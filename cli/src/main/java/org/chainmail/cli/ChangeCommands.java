@@ -5,7 +5,6 @@ import java.util.Objects;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Send;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +42,10 @@ final class ChangeCommands {
     @Override
     Send change(Conversation conversation) throws Exception {
       boolean _ = catchesUp(conversation);
+      // Confirming someone does not confirm the rights that a revoked device gave them.
       boolean isAdmin =
           stored(conversation)
-              .map(known -> known.members().get(user))
-              .filter(Access.Member::admin)
+              .filter(known -> known.isAdmin(user) && !known.unconfirmed().contains(user))
               .isPresent();
       Control.Seat seat = new Control.Seat(user, Objects.requireNonNullElse(admin, isAdmin));
       return conversation.changeMembers(List.of(), List.of(seat));

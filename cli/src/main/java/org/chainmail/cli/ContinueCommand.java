@@ -39,7 +39,7 @@ final class ContinueCommand extends DeviceAction {
     int worst = Exit.DONE;
     for (Summary summary : known) {
       if (Successors.isStopped(summary)
-          && Successors.isAdmin(device.user(), summary)
+          && summary.isAdmin(device.user())
           && successors.of(summary).isEmpty()) {
         worst = Math.max(worst, goOn(device.conversation(summary.id())));
       }

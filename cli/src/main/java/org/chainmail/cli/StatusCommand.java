@@ -94,7 +94,11 @@ final class StatusCommand extends DeviceAction {
     lines.add("Head:     " + summary.head().index() + " " + summary.head().hash());
     lines.add(
         summary.members().entrySet().stream()
-            .map(member -> member.getKey() + (member.getValue().admin() ? " (admin)" : ""))
+            .map(
+                member ->
+                    member.getKey()
+                        + (member.getValue().admin() ? " (admin)" : "")
+                        + (summary.unconfirmed().contains(member.getKey()) ? " (unconfirmed)" : ""))
             .collect(joining(", ", "Members:  ", "")));
     summary.predecessor().ifPresent(before -> lines.add("Follows:  " + before.conversation()));
     successors.forEach(next -> lines.add("Goes on:  " + next.id()));
@@ -114,6 +118,8 @@ final class StatusCommand extends DeviceAction {
         .put("index", summary.head().index())
         .put("hash", summary.head().hash())
         .put("members", summary.members().keySet())
+        .put("admins", summary.members().keySet().stream().filter(summary::isAdmin).toList())
+        .put("unconfirmed_members", summary.unconfirmed())
         .put("confirmed_through", status.confirmation().map(c -> c.throughIndex()).orElse(null))
         .put("confirmed_by", status.confirmation().map(c -> c.by()).orElse(null))
         .put("stale_revocations_as_of", Wording.instantOrNull(status.staleRevocationsAsOfMillis()))

@@ -7,9 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.chainmail.client.Device;
 import org.chainmail.client.Summary;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.UserId;
 
 /**
  * Which conversations continue which. Anyone can cite a predecessor, so a citation counts only if
@@ -37,11 +35,6 @@ final class Successors {
     return summary.status().isStopped();
   }
 
-  static boolean isAdmin(UserId user, Summary summary) {
-    Access.Member member = summary.members().get(user);
-    return member != null && member.admin();
-  }
-
   List<Summary> of(Summary old) {
     return successors.getOrDefault(old.id(), List.of());
   }
@@ -53,6 +46,6 @@ final class Successors {
   private boolean isFoundedByAdmin(Summary next, Summary old) {
     return next.oldest() == 0
         && device.conversation(next.id()).entries(0, 1).join().stream()
-            .anyMatch(founding -> isAdmin(founding.entry().sender().subject(), old));
+            .anyMatch(founding -> old.isAdmin(founding.entry().sender().subject()));
   }
 }

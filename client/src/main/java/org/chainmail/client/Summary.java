@@ -35,4 +35,10 @@ public record Summary(
     long shown,
     long oldest,
     Optional<Control.Predecessor> predecessor,
-    Status status) {}
+    Status status) {
+
+  public boolean isAdmin(UserId user) {
+    Access.Member member = members.get(user);
+    return member != null && member.admin();
+  }
+}

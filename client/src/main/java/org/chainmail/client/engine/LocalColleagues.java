@@ -3,6 +3,7 @@ package org.chainmail.client.engine;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -104,7 +105,11 @@ final class LocalColleagues implements Colleagues {
     List<UserId> members = List.copyOf(conversation.members().keySet());
     return asker.ask(
         People.lookup(members, Lookup.Detail.ABSENT),
-        reply -> Audience.of(self, conversation, learn(people.described(reply), members)));
+        reply -> {
+          Set<Person> concerned = new LinkedHashSet<>(learn(people.described(reply), members));
+          conversation.unconfirmed().forEach(user -> concerned.add(book.of(user, "")));
+          return Audience.of(self, conversation, List.copyOf(concerned));
+        });
   }
 
   /** Gives those who were asked about and are in the answer, in the order asked. */

@@ -14,7 +14,6 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.Names;
@@ -31,7 +30,7 @@ public final class Chats {
     return known.stream()
         .filter(chat -> chat.partner().equals(Optional.of(partner)) && isOpen(chat))
         .filter(chat -> chat.members().containsKey(self))
-        .filter(chat -> chat.members().containsKey(partner) || isAdmin(self, chat))
+        .filter(chat -> chat.members().containsKey(partner) || chat.isAdmin(self))
         .min(
             Comparator.comparing((Summary chat) -> !chat.members().containsKey(partner))
                 .thenComparing(chat -> chat.id().toString()));
@@ -73,11 +72,6 @@ public final class Chats {
               }
               return change.conversation();
             });
-  }
-
-  private static boolean isAdmin(UserId user, Summary chat) {
-    Access.Member member = chat.members().get(user);
-    return member != null && member.admin();
   }
 
   /** Those of the user's conversations that a new one with this title would be mistaken for. */

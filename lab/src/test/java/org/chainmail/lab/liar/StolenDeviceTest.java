@@ -9,6 +9,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.people.Person;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
@@ -176,6 +177,9 @@ class StolenDeviceTest extends Story {
     eventually()
         .untilAsserted(
             () -> assertThat(summary(device).unconfirmed()).containsExactlyInAnyOrder(users));
+    assertThat(get(device.colleagues().audience(summary(device))).unconfirmed())
+        .extracting(Person::user)
+        .containsExactlyInAnyOrder(users);
   }
 
   /** A colleague's wish goes behind hers, so that once it is answered, hers has been refused. */

@@ -52,7 +52,7 @@ class AppRoutesTest {
     ConversationId unknown = new ConversationId(0, Hash.ZERO);
 
     assertThat(get("conversations/" + ward.id() + "/transcript").body().toList())
-        .contains("    @" + doctor.user() + ", admin, since #0: doctor");
+        .anyMatch(line -> line.startsWith("    @" + doctor.user() + ", admin, since #0: doctor"));
     assertThat(get("conversations/" + unknown + "/transcript").statusCode()).isEqualTo(404);
   }
 

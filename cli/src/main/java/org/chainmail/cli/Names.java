@@ -93,7 +93,7 @@ final class Names {
   }
 
   private List<Summary> matching(String name) {
-    List<Summary> all = device.conversations().join();
+    List<Summary> all = device.conversationsNamed(name).join();
     successors = new Successors(device, all);
     return all.stream()
         .filter(

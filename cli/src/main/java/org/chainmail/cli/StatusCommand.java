@@ -70,7 +70,9 @@ final class StatusCommand extends DeviceAction {
       conversation.acknowledgeAlarms().get();
     }
     Summary summary = conversation.summary().get();
-    List<Summary> successors = new Successors(device, device.conversations().join()).of(summary);
+    List<Summary> successors =
+        new Successors(device, device.conversationsNamed(summary.id().toString()).join())
+            .of(summary);
     print(detail(summary, successors), json(summary));
     Wording.warnings(summary.status()).forEach(this::tell);
     tellOfAudience(conversation);

@@ -65,6 +65,17 @@ public interface Device extends AutoCloseable {
   /** All that this device has heard of, from its disk. */
   CompletableFuture<List<Summary>> conversations();
 
+  /**
+   * Those most recently changed come first. Quick however many there are, but some may be empty.
+   */
+  CompletableFuture<List<ConversationId>> conversationIds();
+
+  /**
+   * Those that have this title or whose ids start with these 8 or more digits, and with them every
+   * conversation that continues another or is continued. Quick however many there are.
+   */
+  CompletableFuture<List<Summary>> conversationsNamed(String name);
+
   /** Completes once the device is connected and has verified all that the relay lists. */
   CompletableFuture<Void> catchUp();
 

@@ -164,13 +164,17 @@ final class Engine implements Steps.Hooks, Uplink.Events, RevocationWatch.Events
     farewell = promise;
   }
 
+  int roomsInUse() {
+    return rooms.size();
+  }
+
   void countAwaitingRelay(int change) {
     roomsAwaitingRelay += change;
   }
 
   /** Another process may have settled this one's sends, or died and left its own. */
   private void pollSharedStore() {
-    touchRooms(_ -> true);
+    List.copyOf(rooms.values()).stream().filter(room -> room.outbox.isInUse()).forEach(Room::touch);
     store.changedElsewhere().forEach(id -> room(id).onChangedElsewhere());
     store.withPendingSends().forEach(id -> room(id).outbox.adoptIfStuck());
     poll.in(SHARED_STORE_POLL_MILLIS);
@@ -287,7 +291,9 @@ final class Engine implements Steps.Hooks, Uplink.Events, RevocationWatch.Events
       }
     }
     sync.onHeads(heads, request);
-    touchRooms(id -> id.slot() == heads.getSlot());
+    if (sync.isSynced(heads.getSlot())) {
+      touchRooms(id -> id.slot() == heads.getSlot()).forEach(room -> room.keys.onSynced());
+    }
   }
 
   private void onRetry(int slot) {

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.Keyring;
@@ -14,6 +16,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.FetchKeys;
+import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.WantKeys;
 import org.chainmail.wire.relay.Wrap;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +29,18 @@ final class KeyFinder {
   /** How long messages are held back for a key once members have been asked. */
   private static final long PATIENCE_MILLIS = 3000;
 
+  /** Past this many busy conversations, each further one spreads the repeats of wishes wider. */
+  private static final int FEW_ROOMS = 256;
+
+  private static final long SPREAD_MILLIS_A_ROOM = 500;
+
   private final Room room;
   private final EpochReader reader;
   private @Nullable Backoff wishes;
   private Set<Hash> lastWished = Set.of();
   private boolean fetchDue;
-  private boolean asking;
+  private Requests.@Nullable Request fetching;
+  private long quietUntilMillis = Long.MIN_VALUE;
 
   // Epochs go by the index at which they opened.
   private long newestMissing = -1;
@@ -49,8 +58,13 @@ final class KeyFinder {
     fetchDue = true;
   }
 
+  /** Word of a grant may have been missed while the device was away. */
+  void onSynced() {
+    fetchDue |= wishes != null;
+  }
+
   boolean isAsking() {
-    return asking || reader.isAsking();
+    return fetching != null || reader.isAsking();
   }
 
   /** Whether any key is missing that is likely to arrive soon. */
@@ -79,9 +93,10 @@ final class KeyFinder {
       newestMissing = -1;
       givenUpThrough = -1;
       patientUntilMillis = Long.MAX_VALUE;
-      if (fetchDue && !asking) {
+      if (fetchDue && fetching == null) {
         fetch(Map.of(), false);
       }
+      hurryUnlessCrowded();
       return isAsking();
     }
     Map<Hash, Long> missing = ImmutableMap.copyOf(Epochs.newest(unopened, ASKED_AT_ONCE));
@@ -94,11 +109,34 @@ final class KeyFinder {
     boolean mayWish =
         wishes == null
             || !missing.keySet().equals(lastWished)
-            || (mayBeMember() && wishes.isReady(room.wakeup()));
-    if (!asking && (mayWish || fetchDue)) {
+            || (mayBeMember() && wishes.isReady(room.wakeup()) && isTurnToRepeat());
+    if (fetching == null && (mayWish || fetchDue)) {
       fetch(missing, mayWish);
     }
+    hurryUnlessCrowded();
     return isAsking() || mayBeMember();
+  }
+
+  /**
+   * The relay keeps a wish and says when it is granted, so a repeat only asks other members. A
+   * device that waits in thousands of conversations would otherwise do nothing else.
+   */
+  private boolean isTurnToRepeat() {
+    if (Steps.nowMillis() >= quietUntilMillis || isAwaited()) {
+      return true;
+    }
+    room.wakeup().at(quietUntilMillis);
+    return false;
+  }
+
+  private boolean isAwaited() {
+    return room.hasChores() || room.outbox.awaitsRelay();
+  }
+
+  private void hurryUnlessCrowded() {
+    if (fetching != null && (room.engine.roomsInUse() <= FEW_ROOMS || isAwaited())) {
+      fetching.hurry();
+    }
   }
 
   private boolean mayBeMember() {
@@ -106,21 +144,22 @@ final class KeyFinder {
   }
 
   private void fetch(Map<Hash, Long> missing, boolean mayWish) {
-    asking = true;
     fetchDue = false;
     // To name no epoch would fetch every wrap, when only the wishes of others are of interest.
     Set<Hash> epochs = missing.isEmpty() ? Set.of(Hash.ZERO) : missing.keySet();
     FetchKeys.Builder fetch = FetchKeys.newBuilder().setConversation(Protos.bytes(room.id));
     epochs.forEach(epoch -> fetch.addEpochs(Protos.bytes(epoch)));
-    room.ask(
-        DeviceFrame.newBuilder().setFetchKeys(fetch),
+    Consumer<RelayFrame> onReply =
         reply -> {
-          asking = false;
+          fetching = null;
           reply.getKeys().getWantedList().forEach(room.grants()::onWanted);
           if (!unwrapAny(reply.getKeys().getWrapsList(), missing.keySet()) && mayWish) {
             wish(missing);
           }
-        });
+        };
+    fetching =
+        room.engine.requests.askInBackground(
+            room.id.slot(), DeviceFrame.newBuilder().setFetchKeys(fetch), room.touching(onReply));
   }
 
   /** Patience is spent once, so a member who keeps posting bad wraps delays nobody again. */
@@ -129,6 +168,8 @@ final class KeyFinder {
     newestWished = Collections.max(missing.values());
     wishes = wishes == null ? new Backoff(500, 30_000) : wishes;
     wishes.fail();
+    long spread = Math.max(0, room.engine.roomsInUse() - FEW_ROOMS) * SPREAD_MILLIS_A_ROOM;
+    quietUntilMillis = Steps.nowMillis() + ThreadLocalRandom.current().nextLong(spread + 1);
     long patience = mayBeMember() ? PATIENCE_MILLIS : 0;
     patientUntilMillis = Math.min(patientUntilMillis, Steps.nowMillis() + patience);
     if (mayBeMember()) {

@@ -114,13 +114,21 @@ public final class LocalDevice implements Device {
 
   @Override
   public CompletableFuture<List<Summary>> conversations() {
-    return steps.call(
-        () ->
-            engine.store.conversations().stream()
-                .map(engine::room)
-                .filter(Room::exists)
-                .map(Summaries::of)
-                .toList());
+    return steps.call(() -> summaries(engine.store.conversations()));
+  }
+
+  @Override
+  public CompletableFuture<List<ConversationId>> conversationIds() {
+    return steps.call(engine.store::lastChangedFirst);
+  }
+
+  @Override
+  public CompletableFuture<List<Summary>> conversationsNamed(String name) {
+    return steps.call(() -> summaries(NameSearch.find(engine.store, name)));
+  }
+
+  private List<Summary> summaries(Collection<ConversationId> ids) {
+    return ids.stream().map(engine::room).filter(Room::exists).map(Summaries::of).toList();
   }
 
   @Override

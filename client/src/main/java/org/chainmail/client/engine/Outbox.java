@@ -50,6 +50,11 @@ final class Outbox {
     return awaitsRelay;
   }
 
+  /** Whether this process has had any send in hand since the room was made. */
+  boolean isInUse() {
+    return ledger != null;
+  }
+
   boolean isFrozen() {
     return flight != null && flight.isFrozen();
   }

@@ -38,6 +38,16 @@ public interface DeviceStore extends AutoCloseable {
 
   List<ConversationId> conversations();
 
+  /** The same, in that order if the store keeps it. */
+  default List<ConversationId> lastChangedFirst() {
+    return conversations();
+  }
+
+  /** At least those that have this title, and those that name a predecessor. */
+  default List<ConversationId> titledOrSucceeding(String title) {
+    return conversations();
+  }
+
   /** The index of a view's head, or -1. */
   long headIndex(ConversationId conversation);
 

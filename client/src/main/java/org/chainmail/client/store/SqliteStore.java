@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
+import org.chainmail.client.crypto.Entropy;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -31,6 +32,8 @@ public final class SqliteStore implements DeviceStore {
   private static final int PENDING = 0;
   private static final int SAVED = 1;
   private static final int SETBACK = 2;
+
+  private static final String LABEL_SECRET = "label secret";
 
   private final Database db;
   private final DataKey key;
@@ -93,6 +96,26 @@ public final class SqliteStore implements DeviceStore {
   @Override
   public List<ConversationId> unfinished() {
     return views.unfinished();
+  }
+
+  @Override
+  public List<ConversationId> lastChangedFirst() {
+    return views.newestFirst();
+  }
+
+  @Override
+  public List<ConversationId> titledOrSucceeding(String title) {
+    return new Labels(db, views::get, this::labelSecret).titledOrSucceeding(title);
+  }
+
+  private byte[] labelSecret() {
+    byte[] secret = note(LABEL_SECRET);
+    if (secret == null) {
+      secret = new byte[Hash.BYTES];
+      Entropy.SOURCE.nextBytes(secret);
+      putNote(LABEL_SECRET, secret);
+    }
+    return secret;
   }
 
   @Override

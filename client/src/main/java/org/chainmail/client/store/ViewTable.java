@@ -62,6 +62,10 @@ final class ViewTable {
     return db.all("SELECT id FROM views ORDER BY number", ViewTable::id);
   }
 
+  List<ConversationId> newestFirst() {
+    return db.all("SELECT id FROM views ORDER BY revision DESC", ViewTable::id);
+  }
+
   List<ConversationId> unfinished() {
     return db.all("SELECT id FROM views WHERE unfinished", ViewTable::id);
   }
@@ -143,6 +147,9 @@ final class ViewTable {
     }
     if (before == null || before.roster() != view.roster()) {
       putPart(id, ROSTER, view.roster().encode());
+    }
+    if (before == null || Labels.differ(before, view)) {
+      db.run("DELETE FROM parts WHERE id = ? AND name = 'label'", id);
     }
     remember(view);
   }

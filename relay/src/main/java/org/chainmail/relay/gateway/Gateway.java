@@ -49,6 +49,7 @@ public final class Gateway implements Gate {
   private final Requests requests;
   private final Map<Integer, Subscription> subscriptions = new ConcurrentHashMap<>();
   private final Counter pushed;
+  private final Counter admitted;
 
   /** By device. Its sessions hold each one, and a session in debt is held by its timer. */
   private final LoadingCache<Hash, Allowance> allowances =
@@ -73,6 +74,7 @@ public final class Gateway implements Gate {
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
     requests = new Requests(cluster, screening, mirror.directory(), this::subscription, meters);
     pushed = meters.counter("chainmail.pushes");
+    admitted = meters.counter("chainmail.admissions");
     meters.gauge("chainmail.connections", sessions, Sessions::count);
     mirror.onCertified(sessions::tellOfNewDevice);
     var _ =
@@ -107,6 +109,7 @@ public final class Gateway implements Gate {
             requests::handle,
             sessions::remove);
     sessions.add(session);
+    admitted.increment();
     mirror.noteUse(peer);
     connection.write(welcome());
     return session;

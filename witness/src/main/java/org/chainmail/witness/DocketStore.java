@@ -1,6 +1,6 @@
 package org.chainmail.witness;
 
-import static org.chainmail.witness.Tuning.RECORDS;
+import static org.chainmail.witness.WitnessTuning.RECORDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -64,7 +64,7 @@ final class DocketStore implements AutoCloseable {
   private boolean mustSync;
 
   DocketStore(Path folder) throws IOException {
-    database = new Database(folder, Tuning.LAYOUT);
+    database = new Database(folder, WitnessTuning.LAYOUT);
     try {
       moveOldFollowers();
     } catch (StorageException e) {
@@ -158,7 +158,9 @@ final class DocketStore implements AutoCloseable {
         RECORDS,
         followerPrefix(user),
         (key, _) -> {
-          found.add(ConversationId.decode(Arrays.copyOfRange(key, Tuning.GROUP_BYTES, key.length)));
+          found.add(
+              ConversationId.decode(
+                  Arrays.copyOfRange(key, WitnessTuning.GROUP_BYTES, key.length)));
           return found.size() < limit;
         });
     return found;
@@ -225,12 +227,17 @@ final class DocketStore implements AutoCloseable {
 
   private static byte[] followerKey(UserId user, ConversationId conversation) {
     return conversation
-        .write(new Encoder(Tuning.GROUP_BYTES + ConversationId.BYTES).raw(followerPrefix(user)))
+        .write(
+            new Encoder(WitnessTuning.GROUP_BYTES + ConversationId.BYTES).raw(followerPrefix(user)))
         .toBytes();
   }
 
   private static byte[] followerPrefix(UserId user) {
     Hash name = Hash.digest(user.name().getBytes(StandardCharsets.US_ASCII));
-    return new Encoder(Tuning.GROUP_BYTES).u8(FOLLOWER).u64(name.a()).u64(name.b()).toBytes();
+    return new Encoder(WitnessTuning.GROUP_BYTES)
+        .u8(FOLLOWER)
+        .u64(name.a())
+        .u64(name.b())
+        .toBytes();
   }
 }

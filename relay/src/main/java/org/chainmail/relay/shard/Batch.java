@@ -12,7 +12,7 @@ import org.chainmail.wire.relay.Append;
 final class Batch {
   private final Command.Builder command = Command.newBuilder();
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
-  private final Map<Lane, Long> lastIndexes = new LinkedHashMap<>();
+  private final Map<PendingChain, Long> lastIndexes = new LinkedHashMap<>();
   private long bytes;
   private boolean awaited;
 
@@ -21,9 +21,9 @@ final class Batch {
     bytes += operation.getSerializedSize();
   }
 
-  void add(Lane lane, Append run) {
+  void add(PendingChain chain, Append run) {
     add(Operation.newBuilder().setAppend(run).build());
-    lastIndexes.put(lane, lane.state().head().index());
+    lastIndexes.put(chain, chain.state().head().index());
   }
 
   /** Completes once this and every earlier batch is applied, by a leader that a majority backs. */
@@ -40,7 +40,7 @@ final class Batch {
     return bytes;
   }
 
-  Map<Lane, Long> lastIndexes() {
+  Map<PendingChain, Long> lastIndexes() {
     return lastIndexes;
   }
 

@@ -17,7 +17,7 @@ record Caller(Cluster cluster, String gateway, long session, Certificate device,
   Supplier<RelayFrame> ifRoom(Supplier<RelayFrame> answer) {
     return () -> {
       if (cluster.unsentBytes(gateway) > MOST_UNSENT_BYTES) {
-        throw Refusal.busy("the link to this node is full");
+        throw RequestRefused.busy("the link to this node is full");
       }
       return answer.get();
     };

@@ -13,10 +13,10 @@ final class FairShare {
 
   private final Multiset<Hash> open = ConcurrentHashMultiset.create();
 
-  /** Starts a request, or throws {@link Refusal}. */
+  /** Starts a request, or throws {@link RequestRefused}. */
   <T> CompletableFuture<T> admit(Hash device, Supplier<CompletableFuture<T>> request) {
     if (open.count(device) >= OPEN_REQUESTS) {
-      throw Refusal.busy("a device may have " + OPEN_REQUESTS + " requests open in a shard");
+      throw RequestRefused.busy("a device may have " + OPEN_REQUESTS + " requests open in a shard");
     }
     CompletableFuture<T> started = request.get();
     open.add(device);

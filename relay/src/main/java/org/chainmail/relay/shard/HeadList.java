@@ -6,7 +6,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.store.ChainStore;
-import org.chainmail.relay.store.Summary;
+import org.chainmail.relay.store.ChainSummary;
 import org.chainmail.wire.HeadDigests;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.ConversationHead;
@@ -54,7 +54,7 @@ final class HeadList {
   private static List<Row> rows(ChainStore store, List<ChainStore.Membership> memberships) {
     List<Row> rows = new ArrayList<>(memberships.size());
     for (ChainStore.Membership membership : memberships) {
-      Summary summary = store.summary(membership.conversation());
+      ChainSummary summary = store.summary(membership.conversation());
       long head = summary.length() - 1;
       if (head >= 0) { // Else it is being founded just now, and will be pushed.
         rows.add(

@@ -107,7 +107,7 @@ final class Leadership {
                 .thenAccept(caller::answer)
                 .exceptionally(e -> fail(caller, frame, e));
       }
-    } catch (Refusal | RejectedExecutionException e) {
+    } catch (RequestRefused | RejectedExecutionException e) {
       fail(caller, frame, e);
     }
   }
@@ -118,7 +118,7 @@ final class Leadership {
       CompletableFuture<?> served =
           traffic == Traffic.APPENDS ? sequencer.commit(List.of()) : fresh(() -> DONE);
       var _ = served.whenComplete((_, _) -> then.run());
-    } catch (Refusal e) {
+    } catch (RequestRefused e) {
       // Late, because an echo at once would pass for speed.
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(then);
     }
@@ -150,7 +150,7 @@ final class Leadership {
       case SHOW_RECEIPT -> examine(frame.getShowReceipt());
       case IMPORT_RUNS -> load(frame.getImportRuns().getRunsList());
       case APPEND, LOOKUP, SEARCH, PING, CLUSTER_COMMAND, KIND_NOT_SET ->
-          throw new Refusal(Failure.Reason.MALFORMED, "a shard does not serve this request");
+          throw new RequestRefused(Failure.Reason.MALFORMED, "a shard does not serve this request");
     };
   }
 
@@ -171,11 +171,11 @@ final class Leadership {
         op().setUser(caller.user().name())
             .setAtMillis(services.scheduler().wallMillis())
             .setChunk(chunk);
-    return stored(() -> store.uploads().hasRoomFor(caller.user()))
+    return stored(() -> store.chunks().hasRoomFor(caller.user()))
         .thenCompose(
             hasRoom -> {
               if (!hasRoom) {
-                throw new Refusal(
+                throw new RequestRefused(
                     Failure.Reason.FORBIDDEN,
                     "you already have %d chunks here that no message cites"
                         .formatted(Limits.UNCITED_CHUNKS));
@@ -187,7 +187,7 @@ final class Leadership {
   private void requireRoom(Account account) {
     Optional<Failure> noRoom = space.refusalOf(account);
     if (noRoom.isPresent()) {
-      throw new Refusal(noRoom.get());
+      throw new RequestRefused(noRoom.get());
     }
   }
 
@@ -212,7 +212,7 @@ final class Leadership {
     Set<Hash> devices = new HashSet<>();
     grant.getWrapsList().forEach(wrap -> devices.add(Protos.hash(wrap.getDevice())));
     Set<UserId> users = new HashSet<>();
-    for (KeysWanted wish : store.annex().wishes(Protos.conversation(grant.getConversation()))) {
+    for (KeysWanted wish : store.keys().wishes(Protos.conversation(grant.getConversation()))) {
       Certificate device = Certificate.decode(wish.getCertificate().toByteArray());
       if (devices.contains(device.id())) {
         users.add(device.subject());
@@ -302,7 +302,7 @@ final class Leadership {
       }
       ConversationId conversation = run.firstHeader().conversation();
       if (!reads.holds(conversation, head)) {
-        throw new Refusal(
+        throw new RequestRefused(
             Failure.Reason.BREAKS_RULES,
             "the run at " + frame.getIndex() + " does not extend " + conversation);
       }
@@ -339,7 +339,7 @@ final class Leadership {
     Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     Failure failure =
         switch (cause) {
-          case Refusal refusal -> refusal.failure();
+          case RequestRefused refusal -> refusal.failure();
           case MalformedException e -> Failures.of(Failure.Reason.MALFORMED, e.getMessage());
           case RejectedExecutionException _ ->
               Failures.forNow(Failure.Reason.BUSY, "the node is overloaded");

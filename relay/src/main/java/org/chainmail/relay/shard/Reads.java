@@ -93,9 +93,9 @@ final class Reads {
     View view = view(device.subject(), request.getConversation());
     List<Hash> epochs = Protos.hashes(request.getEpochsList());
     Keys.Builder keys = Keys.newBuilder();
-    keys.addAllWraps(store.annex().wraps(view.id(), device.id(), epochs));
+    keys.addAllWraps(store.keys().wraps(view.id(), device.id(), epochs));
     if (view.state.access().isMember(device.subject()) && store.summary(view.id()).keysWanted()) {
-      keys.addAllWanted(store.annex().wishes(view.id()));
+      keys.addAllWanted(store.keys().wishes(view.id()));
     }
     return RelayFrame.newBuilder().setKeys(keys).build();
   }
@@ -176,7 +176,7 @@ final class Reads {
   RelayFrame chunk(UserId user, GetChunk request) {
     ByteString data =
         store
-            .annex()
+            .chunks()
             .chunk(view(user, request.getConversation()).id(), Protos.hash(request.getDigest()))
             .orElseThrow(() -> notFound("there is no such chunk"));
     return RelayFrame.newBuilder().setChunk(Chunk.newBuilder().setData(data)).build();
@@ -189,8 +189,8 @@ final class Reads {
             Marks.newBuilder()
                 .addAllMarks(
                     request.getOwn()
-                        ? store.annex().mark(id, user).stream().toList()
-                        : store.annex().marks(id)))
+                        ? store.marks().mark(id, user).stream().toList()
+                        : store.marks().marks(id)))
         .build();
   }
 
@@ -204,7 +204,7 @@ final class Reads {
   ChainState asMember(UserId user, ByteString conversation) {
     ChainState state = store.chain(Protos.conversation(conversation)).state();
     if (!state.access().isMember(user)) {
-      throw Refusal.noSuchConversation();
+      throw RequestRefused.noSuchConversation();
     }
     return state;
   }
@@ -213,7 +213,7 @@ final class Reads {
     ChainState state = store.chain(Protos.conversation(conversation)).state();
     long through = store.readableThrough(state, user);
     if (through < 0) {
-      throw Refusal.noSuchConversation();
+      throw RequestRefused.noSuchConversation();
     }
     return new View(state, through);
   }
@@ -225,7 +225,7 @@ final class Reads {
     return index;
   }
 
-  private static Refusal notFound(String detail) {
-    return new Refusal(Failure.Reason.NOT_FOUND, detail);
+  private static RequestRefused notFound(String detail) {
+    return new RequestRefused(Failure.Reason.NOT_FOUND, detail);
   }
 }

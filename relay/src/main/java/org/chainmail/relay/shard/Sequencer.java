@@ -31,7 +31,7 @@ import org.chainmail.relay.contention.Run;
 import org.chainmail.relay.space.Account;
 import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
-import org.chainmail.relay.store.StoredChain;
+import org.chainmail.relay.store.CommittedChain;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
@@ -71,8 +71,8 @@ final class Sequencer {
   /** Bookkeeping that can wait for the next turn, and so wakes nobody. */
   private final Queue<Runnable> chores = new ConcurrentLinkedQueue<>();
 
-  private final Map<ConversationId, Lane> lanes = new HashMap<>();
-  private final Set<Lane> contended = new LinkedHashSet<>();
+  private final Map<ConversationId, PendingChain> pending = new HashMap<>();
+  private final Set<PendingChain> contended = new LinkedHashSet<>();
   private final Set<ConversationId> discarding = new HashSet<>();
   private Batch batch = new Batch();
   private CompletableFuture<Void> lastProposal = CompletableFuture.completedFuture(null);
@@ -94,7 +94,7 @@ final class Sequencer {
     this.term = term;
     this.space = space;
     this.onFailure = onFailure;
-    // Outlives a lane, because it knows how quickly each racer answers.
+    // Outlives a chain, because it knows how quickly each racer answers.
     contentions =
         Caffeine.newBuilder()
             .maximumSize(10_000)
@@ -144,7 +144,7 @@ final class Sequencer {
     enqueue(
         drafts.getSerializedSize(),
         () -> {
-          if (!lanes.containsKey(conversation)
+          if (!pending.containsKey(conversation)
               && !replica.mayHaveLostData()
               && discarding.add(conversation)) {
             batch.add(Operation.newBuilder().setDiscard(drafts).build());
@@ -157,13 +157,13 @@ final class Sequencer {
 
   /** Drops guesses that the state machine proved wrong. */
   void forget(Set<ConversationId> conversations) {
-    chores.add(() -> conversations.forEach(this::closeLane));
+    chores.add(() -> conversations.forEach(this::closeChain));
   }
 
   private void enqueue(long bytes, Runnable run) {
     long weight = bytes + OVERHEAD_BYTES;
     if (queuedBytes.get() > QUEUED_BYTES) {
-      throw new Refusal(Failures.forNow(Failure.Reason.BUSY, "the shard is overloaded"));
+      throw new RequestRefused(Failures.forNow(Failure.Reason.BUSY, "the shard is overloaded"));
     }
     queuedBytes.addAndGet(weight);
     queue.add(new Work(weight, run));
@@ -215,9 +215,9 @@ final class Sequencer {
       work.run.run();
     }
     long now = scheduler.nanoTime();
-    for (Lane lane : List.copyOf(contended)) {
-      lane.onTick(now);
-      review(lane);
+    for (PendingChain chain : List.copyOf(contended)) {
+      chain.onTick(now);
+      review(chain);
     }
     if (batch.isEmpty()) {
       return false;
@@ -228,9 +228,9 @@ final class Sequencer {
 
   private void route(Run run, Consumer<Header> onRepeat) {
     Header first = run.firstHeader();
-    StoredChain committed = store.chain(first.conversation());
-    Lane lane = lanes.get(first.conversation());
-    ChainState state = lane == null ? committed.state() : lane.state();
+    CommittedChain committed = store.chain(first.conversation());
+    PendingChain chain = pending.get(first.conversation());
+    ChainState state = chain == null ? committed.state() : chain.state();
     if (first.seq() <= state.lastSeq(first.device())) {
       onRepeat.accept(first);
     } else if (committed.frozen() || replica.mayHaveLostData()) {
@@ -239,10 +239,10 @@ final class Sequencer {
               Failure.Reason.FROZEN,
               "the relay may have lost saved entries here; an admin can continue in a successor"));
     } else if (first.kind() != Kind.FOUND && !state.access().isMember(sender(run))) {
-      run.reject(Refusal.noSuchConversation().failure());
+      run.reject(RequestRefused.noSuchConversation().failure());
     } else if (run.frame().getChunksCount() > 0 && discarding.contains(first.conversation())) {
       run.reject(Failures.forNow(Failure.Reason.BUSY, "old drafts are being discarded"));
-    } else if (run.frame().getChunksCount() > 0 && store.uploads().citesDiscarded(run.frame())) {
+    } else if (run.frame().getChunksCount() > 0 && store.chunks().citesDiscarded(run.frame())) {
       run.reject(Failures.of(Failure.Reason.NOT_FOUND, "its file was discarded; upload it again"));
     } else {
       Optional<Failure> noRoom = space.refusalOf(Account.ofRun(run.entries()));
@@ -250,9 +250,9 @@ final class Sequencer {
         run.reject(noRoom.get());
         return;
       }
-      lane = lane == null ? openLane(state) : lane;
-      lane.onRun(run, scheduler.nanoTime());
-      review(lane);
+      chain = chain == null ? openChain(state) : chain;
+      chain.onRun(run, scheduler.nanoTime());
+      review(chain);
     }
   }
 
@@ -260,25 +260,26 @@ final class Sequencer {
     return run.entries().getFirst().sender().subject();
   }
 
-  private Lane openLane(ChainState committed) {
-    Lane lane = new Lane(committed, store, (from, run) -> batch.add(from, run), contentions::get);
-    lanes.put(committed.conversation(), lane);
-    return lane;
+  private PendingChain openChain(ChainState committed) {
+    PendingChain chain =
+        new PendingChain(committed, store, (from, run) -> batch.add(from, run), contentions::get);
+    pending.put(committed.conversation(), chain);
+    return chain;
   }
 
-  private void review(Lane lane) {
-    if (lane.isContended()) {
-      contended.add(lane);
+  private void review(PendingChain chain) {
+    if (chain.isContended()) {
+      contended.add(chain);
     } else {
-      contended.remove(lane);
-      if (lane.isIdle()) {
-        lanes.remove(lane.state().conversation());
+      contended.remove(chain);
+      if (chain.isIdle()) {
+        pending.remove(chain.state().conversation());
       }
     }
   }
 
-  private void closeLane(ConversationId conversation) {
-    contended.remove(lanes.remove(conversation));
+  private void closeChain(ConversationId conversation) {
+    contended.remove(pending.remove(conversation));
     contentions.invalidate(conversation);
   }
 
@@ -299,18 +300,18 @@ final class Sequencer {
     }
   }
 
-  private void settle(Map<Lane, Long> lastIndexes, boolean committed) {
+  private void settle(Map<PendingChain, Long> lastIndexes, boolean committed) {
     lastIndexes.forEach(
-        (lane, index) -> {
-          ConversationId conversation = lane.state().conversation();
-          if (!lane.equals(lanes.get(conversation))) {
+        (chain, index) -> {
+          ConversationId conversation = chain.state().conversation();
+          if (!chain.equals(pending.get(conversation))) {
             return;
           }
           if (committed) {
-            lane.onCommitted(index);
-            review(lane);
+            chain.onCommitted(index);
+            review(chain);
           } else {
-            closeLane(conversation);
+            closeChain(conversation);
           }
         });
   }

@@ -40,7 +40,7 @@ final class Shard implements ShardMachine {
   private final Whereabouts whereabouts;
   private final Consumer<Shard> onClose;
   private final Feed feed;
-  private final Backlog backlog = new Backlog();
+  private final UnappliedCommands unapplied = new UnappliedCommands();
   private final Upkeep upkeep;
   private final Rewriter rewriter;
   private final SpareSpace spare = new SpareSpace();
@@ -73,7 +73,7 @@ final class Shard implements ShardMachine {
     refusals = new SpaceRefusals(number, services.meters());
     store = new ChainStore(number, folder, services.tuning());
     feed.restartAt(store.appliedPosition());
-    backlog.restartAt(store.appliedPosition());
+    unapplied.restartAt(store.appliedPosition());
   }
 
   /** Gives false unless this replica leads. */
@@ -113,7 +113,8 @@ final class Shard implements ShardMachine {
     withStore(
         current -> {
           WrapPurge purge = WrapPurge.due(current, services.directory());
-          applyBacklog(); // Also waits for a write that began before those revocations were known.
+          applyCommitted(); // Also waits for a write that began before those revocations were
+          // known.
           purge.run();
           upkeep.step(current);
           discardOldDrafts(current);
@@ -152,7 +153,7 @@ final class Shard implements ShardMachine {
     }
     try {
       sweep.step(current, scheduler.wallMillis()).forEach(leading.sequencer()::discard);
-    } catch (Refusal _) {
+    } catch (RequestRefused _) {
       // The shard is overloaded, and the next pass finds the same drafts.
     }
   }
@@ -167,19 +168,19 @@ final class Shard implements ShardMachine {
 
   @Override
   public long appliedPosition() {
-    return backlog.position();
+    return unapplied.position();
   }
 
   @Override
   public void apply(long position, ByteBuffer command) throws IOException {
-    backlog.add(position, Command.parseFrom(command), scheduler.nanoTime());
-    if (leadership != null || backlog.isDue(scheduler.nanoTime())) {
-      onDisk(this::applyBacklog);
+    unapplied.add(position, Command.parseFrom(command), scheduler.nanoTime());
+    if (leadership != null || unapplied.isDue(scheduler.nanoTime())) {
+      onDisk(this::applyCommitted);
     }
   }
 
-  private void applyBacklog() {
-    backlog.drain(this::applyNow);
+  private void applyCommitted() {
+    unapplied.drain(this::applyNow);
   }
 
   private void applyNow(long position, List<Command> commands) {
@@ -199,7 +200,7 @@ final class Shard implements ShardMachine {
 
   @Override
   public void saveSnapshot(Path newFolder) throws IOException {
-    onDisk(this::applyBacklog);
+    onDisk(this::applyCommitted);
     onDisk(() -> store.snapshot(newFolder));
   }
 
@@ -214,19 +215,19 @@ final class Shard implements ShardMachine {
 
   @Override
   public void loadSnapshot(Path snapshot) throws IOException {
-    backlog.restartAt(0);
+    unapplied.restartAt(0);
     store.close();
     ChainStore.restore(snapshot, folder);
     store = new ChainStore(number, folder, services.tuning());
     feed.restartAt(store.appliedPosition());
-    backlog.restartAt(store.appliedPosition());
+    unapplied.restartAt(store.appliedPosition());
   }
 
   @Override
   public synchronized void onLeaderStart(long term) {
     onLeaderStop();
     try {
-      onDisk(this::applyBacklog);
+      onDisk(this::applyCommitted);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -33,7 +33,7 @@ final class ChainEdit {
   private final ChainStore store;
   private final Changes changes;
   private final ConversationId conversation;
-  private final StoredChain before;
+  private final CommittedChain before;
   private final List<Hash> newHashes = new ArrayList<>();
   private final List<ByteString> unpushed = new ArrayList<>();
   private final Set<ByteString> newWraps = new HashSet<>();
@@ -110,7 +110,7 @@ final class ChainEdit {
     }
     storeWraps(entries.getFirst().header().device(), run.getWrapsList());
     for (ByteString chunk : run.getChunksList()) {
-      Uploads.cite(entries.getFirst().sender().subject(), state, Protos.hash(chunk), changes);
+      StoredChunks.cite(entries.getFirst().sender().subject(), state, Protos.hash(chunk), changes);
     }
     return entries;
   }
@@ -129,7 +129,7 @@ final class ChainEdit {
     long index = state.head().index();
     newHashes.add(step.link().hash());
     store.remember(conversation, state.head());
-    byte[] record = new StoredEntry(step.link(), encoded).encode();
+    byte[] record = new CommittedEntry(step.link(), encoded).encode();
     changes.put(Table.ENTRY, Table.ENTRY.key(conversation, index), record);
     if (state.isCheckpoint()) {
       changes.put(Table.CHECKPOINT, Table.CHECKPOINT.key(conversation, index), state.snapshot());
@@ -151,7 +151,8 @@ final class ChainEdit {
         return removed;
       }
       case Control.Erase _ -> Eraser.order(conversation, earlier, state.access(), changes);
-      case Control.Epoch _, Control.Revoke _, Control.Voided _ -> {}
+      case Control.Revoke revoke -> endWish(revoke.revocation().certificate());
+      case Control.Epoch _, Control.Voided _ -> {}
     }
     return List.of();
   }
@@ -180,10 +181,13 @@ final class ChainEdit {
   void grant(Hash granter, List<Wrap> wraps) {
     storeWraps(granter, wraps);
     for (Wrap wrap : wraps) {
-      Hash device = Protos.hash(wrap.getDevice());
-      if (wishers().remove(device)) {
-        changes.delete(Table.WISH, wishKey(device));
-      }
+      endWish(Protos.hash(wrap.getDevice()));
+    }
+  }
+
+  private void endWish(Hash device) {
+    if (wishers().remove(device)) {
+      changes.delete(Table.WISH, wishKey(device));
     }
   }
 
@@ -220,16 +224,16 @@ final class ChainEdit {
 
   private Set<Hash> wishers() {
     if (wishers == null) {
-      wishers = before.keysWanted() ? store.annex().wishers(conversation) : new HashSet<>();
+      wishers = before.keysWanted() ? store.keys().wishers(conversation) : new HashSet<>();
     }
     return wishers;
   }
 
   /** Gives the conversation as it will be committed. */
-  StoredChain finish() {
+  CommittedChain finish() {
     endDelivery(List.of());
     boolean keysWanted = wishers == null ? before.keysWanted() : !wishers.isEmpty();
-    StoredChain after = new StoredChain(state, frozen, keysWanted);
+    CommittedChain after = new CommittedChain(state, frozen, keysWanted);
     if (!after.isSmall() && (before.isSmall() || period(before.state()) != period(state))) {
       changes.put(Table.LARGE_STATE, Table.LARGE_STATE.key(conversation).toBytes(), state.encode());
     }

@@ -88,29 +88,30 @@ public final class ChainStore implements AutoCloseable {
     return appliedPosition;
   }
 
-  public StoredChain chain(ConversationId conversation) {
+  public CommittedChain chain(ConversationId conversation) {
     byte[] record = records.get(conversation, Integer.MAX_VALUE);
-    Summary summary = record == null ? Summary.NONE : Summary.of(record);
+    ChainSummary summary = record == null ? ChainSummary.NONE : ChainSummary.of(record);
     long length = summary.length();
     ChainState state;
     if (record == null || length == 0) {
       state = ChainState.empty(conversation);
-    } else if (record.length > Summary.BYTES) {
+    } else if (record.length > ChainSummary.BYTES) {
       state =
           decoded.small(
               conversation,
               length,
-              () -> ChainState.decode(Arrays.copyOfRange(record, Summary.BYTES, record.length)));
+              () ->
+                  ChainState.decode(Arrays.copyOfRange(record, ChainSummary.BYTES, record.length)));
     } else {
       state = decoded.large(conversation, length, () -> replayLargeState(conversation, length));
     }
-    return new StoredChain(state, summary.frozen(), summary.keysWanted());
+    return new CommittedChain(state, summary.frozen(), summary.keysWanted());
   }
 
   /** Decodes no state, and seldom reads the disk. Its length is 0 if there is no conversation. */
-  public Summary summary(ConversationId conversation) {
-    byte[] record = records.get(conversation, Summary.BYTES);
-    return record == null ? Summary.NONE : Summary.of(record);
+  public ChainSummary summary(ConversationId conversation) {
+    byte[] record = records.get(conversation, ChainSummary.BYTES);
+    return record == null ? ChainSummary.NONE : ChainSummary.of(record);
   }
 
   /** Brings more conversations into memory, unless all that fit are there. */
@@ -144,13 +145,13 @@ public final class ChainStore implements AutoCloseable {
   }
 
   /** The index must be committed. */
-  public StoredEntry entry(ConversationId conversation, long index) {
-    return StoredEntry.decode(require(Table.ENTRY, Table.ENTRY.key(conversation, index)));
+  public CommittedEntry entry(ConversationId conversation, long index) {
+    return CommittedEntry.decode(require(Table.ENTRY, Table.ENTRY.key(conversation, index)));
   }
 
   /** An entry as devices get it: an order to erase holds from the moment that it is committed. */
   public ByteString served(ChainState state, long index) {
-    StoredEntry stored = entry(state.conversation(), index);
+    CommittedEntry stored = entry(state.conversation(), index);
     return index < state.access().erasedBefore()
         ? stored.withBodyErased(state.conversation()).encoded()
         : stored.encoded();
@@ -254,13 +255,16 @@ public final class ChainStore implements AutoCloseable {
     return links;
   }
 
-  /** What is stored beside the chains. */
-  public Annex annex() {
-    return new Annex(database);
+  public StoredMarks marks() {
+    return new StoredMarks(database);
   }
 
-  public Uploads uploads() {
-    return new Uploads(database);
+  public StoredKeys keys() {
+    return new StoredKeys(database);
+  }
+
+  public StoredChunks chunks() {
+    return new StoredChunks(database);
   }
 
   Database database() {
@@ -276,8 +280,8 @@ public final class ChainStore implements AutoCloseable {
   }
 
   /** Writes the changes and the position at once, and only then shows the chains to readers. */
-  void commit(long position, Changes changes, List<StoredChain> changed) {
-    List<byte[]> encoded = changed.stream().map(StoredChain::record).toList();
+  void commit(long position, Changes changes, List<CommittedChain> changed) {
+    List<byte[]> encoded = changed.stream().map(CommittedChain::record).toList();
     for (int i = 0; i < changed.size(); i++) {
       byte[] key = Table.SUMMARY.key(changed.get(i).state().conversation()).toBytes();
       changes.put(Table.SUMMARY, key, encoded.get(i));

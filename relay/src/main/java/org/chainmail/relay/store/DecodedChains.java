@@ -23,7 +23,7 @@ final class DecodedChains {
     large =
         Caffeine.newBuilder()
             .maximumWeight(largeBytes)
-            .<ConversationId, ChainState>weigher((_, state) -> StoredChain.heapBytes(state))
+            .<ConversationId, ChainState>weigher((_, state) -> CommittedChain.heapBytes(state))
             .executor(Runnable::run)
             .build();
   }
@@ -50,7 +50,7 @@ final class DecodedChains {
                 (_, held) -> held != null && reaches(held, length) ? held : load.get());
   }
 
-  void put(StoredChain chain) {
+  void put(CommittedChain chain) {
     ChainState state = chain.state();
     if (chain.isSmall()) {
       small.lazySet(placeOf(state.conversation()), state);

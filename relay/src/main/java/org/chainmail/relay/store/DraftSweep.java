@@ -9,7 +9,7 @@ import java.util.Set;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.relay.command.Discard;
-import org.chainmail.relay.store.Uploads.Upload;
+import org.chainmail.relay.store.StoredChunks.Upload;
 import org.chainmail.storage.Database;
 import org.chainmail.wire.Protos;
 
@@ -55,7 +55,7 @@ public final class DraftSweep {
     // Read before the citations, so that these are complete through it.
     long head = store.summary(conversation).length() - 1;
     Set<Hash> uncited =
-        store.uploads().uncitedAmong(conversation, drafts.stream().map(Upload::digest).toList());
+        store.chunks().uncitedAmong(conversation, drafts.stream().map(Upload::digest).toList());
     Discard.Builder discard =
         Discard.newBuilder().setConversation(Protos.bytes(conversation)).setHead(head);
     for (Upload draft : drafts) {

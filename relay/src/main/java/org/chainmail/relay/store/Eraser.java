@@ -69,8 +69,8 @@ final class Eraser {
     for (long start = from; start < before; start += STEP_ENTRIES) {
       Changes changes = new Changes();
       for (long index = start; index < Math.min(start + STEP_ENTRIES, before); index++) {
-        StoredEntry stored = store.entry(conversation, index);
-        StoredEntry erased = stored.withBodyErased(conversation);
+        CommittedEntry stored = store.entry(conversation, index);
+        CommittedEntry erased = stored.withBodyErased(conversation);
         if (!erased.equals(stored)) {
           changes.put(Table.ENTRY, Table.ENTRY.key(conversation, index), erased.encode());
         }
@@ -99,7 +99,7 @@ final class Eraser {
           return true;
         });
     citations.forEach(key -> changes.delete(Table.CITED_CHUNK, key));
-    expired.forEach(d -> changes.delete(Table.CHUNK, Annex.chunkKey(order.conversation, d)));
+    expired.forEach(d -> changes.delete(Table.CHUNK, StoredChunks.chunkKey(order.conversation, d)));
     database.write(changes);
   }
 }

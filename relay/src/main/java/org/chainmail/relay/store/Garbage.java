@@ -27,7 +27,7 @@ enum Garbage {
     return database.get(Table.UNRECLAIMED, dueKey()) != null
         || database.get(Table.UNRECLAIMED, underWayKey()) != null
         || (this == PAYLOADS
-            && new Uploads(database).discardedBytes()
+            && new StoredChunks(database).discardedBytes()
                 > database.familyBytes(Table.CHUNK) / DISCARDED_SHARE);
   }
 
@@ -44,7 +44,7 @@ enum Garbage {
     begun.delete(Table.UNRECLAIMED, dueKey());
     begun.put(Table.UNRECLAIMED, underWayKey(), Changes.NOTHING);
     if (this == PAYLOADS) {
-      begun.delete(Table.DISCARDED_BYTES, Uploads.DISCARDED_BYTES);
+      begun.delete(Table.DISCARDED_BYTES, StoredChunks.DISCARDED_BYTES);
     }
     database.write(begun);
     switch (this) {

@@ -1,16 +1,23 @@
 package org.chainmail.relay.store;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
+import org.chainmail.storage.Database;
 import org.chainmail.storage.KeySpace;
+import org.chainmail.wire.Protos;
 
 /** The kinds of record in a shard's database. Each one's letter starts its keys. */
 enum Table implements KeySpace {
   /** No key: the format version and the applied position. */
   META('A', false),
-  /** Conversation: its {@link Summary}, and its state if that is small. */
+  /** Conversation: its {@link ChainSummary}, and its state if that is small. */
   SUMMARY('s', false),
   /** Conversation: a recent state that is too large to write with every entry. */
   LARGE_STATE('S', false),
@@ -32,7 +39,9 @@ enum Table implements KeySpace {
   CHUNK('b', true),
   /** Conversation, index, digest of a chunk that the entry cites: nothing. */
   CITED_CHUNK('B', false),
-  /** User, conversation, digest of a chunk that the user has yet to cite: see {@link Uploads}. */
+  /**
+   * User, conversation, digest of a chunk that the user has yet to cite: see {@link StoredChunks}.
+   */
   UPLOAD('p', false),
   /** Conversation, digest of a draft chunk that was discarded: nothing. */
   DISCARDED_CHUNK('d', false),
@@ -71,6 +80,19 @@ enum Table implements KeySpace {
 
   byte[] key(ConversationId conversation, long index) {
     return key(conversation).u64(index).toBytes();
+  }
+
+  /** The values under some prefixes, as far as they fit a frame, whatever members have stored. */
+  List<ByteString> valuesForReply(Database database, List<byte[]> prefixes) {
+    List<ByteString> values = new ArrayList<>();
+    AtomicLong room = new AtomicLong(Limits.FRAME_BYTES / 4);
+    for (byte[] prefix : prefixes) {
+      database.scan(
+          this,
+          prefix,
+          (_, value) -> room.addAndGet(-value.length) >= 0 && values.add(Protos.bytes(value)));
+    }
+    return values;
   }
 
   static byte[] readerKey(UserId user, ConversationId conversation) {

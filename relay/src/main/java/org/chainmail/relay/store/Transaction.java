@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
@@ -22,7 +21,6 @@ import org.chainmail.relay.space.Account;
 import org.chainmail.storage.Changes;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
-import org.chainmail.wire.relay.PutMark;
 
 /** Applies commands of a shard's log, in one atomic write. The same on every replica. */
 public final class Transaction {
@@ -37,7 +35,7 @@ public final class Transaction {
 
   private final ChainStore store;
   private final Predicate<Hash> isRevoked;
-  private final Uploads uploads;
+  private final StoredChunks uploads;
   private final Changes changes = new Changes();
   private final Map<ConversationId, ChainEdit> edits = new LinkedHashMap<>();
   private final Outcome outcome = new Outcome(new ArrayList<>(), new HashSet<>(), new HashMap<>());
@@ -45,7 +43,7 @@ public final class Transaction {
   private Transaction(ChainStore store, Predicate<Hash> isRevoked) {
     this.isRevoked = isRevoked;
     this.store = store;
-    uploads = store.uploads();
+    uploads = store.chunks();
   }
 
   /**
@@ -59,7 +57,8 @@ public final class Transaction {
       ChainStore store, long position, List<Command> commands, Predicate<Hash> isRevoked) {
     Transaction transaction = new Transaction(store, isRevoked);
     commands.forEach(command -> command.getOperationsList().forEach(transaction::perform));
-    List<StoredChain> changed = transaction.edits.values().stream().map(ChainEdit::finish).toList();
+    List<CommittedChain> changed =
+        transaction.edits.values().stream().map(ChainEdit::finish).toList();
     store.commit(position, transaction.changes, changed);
     return transaction.outcome;
   }
@@ -89,7 +88,7 @@ public final class Transaction {
         charge(operation, Account::ordinary, bytesBefore);
       }
       case DISCARD -> discard(operation.getDiscard());
-      case MARK -> putMark(operation.getUser(), operation.getMark());
+      case MARK -> StoredMarks.put(operation.getUser(), operation.getMark(), changes);
       case FREEZE -> edit(operation.getFreeze()).freeze();
       case KIND_NOT_SET ->
           throw new IllegalStateException("the log holds an operation of a later release");
@@ -119,11 +118,6 @@ public final class Transaction {
     if (edit(drafts.getConversation()).endsAt(drafts.getHead())) {
       uploads.discard(drafts, changes);
     }
-  }
-
-  private void putMark(String user, PutMark mark) {
-    Encoder key = Table.MARK.key(Protos.conversation(mark.getConversation())).name(user);
-    changes.put(Table.MARK, key.toBytes(), mark.getMark().toByteArray());
   }
 
   private ChainEdit edit(ByteString conversation) {

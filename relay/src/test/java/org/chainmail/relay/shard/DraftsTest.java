@@ -181,10 +181,10 @@ class DraftsTest implements Replica {
         IntStream.range(0, Limits.UNCITED_CHUNKS)
             .mapToObj(i -> draft("alice", "chunk " + i))
             .toArray(Operation[]::new));
-    assertThat(store.uploads().hasRoomFor(alice)).isFalse();
-    assertThat(store.uploads().hasRoomFor(new UserId("alic"))).isTrue();
+    assertThat(store.chunks().hasRoomFor(alice)).isFalse();
+    assertThat(store.chunks().hasRoomFor(new UserId("alic"))).isTrue();
     apply(op().setAppend(citing("alice", "chunk 7")).build());
-    assertThat(store.uploads().hasRoomFor(alice)).isTrue();
+    assertThat(store.chunks().hasRoomFor(alice)).isTrue();
 
     for (List<Discard> found = sweep.step(store, TOO_LATE);
         !found.isEmpty();
@@ -255,7 +255,7 @@ class DraftsTest implements Replica {
   }
 
   private boolean holds(String chunk) {
-    return store.annex().chunk(id, digest(chunk)).isPresent();
+    return store.chunks().chunk(id, digest(chunk)).isPresent();
   }
 
   private static Hash digest(String chunk) {

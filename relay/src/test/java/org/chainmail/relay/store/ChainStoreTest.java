@@ -162,7 +162,7 @@ class ChainStoreTest {
     grant(bob, "good");
     grant(bob, "spoiled");
     assertThat(store.summary(id).keysWanted()).isFalse();
-    assertThat(store.annex().wraps(id, bob, List.of(Staff.EPOCH)))
+    assertThat(store.keys().wraps(id, bob, List.of(Staff.EPOCH)))
         .extracting(wrap -> wrap.getSealed().toStringUtf8())
         .containsExactly("good");
   }
@@ -194,7 +194,7 @@ class ChainStoreTest {
     reopen();
     rewriter.step(store);
     assertThat(onDisk()).contains("new result").doesNotContain("old result", "old photo");
-    assertThat(store.annex().chunk(id, digest)).isEmpty();
+    assertThat(store.chunks().chunk(id, digest)).isEmpty();
     Entry erased = store.entry(id, 1).entry(id);
     assertThat(erased.isErased()).isTrue();
     Head produced = erased.headAfter(new Head(0, store.hashBefore(id, 1)));
@@ -243,7 +243,7 @@ class ChainStoreTest {
     grant(bob.id(), "late key for bob");
     rewriter.step(store);
 
-    assertThat(store.annex().wraps(id, bob.id(), List.of())).isEmpty();
+    assertThat(store.keys().wraps(id, bob.id(), List.of())).isEmpty();
     assertThat(onDisk()).contains("key for carol").doesNotContain("key for bob");
   }
 

@@ -14,7 +14,7 @@ import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.RocksDB;
 
 /** RocksDB's settings for a witness. */
-final class Tuning {
+final class WitnessTuning {
   /**
    * Keys that share this many bytes form a group, and only a group can be read in order. New
    * records can so be held in a hash table, where a skip list misses the cache at every level.
@@ -27,7 +27,7 @@ final class Tuning {
 
   static final Database.Layout LAYOUT = layout();
 
-  private Tuning() {}
+  private WitnessTuning() {}
 
   private static Database.Layout layout() {
     RocksDB.loadLibrary();

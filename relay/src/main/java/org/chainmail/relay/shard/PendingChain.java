@@ -19,18 +19,18 @@ import org.chainmail.wire.relay.Append;
 import org.jspecify.annotations.Nullable;
 
 /** One conversation, while its leader holds entries of it that are uncommitted or planned. */
-final class Lane implements Tail, History {
+final class PendingChain implements Tail, History {
   private final ChainStore store;
-  private final BiConsumer<Lane, Append> accept;
+  private final BiConsumer<PendingChain, Append> accept;
   private final Function<ConversationId, Contention> contentions;
   private final NavigableMap<Long, Hash> uncommitted = new TreeMap<>();
   private ChainState state;
   private @Nullable Contention contention;
 
-  Lane(
+  PendingChain(
       ChainState committed,
       ChainStore store,
-      BiConsumer<Lane, Append> accept,
+      BiConsumer<PendingChain, Append> accept,
       Function<ConversationId, Contention> contentions) {
     this.state = committed;
     this.store = store;

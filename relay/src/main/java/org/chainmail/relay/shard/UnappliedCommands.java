@@ -9,7 +9,7 @@ import org.chainmail.relay.command.Command;
  * many commands at once costs far less than applying each as it comes. The log holds them, so a
  * crash loses nothing. Thread-safe.
  */
-final class Backlog {
+final class UnappliedCommands {
   /** A new leader applies its backlog before it serves, so this adds to a failover. */
   private static final long OLDEST_NANOS = 150_000_000;
 

@@ -5,12 +5,12 @@ import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Encoder;
 
 /** A conversation as committed. Its state is empty if it does not exist. */
-public record StoredChain(ChainState state, boolean frozen, boolean keysWanted) {
+public record CommittedChain(ChainState state, boolean frozen, boolean keysWanted) {
   /** Past this many members and devices, encoding the state costs more than an entry does. */
   private static final int SMALL_STATE_ITEMS = 32;
 
-  Summary summary() {
-    return new Summary(state.head().index() + 1, frozen, keysWanted);
+  ChainSummary summary() {
+    return new ChainSummary(state.head().index() + 1, frozen, keysWanted);
   }
 
   /** Its {@link Table#SUMMARY} record. */

@@ -11,23 +11,23 @@ import org.chainmail.protocol.Link;
 import org.chainmail.wire.Protos;
 
 /** An entry, still encoded, and its link. */
-public record StoredEntry(Link link, ByteString encoded) {
+public record CommittedEntry(Link link, ByteString encoded) {
   byte[] encode() {
     byte[] entry = encoded.toByteArray();
     int size = Hash.BYTES * (1 + link.subtrees().size()) + 8 + entry.length;
     return link.write(new Encoder(size)).blob(entry).toBytes();
   }
 
-  static StoredEntry decode(byte[] record) {
+  static CommittedEntry decode(byte[] record) {
     return Decoder.whole(
-        record, "stored entry", in -> new StoredEntry(Link.read(in), Protos.bytes(in.blob())));
+        record, "stored entry", in -> new CommittedEntry(Link.read(in), Protos.bytes(in.blob())));
   }
 
   /** Only a message has a body that can be erased. */
-  StoredEntry withBodyErased(ConversationId conversation) {
+  CommittedEntry withBodyErased(ConversationId conversation) {
     Entry entry = entry(conversation);
     return entry.header().kind() == Kind.MESSAGE && !entry.isErased()
-        ? new StoredEntry(link, Protos.bytes(entry.withBodyErased().encode()))
+        ? new CommittedEntry(link, Protos.bytes(entry.withBodyErased().encode()))
         : this;
   }
 

@@ -11,17 +11,19 @@ import org.chainmail.protocol.Encoder;
  * @param frozen whether the relay was shown a receipt for it that it lacks
  * @param keysWanted whether a device waits for its keys
  */
-public record Summary(long length, boolean frozen, boolean keysWanted) {
+public record ChainSummary(long length, boolean frozen, boolean keysWanted) {
   static final int BYTES = 10;
-  static final Summary NONE = new Summary(0, false, false);
+  static final ChainSummary NONE = new ChainSummary(0, false, false);
 
   Encoder write(Encoder out) {
     return out.u64(length).bool(frozen).bool(keysWanted);
   }
 
   /** Reads the start of a summary record. */
-  static Summary of(byte[] record) {
+  static ChainSummary of(byte[] record) {
     return Decoder.whole(
-        Arrays.copyOf(record, BYTES), "summary", in -> new Summary(in.u64(), in.bool(), in.bool()));
+        Arrays.copyOf(record, BYTES),
+        "summary",
+        in -> new ChainSummary(in.u64(), in.bool(), in.bool()));
   }
 }

@@ -6,29 +6,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Limits;
-import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.StorageException;
-import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.KeysWanted;
 import org.chainmail.wire.relay.Wrap;
 
-/** What is stored beside the chains: wrapped keys, wishes for keys, chunks and read marks. */
-public final class Annex {
-  /** Keeps a reply within a frame, whatever members have stored. */
-  private static final int REPLY_BYTES = Limits.FRAME_BYTES / 4;
+/** Wrapped keys, and the wishes of devices that wait for them. */
+public final class StoredKeys {
 
   private final Database database;
 
-  Annex(Database database) {
+  StoredKeys(Database database) {
     this.database = database;
   }
 
@@ -39,29 +32,12 @@ public final class Annex {
         epochs.isEmpty()
             ? List.of(own.get().toBytes())
             : epochs.stream().map(epoch -> own.get().hash(epoch).toBytes()).toList();
-    return parseAll(Wrap.parser(), values(Table.WRAP, prefixes));
+    return parseAll(Wrap.parser(), Table.WRAP.valuesForReply(database, prefixes));
   }
 
   public List<KeysWanted> wishes(ConversationId conversation) {
-    return parseAll(KeysWanted.parser(), values(Table.WISH, conversation));
-  }
-
-  public List<ByteString> marks(ConversationId conversation) {
-    return values(Table.MARK, conversation);
-  }
-
-  public Optional<ByteString> mark(ConversationId conversation, UserId user) {
-    byte[] key = Table.MARK.key(conversation).name(user.name()).toBytes();
-    return Optional.ofNullable(database.get(Table.MARK, key)).map(Protos::bytes);
-  }
-
-  public Optional<ByteString> chunk(ConversationId conversation, Hash digest) {
-    return Optional.ofNullable(database.get(Table.CHUNK, chunkKey(conversation, digest)))
-        .map(Protos::bytes);
-  }
-
-  static byte[] chunkKey(ConversationId conversation, Hash digest) {
-    return Table.CHUNK.key(conversation).hash(digest).toBytes();
+    List<byte[]> all = List.of(Table.WISH.key(conversation).toBytes());
+    return parseAll(KeysWanted.parser(), Table.WISH.valuesForReply(database, all));
   }
 
   /** The devices that wait for keys. */
@@ -73,22 +49,6 @@ public final class Annex {
         prefix,
         (key, _) -> devices.add(Hash.of(Arrays.copyOfRange(key, prefix.length, key.length))));
     return devices;
-  }
-
-  private List<ByteString> values(Table table, ConversationId conversation) {
-    return values(table, List.of(table.key(conversation).toBytes()));
-  }
-
-  private List<ByteString> values(Table table, List<byte[]> prefixes) {
-    List<ByteString> values = new ArrayList<>();
-    AtomicLong room = new AtomicLong(REPLY_BYTES);
-    for (byte[] prefix : prefixes) {
-      database.scan(
-          table,
-          prefix,
-          (_, value) -> room.addAndGet(-value.length) >= 0 && values.add(Protos.bytes(value)));
-    }
-    return values;
   }
 
   private static <T> List<T> parseAll(com.google.protobuf.Parser<T> parser, List<ByteString> all) {

@@ -1,9 +1,11 @@
 package org.chainmail.relay.store;
 
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.protocol.ChainState;
@@ -21,12 +23,12 @@ import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 
 /**
- * Attachment chunks between their upload and the message that cites them. No chain shows them and
+ * Attachment chunks. Between their upload and the message that cites them, no chain shows them and
  * no admin can erase them, so each user may have only so many, and old drafts are discarded.
  *
  * <p>Whether a run lands never depends on these records.
  */
-public final class Uploads {
+public final class StoredChunks {
   static final byte[] DISCARDED_BYTES = Table.DISCARDED_BYTES.key().toBytes();
 
   private final Database database;
@@ -46,8 +48,17 @@ public final class Uploads {
     }
   }
 
-  Uploads(Database database) {
+  StoredChunks(Database database) {
     this.database = database;
+  }
+
+  public Optional<ByteString> chunk(ConversationId conversation, Hash digest) {
+    return Optional.ofNullable(database.get(Table.CHUNK, chunkKey(conversation, digest)))
+        .map(Protos::bytes);
+  }
+
+  static byte[] chunkKey(ConversationId conversation, Hash digest) {
+    return Table.CHUNK.key(conversation).hash(digest).toBytes();
   }
 
   public boolean hasRoomFor(UserId user) {
@@ -68,7 +79,7 @@ public final class Uploads {
     ConversationId conversation = Protos.conversation(upload.getChunk().getConversation());
     byte[] data = upload.getChunk().getData().toByteArray();
     Hash digest = Hash.digest(data);
-    byte[] chunkKey = Annex.chunkKey(conversation, digest);
+    byte[] chunkKey = chunkKey(conversation, digest);
     boolean draft = upload.getChunk().getDraft();
     // A copy of a stored chunk must not turn that into a draft.
     if (!draft || database.get(Table.CHUNK, chunkKey) == null) {
@@ -106,7 +117,7 @@ public final class Uploads {
       Hash digest = Protos.hash(draft.getDigest());
       changes.delete(Table.UPLOAD, key(draft.getUser(), conversation, digest));
       if (!draft.getCited()) {
-        changes.delete(Table.CHUNK, Annex.chunkKey(conversation, digest));
+        changes.delete(Table.CHUNK, chunkKey(conversation, digest));
         changes.put(Table.DISCARDED_CHUNK, discardedKey(conversation, digest), Changes.NOTHING);
         newlyDiscardedBytes += draft.getBytes();
       }

@@ -66,8 +66,7 @@ class TamperingTest extends LyingRelayTest {
     priya.page().setViewportSize(390, 664);
     enterCode(tomas, priya);
     assertThat(priya.find("dialog .panel"))
-        .containsText("You both have the same messages, up to #2");
-    assertThat(priya.find("dialog .panel")).containsText("Tomas Weber");
+        .containsText("You and Dr Tomas Weber have the same messages, up to #2");
     priya.assertWhollyInSight(priya.find("dialog .panel"));
     priya.screenshot("compare");
     enterCode(priya, tomas);

@@ -52,7 +52,7 @@ class DevicesTest extends BrowserTest {
     assertThat(sam.find("dialog")).containsText("will ask for it each time it starts");
     sam.find("[name=current]").fill("correct horse battery");
     sam.find("[name=next]").fill("x");
-    sam.find("[name=again]").fill("y");
+    sam.find("[name=again]").fill("x");
     sam.press("Set passphrase");
     assertThat(sam.find("dialog .problem")).isInViewport();
     assertThat(sam.find("dialog")).not().containsText("Done.");

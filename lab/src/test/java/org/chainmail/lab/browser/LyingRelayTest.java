@@ -2,6 +2,9 @@ package org.chainmail.lab.browser;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.chainmail.client.Credentials;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.lab.liar.CompromisedHospital;
 import org.chainmail.protocol.ConversationId;
@@ -14,6 +17,7 @@ abstract class LyingRelayTest extends BrowserTest {
   Clinician doctor;
   Clinician nurse;
   ConversationId ward;
+  final Map<Path, Credentials> keysByHome = new HashMap<>();
 
   @BeforeEach
   void startWard() throws IOException {
@@ -27,7 +31,9 @@ abstract class LyingRelayTest extends BrowserTest {
 
   @Override
   void provision(Path home, String login, String name) throws IOException {
-    DeviceFolder.create(home, hospital.enrol(login, name));
+    Credentials keys = hospital.enrol(login, name);
+    keysByHome.put(home, keys);
+    DeviceFolder.create(home, keys);
   }
 
   @AfterEach

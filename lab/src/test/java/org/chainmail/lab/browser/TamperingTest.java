@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.chainmail.lab.liar.Lies;
+import org.chainmail.lab.liar.Theft;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
 import org.junit.jupiter.api.Test;
 
@@ -122,6 +125,36 @@ class TamperingTest extends LyingRelayTest {
     assertThat(priya.find(".alarm")).hasCount(0);
     assertThat(priya.line("Ward 7")).containsText("A message has not arrived");
     priya.screenshot("withheld");
+  }
+
+  @Test
+  void whatAStolenDeviceWroteIsDisownedAndWhomItAdmittedWaitsForAnAdmin() throws IOException {
+    nurse
+        .device()
+        .conversation(ward)
+        .changeMembers(List.of(), List.of(new Control.Seat(doctor.device().user(), true)))
+        .settled()
+        .join();
+    UserId accomplice = enrol("Mal Ory").device().user();
+    Tab tomas = browse(doctor).open("Ward 7");
+    assertThat(tomas.find(".notice")).hasCount(2);
+
+    new Theft(hospital, keysByHome.get(nurse.home()), nurse.device(), ward, doctor.device())
+        .sayAndAdmit("Give the dose", accomplice);
+
+    assertThat(tomas.saved("Give the dose"))
+        .containsText("From a revoked device: do not act on it");
+    assertThat(tomas.saved("due heparin")).not().containsText("revoked");
+    tomas.screenshot("disowned");
+    tomas.press("Members and export");
+    assertThat(tomas.find("dialog li:has-text('@mal')")).containsText("Unconfirmed");
+    tomas.screenshot("unconfirmed");
+    tomas.press("Confirm");
+    assertThat(tomas.find("#dialog-title")).containsText("belong here?");
+    tomas.press("Confirm");
+    assertThat(tomas.find("dialog")).hasCount(0);
+    tomas.press("Members and export");
+    assertThat(tomas.find("dialog li:has-text('@mal')")).not().containsText("Unconfirmed");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package org.chainmail.consensus.replica;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collection;
@@ -20,13 +23,30 @@ class PledgeRuleTest {
 
   @Test
   void noExecutionOfThreeLosesAnEntryWhoeverShunsWhomAndWhicheverDisksFallBack() {
-    assertSafe(new Bounds(3, false, 2, 1, 0, new Shunning(1, ALL, ALL, ALL)));
-    assertSafe(new Bounds(3, false, 2, 2, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWERS)));
+    assertSafe(new Bounds(3, false, 2, 1, 0, new Shunning(1, ALL, ALL, ALL, ALL, true)));
+    assertSafe(new Bounds(3, false, 2, 2, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWERS, ALL, true)));
   }
 
-  @Test
-  void noExecutionOfFiveLosesAnEntryWhenAFollowerShunsItsLeaderAndLosesItsDisk() {
-    assertSafe(new Bounds(5, false, 1, 1, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWER)));
+  /** Sets of nodes are masks, and node 0 leads. Of five, node 2 stands for any that campaigns. */
+  @EnabledIfSystemProperty(named = "model.large", matches = "true", disabledReason = "Takes minutes")
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          voters, moves, terms, restarts, times, by, of, losers, candidates, takesBack
+          3,      false, 2,     1,        1,     2,  1,  7,      7,          true
+          3,      false, 2,     1,        1,     1,  4,  7,      7,          true
+          3,      false, 2,     0,        2,     6,  1,  7,      7,          true
+          3,      false, 2,     0,        2,     2,  5,  7,      7,          true
+          3,      false, 3,     0,        1,     3,  7,  3,      7,          true
+          3,      true,  2,     0,        1,     2,  5,  2,      15,         true
+          5,      false, 2,     0,        1,     2,  1,  2,      4,          false
+          """)
+  void norDoesAnyExecutionWithinLargerBounds(
+      int voters, boolean moves, int terms, int restarts, int times, int by, int of, int losers, int candidates, boolean takesBack) {
+    Shunning shunning = new Shunning(times, by, of, losers, candidates, takesBack);
+    assertSafe(new Bounds(voters, moves, terms, 1, restarts, shunning));
   }
 
   @Test
@@ -88,7 +108,7 @@ class PledgeRuleTest {
 
   private static void assertUnsafe(int losses, PledgeRule rule) {
     Bounds bounds =
-        new Bounds(3, false, 2, losses, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWERS));
+        new Bounds(3, false, 2, losses, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWERS, ALL, true));
     assertThat(new RaftModel(bounds, ReturnRule::floor, rule).explore().violation()).isPresent();
   }
 }

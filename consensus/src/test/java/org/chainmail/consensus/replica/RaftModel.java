@@ -1,5 +1,7 @@
 package org.chainmail.consensus.replica;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,7 +39,7 @@ final class RaftModel {
    */
   record Bounds(int voters, boolean moves, int terms, int losses, int restarts, Shunning shunning) {
     Bounds(int voters, boolean moves, int terms, int losses, int restarts) {
-      this(voters, moves, terms, losses, restarts, new Shunning(0, 0, 0, -1));
+      this(voters, moves, terms, losses, restarts, new Shunning(0, 0, 0, -1, -1, false));
     }
   }
 
@@ -47,8 +49,9 @@ final class RaftModel {
    * @param times how often a replica begins to shun one more
    * @param by the nodes that may do so, and {@code of} those that they may shun
    * @param losers the nodes whose disks may fall back
+   * @param candidates the nodes that may campaign. One can stand for several that are alike
    */
-  record Shunning(int times, int by, int of, int losers) {}
+  record Shunning(int times, int by, int of, int losers, int candidates, boolean takesBack) {}
 
   record Result(int states, Optional<String> violation) {}
 
@@ -138,25 +141,16 @@ final class RaftModel {
       return (support >> (4 * follower)) & 15;
     }
 
-    /** A record's own hash gives so many states the same value that the search would crawl. */
-    @Override
-    @SuppressWarnings("EqualsHashCode") // The record's own equals is right.
-    public int hashCode() {
-      return mix(
-          term,
-          voted ? 1 : 0,
-          log.hashCode(),
-          role.hashCode(),
-          support,
-          floor,
-          hurt ? 1 : 0,
-          round.answered,
-          round.term,
-          round.position,
-          round.hashCode(),
-          pledges.shunned(),
-          pledges.position(),
-          pledges.hashCode());
+    long fingerprint(long seed) {
+      long hash = seed;
+      for (Entry entry : log) {
+        hash = mix(hash, entry.term, entry.voters, entry.oldVoters);
+      }
+      hash = mix(hash, log.size(), term, voted ? 1 : 0, role.hashCode(), support, floor, hurt ? 1 : 0);
+      hash = mix(hash, round.answered, round.missed, round.term, round.position);
+      hash = mix(hash, round.namesProber ? 1 : 0, round.heldByAll, round.heldByAny, round.pledging);
+      hash = mix(hash, pledges.shunned(), pledges.pledging(), pledges.term(), pledges.position());
+      return mix(hash, pledges.told(), pledges.held());
     }
 
     @Override
@@ -183,6 +177,17 @@ final class RaftModel {
       int restarts,
       int shunnings,
       int everPledged) {
+    long fingerprint() {
+      long hash = mix(0, commitTerm, electedTerms, settled ? 1 : 0, losses, restarts, shunnings, everPledged);
+      for (Entry entry : committed) {
+        hash = mix(hash, entry.term, entry.voters, entry.oldVoters);
+      }
+      for (Node node : nodes) {
+        hash = node.fingerprint(mix(hash, -2));
+      }
+      return hash;
+    }
+
     World with(int id, Node node) {
       Node[] changed = nodes.toArray(Node[]::new);
       changed[id] = node;
@@ -198,6 +203,8 @@ final class RaftModel {
           everPledged);
     }
   }
+
+  private record Trail(World world, @Nullable Trail before) {}
 
   private static final class Violation extends RuntimeException {
     Violation(String message) {
@@ -215,10 +222,14 @@ final class RaftModel {
   private final int firstVoters;
   private final int lastVoters;
   private final Map<List<Object>, Optional<Floor>> verdicts = new HashMap<>();
-  private final Map<World, World> reachedFrom = new HashMap<>();
-  private final Queue<World> frontier = new ArrayDeque<>();
+  private final Map<List<Object>, PledgeModel> holdings = new HashMap<>();
 
-  private World current;
+  /** Only 64 bits of each state are kept, or the larger searches would not fit in memory. */
+  private final Set<Long> reached = new HashSet<>();
+
+  private final Queue<Trail> frontier = new ArrayDeque<>();
+
+  private Trail current;
 
   RaftModel(Bounds bounds, Function<Answers, Optional<Floor>> rule) {
     this(bounds, rule, PledgeRule.SAFE);
@@ -273,23 +284,19 @@ final class RaftModel {
     try {
       while (!frontier.isEmpty()) {
         current = frontier.remove();
-        step(current);
+        step(current.world);
       }
-      return new Result(reachedFrom.size(), Optional.empty());
+      return new Result(reached.size(), Optional.empty());
     } catch (Violation e) {
       return new Result(
-          reachedFrom.size(), Optional.of(e.getMessage() + ", one step after:" + trace(current)));
+          reached.size(), Optional.of(e.getMessage() + ", one step after:" + trace(current)));
     }
   }
 
-  private String trace(World world) {
-    return world == null
+  private static String trace(@Nullable Trail trail) {
+    return trail == null
         ? ""
-        : trace(reachedFrom.get(world))
-            + "\n"
-            + world.nodes
-            + " committed "
-            + world.committed.size();
+        : "%s\n%s committed %d".formatted(trace(trail.before), trail.world.nodes, trail.world.committed.size());
   }
 
   private void step(World world) {
@@ -315,6 +322,7 @@ final class RaftModel {
   private void campaign(World world, int id) {
     Node node = world.nodes.get(id);
     if (node.floor == SERVING
+        && (bounds.shunning.candidates & bit(id)) != 0
         && node.role != Role.LEADER
         && node.term < bounds.terms
         && names(configuration(node), id)) {
@@ -482,7 +490,7 @@ final class RaftModel {
         && node.pledges.shunned() != 0
         && (voters(world) & bit(holderId)) != 0) {
       int synced = position(holder.log.subList(0, synced(holder, holderId)));
-      PledgeModel held = holder.pledges.holding(id, node.pledges, holder.term, synced, pledgeRule);
+      PledgeModel held = holdings.computeIfAbsent(List.of(id, node.pledges, holder.pledges, holder.term, synced), _ -> holder.pledges.holding(id, node.pledges, holder.term, synced, pledgeRule));
       reach(
           world
               .with(holderId, holder.with(held))
@@ -492,7 +500,7 @@ final class RaftModel {
 
   private void takeBack(World world, int id, int otherId) {
     Node node = world.nodes.get(id);
-    if (node.floor == UNCONFIRMED || !node.shuns(otherId)) {
+    if (!bounds.shunning.takesBack || node.floor == UNCONFIRMED || !node.shuns(otherId)) {
       return;
     }
     int voters = voters(world);
@@ -690,9 +698,8 @@ final class RaftModel {
         throw new Violation("a leader lacks a committed entry");
       }
     }
-    if (!reachedFrom.containsKey(world)) {
-      reachedFrom.put(world, current);
-      frontier.add(world);
+    if (reached.add(world.fingerprint())) {
+      frontier.add(new Trail(world, current));
     }
   }
 
@@ -740,12 +747,12 @@ final class RaftModel {
     return 2 * Integer.bitCount(nodes & voters) > Integer.bitCount(voters);
   }
 
-  private static int mix(int... values) {
-    long hash = 0;
+  private static long mix(long seed, int... values) {
+    long hash = seed;
     for (int value : values) {
-      hash = Long.rotateLeft((hash + value) * 0x9E3779B97F4A7C15L, 29);
+      hash = Long.rotateLeft((hash + value + 1) * 0x9E3779B97F4A7C15L, 29);
     }
-    return Long.hashCode(hash);
+    return hash;
   }
 
   private static int bit(int id) {

@@ -11,6 +11,10 @@
       <source>${project.build.directory}/chainmail.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
+    <file>
+      <source>${project.basedir}/../lab/src/main/resources/org/chainmail/lab/bench/rehearsal.json</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>

@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
     footer = {
       "",
       "In a checkout, 'test' runs all checks and tests, and 'build' only builds.",
+      "On a server, run 'tune' once after installing, and it will start and warm up sooner.",
       "Start with 'chainmail up'. Every command takes --help.",
       "Exit status: 0 done, 1 error, 2 usage, 3 refused, 4 still pending, 5 tamper alarm."
     })

@@ -14,7 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.chainmail.relay.RelayMain;
 import org.chainmail.witness.WitnessMain;
 
 /** Command lines that run a class on this process's own Java and class path. */
@@ -23,6 +26,9 @@ public final class JavaCommand {
 
   /** Oracle's Java has none, and refuses to start if an option mentions it. */
   private static final boolean HAS_SHENANDOAH = knowsOption("ShenandoahGCMode");
+
+  private static final Map<String, String> CACHES =
+      Map.of(RelayMain.class.getName(), "node.aot", WitnessMain.class.getName(), "witness.aot");
 
   private JavaCommand() {}
 
@@ -46,12 +52,28 @@ public final class JavaCommand {
     Stream.concat(defaults("common.options"), defaults(profile + ".options"))
         .filter(option -> !(ownCollector && picksCollector(option)))
         .forEach(command::add);
+    if (launch.jvmOptions().stream().noneMatch(option -> option.startsWith("-XX:AOT"))) {
+      cacheOf(mainClass).ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
+    }
     command.addAll(launch.jvmOptions());
     if (!HAS_SHENANDOAH) {
       command.removeIf(option -> option.startsWith("-XX:") && option.contains("Shenandoah"));
     }
     command.addAll(List.of("-cp", classPath(launch), mainClass));
     return command;
+  }
+
+  /** What {@code chainmail tune} left beside the product's jar, which comes first on the path. */
+  private static Optional<Path> cacheOf(String mainClass) {
+    return Optional.ofNullable(CACHES.get(mainClass))
+        .flatMap(name -> ownClassPath().findFirst().map(jar -> jar.resolveSibling(name)))
+        .filter(Files::exists);
+  }
+
+  private static Stream<Path> ownClassPath() {
+    return PATHS
+        .splitToStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath());
   }
 
   /** The launcher script reads the same files. */
@@ -78,8 +100,7 @@ public final class JavaCommand {
   }
 
   private static String classPath(Launch launch) {
-    Stream<Path> own = PATHS.splitToStream(System.getProperty("java.class.path")).map(Path::of);
-    return Stream.concat(launch.classPathPrefix().stream(), own)
+    return Stream.concat(launch.classPathPrefix().stream(), ownClassPath())
         .map(entry -> entry.toAbsolutePath().toString())
         .collect(joining(File.pathSeparator));
   }

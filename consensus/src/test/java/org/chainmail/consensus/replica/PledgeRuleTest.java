@@ -1,8 +1,5 @@
 package org.chainmail.consensus.replica;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collection;
@@ -13,6 +10,9 @@ import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.RaftModel.Bounds;
 import org.chainmail.consensus.replica.RaftModel.Shunning;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each part of the rule is needed: without it, the model loses an entry or has two leaders. */
 class PledgeRuleTest {
@@ -24,11 +24,15 @@ class PledgeRuleTest {
   @Test
   void noExecutionOfThreeLosesAnEntryWhoeverShunsWhomAndWhicheverDisksFallBack() {
     assertSafe(new Bounds(3, false, 2, 1, 0, new Shunning(1, ALL, ALL, ALL, ALL, true)));
-    assertSafe(new Bounds(3, false, 2, 2, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWERS, ALL, true)));
+    assertSafe(
+        new Bounds(3, false, 2, 2, 0, new Shunning(1, FOLLOWER, LEADER, FOLLOWERS, ALL, true)));
   }
 
   /** Sets of nodes are masks, and node 0 leads. Of five, node 2 stands for any that campaigns. */
-  @EnabledIfSystemProperty(named = "model.large", matches = "true", disabledReason = "Takes minutes")
+  @EnabledIfSystemProperty(
+      named = "model.large",
+      matches = "true",
+      disabledReason = "Takes minutes")
   @ParameterizedTest
   @CsvSource(
       useHeadersInDisplayName = true,
@@ -44,7 +48,16 @@ class PledgeRuleTest {
           5,      false, 2,     0,        1,     2,  1,  2,      4,          false
           """)
   void norDoesAnyExecutionWithinLargerBounds(
-      int voters, boolean moves, int terms, int restarts, int times, int by, int of, int losers, int candidates, boolean takesBack) {
+      int voters,
+      boolean moves,
+      int terms,
+      int restarts,
+      int times,
+      int by,
+      int of,
+      int losers,
+      int candidates,
+      boolean takesBack) {
     Shunning shunning = new Shunning(times, by, of, losers, candidates, takesBack);
     assertSafe(new Bounds(voters, moves, terms, 1, restarts, shunning));
   }

@@ -1,12 +1,11 @@
 package org.chainmail.consensus.replica;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +18,7 @@ import org.chainmail.consensus.peer.ProbeReply;
 import org.chainmail.consensus.replica.ReturnRule.Answers;
 import org.chainmail.consensus.replica.ReturnRule.Floor;
 import org.chainmail.consensus.storage.Positions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every execution of a small Raft group in which replicas restart and lose data, under a given
@@ -146,7 +146,8 @@ final class RaftModel {
       for (Entry entry : log) {
         hash = mix(hash, entry.term, entry.voters, entry.oldVoters);
       }
-      hash = mix(hash, log.size(), term, voted ? 1 : 0, role.hashCode(), support, floor, hurt ? 1 : 0);
+      hash =
+          mix(hash, log.size(), term, voted ? 1 : 0, role.hashCode(), support, floor, hurt ? 1 : 0);
       hash = mix(hash, round.answered, round.missed, round.term, round.position);
       hash = mix(hash, round.namesProber ? 1 : 0, round.heldByAll, round.heldByAny, round.pledging);
       hash = mix(hash, pledges.shunned(), pledges.pledging(), pledges.term(), pledges.position());
@@ -178,7 +179,16 @@ final class RaftModel {
       int shunnings,
       int everPledged) {
     long fingerprint() {
-      long hash = mix(0, commitTerm, electedTerms, settled ? 1 : 0, losses, restarts, shunnings, everPledged);
+      long hash =
+          mix(
+              0,
+              commitTerm,
+              electedTerms,
+              settled ? 1 : 0,
+              losses,
+              restarts,
+              shunnings,
+              everPledged);
       for (Entry entry : committed) {
         hash = mix(hash, entry.term, entry.voters, entry.oldVoters);
       }
@@ -296,7 +306,8 @@ final class RaftModel {
   private static String trace(@Nullable Trail trail) {
     return trail == null
         ? ""
-        : "%s\n%s committed %d".formatted(trace(trail.before), trail.world.nodes, trail.world.committed.size());
+        : "%s\n%s committed %d"
+            .formatted(trace(trail.before), trail.world.nodes, trail.world.committed.size());
   }
 
   private void step(World world) {
@@ -490,7 +501,10 @@ final class RaftModel {
         && node.pledges.shunned() != 0
         && (voters(world) & bit(holderId)) != 0) {
       int synced = position(holder.log.subList(0, synced(holder, holderId)));
-      PledgeModel held = holdings.computeIfAbsent(List.of(id, node.pledges, holder.pledges, holder.term, synced), _ -> holder.pledges.holding(id, node.pledges, holder.term, synced, pledgeRule));
+      PledgeModel held =
+          holdings.computeIfAbsent(
+              List.of(id, node.pledges, holder.pledges, holder.term, synced),
+              _ -> holder.pledges.holding(id, node.pledges, holder.term, synced, pledgeRule));
       reach(
           world
               .with(holderId, holder.with(held))

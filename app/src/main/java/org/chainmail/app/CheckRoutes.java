@@ -91,8 +91,7 @@ final class CheckRoutes {
     return switch (compared.verdict()) {
       case Comparison.Agreed _ when compared.relation() == Compared.Relation.COLLEAGUE -> "good";
       case Comparison.Forked _ -> "alarm";
-      case Comparison.Incomparable(Obstacle why) when why == Obstacle.UNPROVABLE_DIFFERENCE ->
-          "alarm";
+      case Comparison.Incomparable(Obstacle why) when why.isAlarming() -> "alarm";
       default -> "calm";
     };
   }

@@ -52,7 +52,9 @@ final class ContinueCommand extends DeviceAction {
     Outcome outcome = founding.await(patience);
     if (outcome instanceof Outcome.Saved) {
       for (UserId user : Sets.difference(members(frozen), members(founding.conversation()))) {
-        tell(user + " was removed by an entry that this device lacks, and is left out.");
+        tell(
+            user
+                + " is left out: removed by an entry that this device lacks, or added only by a revoked device.");
       }
     }
     return reportFounding(founding, outcome);

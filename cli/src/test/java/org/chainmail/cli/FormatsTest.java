@@ -3,12 +3,15 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -16,9 +19,13 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Summary;
+import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.heads.Exports;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.protocol.evidence.Disclosure;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.transport.Route;
 import org.junit.jupiter.api.Timeout;
@@ -61,11 +68,32 @@ class FormatsTest {
         assertThat(texts(alice, stored.id())).containsExactly("stop dose", "5 µg given", "today");
         // Carol's device has never connected, so her history and key come from the relay's disk.
         assertThat(texts(carol, stored.id())).containsExactly("stop dose");
+        assertExportProvesOldMessagesAndOpensNoLaterOne(alice, stored.id());
         try (InputStream export = Files.newInputStream(folder.resolve("ward.export"))) {
           assertThat(alice.audit().get().check(export)).isInstanceOf(Audit.SoundExport.class);
         }
       }
     }
+  }
+
+  private static void assertExportProvesOldMessagesAndOpensNoLaterOne(
+      Device device, ConversationId id) throws Exception {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    Exports.write(device, id, true, file);
+    List<Disclosure> disclosed = new ArrayList<>();
+    device
+        .audit()
+        .get()
+        .check(new ByteArrayInputStream(file.toByteArray()), (_, _, each) -> disclosed.add(each));
+    disclosed.removeIf(each -> each.kind() == Disclosure.Kind.NOTHING);
+    Outcome.Saved later = (Outcome.Saved) device.conversation(id).send("later").settled().get();
+    Entry entry = device.conversation(id).entries(later.index(), 1).get().getFirst().entry();
+
+    assertThat(disclosed)
+        .extracting(Disclosure::kind)
+        .containsExactly(
+            Disclosure.Kind.EPOCH_KEY, Disclosure.Kind.EPOCH_KEY, Disclosure.Kind.MESSAGE_KEY);
+    assertThat(disclosed).noneMatch(each -> MessageBody.open(each, entry).isPresent());
   }
 
   private static List<String> texts(Device device, ConversationId id) throws Exception {

@@ -87,9 +87,14 @@ public record Access(
     Hash previous = rosterHash();
     TreePMap<Long, Hash> held = isLinked() ? rosterHashes : TreePMap.singleton(0L, previous);
     Long oldestCitable = held.floorKey(head.index() - Limits.BASE_REACH);
-    Hash next = Purpose.ROSTER_LINK.hash(new Encoder().hash(previous).hash(head.hash()).toBytes());
+    Hash next = rosterHashAfter(previous, head);
     return (oldestCitable == null ? held : held.tailMap(oldestCitable, true))
         .plus(head.index(), next);
+  }
+
+  /** The roster's hash once a linked entry has given a head. */
+  public static Hash rosterHashAfter(Hash previous, Head head) {
+    return Purpose.ROSTER_LINK.hash(new Encoder().hash(previous).hash(head.hash()).toBytes());
   }
 
   private Access withRosterHashes(TreePMap<Long, Hash> hashes) {

@@ -23,6 +23,7 @@ public enum Purpose {
   MESSAGE_KEY,
   EXPORT,
   HEAD,
+  HEAD_CODE,
   ADMISSION,
   READ_MARK;
 

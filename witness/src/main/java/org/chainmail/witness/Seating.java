@@ -1,14 +1,18 @@
 package org.chainmail.witness;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Limits;
@@ -72,19 +76,63 @@ final class Seating {
     return entries.isEmpty() ? 0 : entries.last() + 1;
   }
 
-  /** Returns false, and changes nothing, if the entry is already held. */
-  boolean apply(RosterChange change, Consumer<UserId> onNewUser) {
-    if (entries.size() >= ENTRIES || !entries.add(change.index())) {
+  /** The index of the newest entry that counts, or -1. */
+  long newestIndex() {
+    return seats.values().stream().mapToLong(Seat::index).max().orElse(-1);
+  }
+
+  /** Whether an entry at this index would be new, and there is room for it. */
+  boolean lacks(long index) {
+    return entries.size() < ENTRIES && !entries.contains(index);
+  }
+
+  /**
+   * Holds entries that it {@linkplain #lacks lacked}, given in order. One counts only if the
+   * earlier ones that count give its sender the right to it. So when an older entry turns up, all
+   * are judged again.
+   *
+   * @param stored every held entry, these included
+   */
+  void add(
+      List<RosterChange> changes,
+      LongFunction<Optional<RosterChange>> stored,
+      Consumer<UserId> onNewUser) {
+    boolean inOrder = changes.getFirst().index() >= end();
+    Set<UserId> removedBefore = removed();
+    changes.forEach(change -> entries.add(change.index()));
+    if (inOrder) {
+      changes.forEach(change -> apply(change, stored, onNewUser));
+    } else {
+      seats.replaceAll((_, seat) -> seat.index < 0 ? seat : Seat.UNPROVED);
+      entries.forEach(at -> stored.apply(at).ifPresent(change -> apply(change, stored, onNewUser)));
+    }
+    untold = Sets.union(untold, Sets.difference(removed(), removedBefore)).immutableCopy();
+    onChange();
+  }
+
+  private Set<UserId> removed() {
+    return Set.copyOf(Maps.filterValues(seats, Seat::removed).keySet());
+  }
+
+  private void apply(
+      RosterChange change,
+      LongFunction<Optional<RosterChange>> stored,
+      Consumer<UserId> onNewUser) {
+    if (change.index() == 0 || isAllowed(change, stored)) {
+      change.removed().forEach(user -> seat(user, new Seat(change.index(), true), onNewUser));
+      change.added().forEach(user -> seat(user, new Seat(change.index(), false), onNewUser));
+    }
+  }
+
+  private boolean isAllowed(RosterChange change, LongFunction<Optional<RosterChange>> stored) {
+    UserId sender = change.entry().sender().subject();
+    Seat seat = seats.getOrDefault(sender, Seat.UNPROVED);
+    if (seat.removed) {
       return false;
     }
-    onChange();
-    if (!change.removed().isEmpty()) {
-      untold = new HashSet<>(untold);
-      untold.addAll(change.removed());
-    }
-    change.removed().forEach(user -> seat(user, new Seat(change.index(), true), onNewUser));
-    change.added().forEach(user -> seat(user, new Seat(change.index(), false), onNewUser));
-    return true;
+    return change.change().isLeavingOf(sender)
+        || (seat.index >= 0
+            && stored.apply(seat.index).filter(by -> by.makesAdmin(sender)).isPresent());
   }
 
   void seat(UserId user, Seat seat, Consumer<UserId> onNewUser) {

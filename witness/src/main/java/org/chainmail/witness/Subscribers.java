@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The devices that are connected to any witness process, as one partition's owner sees them. */
 final class Subscribers {
-  record Subscriber(Downlink link, int session, UserId user) {}
+  record Subscriber(SubscriberLink link, int session, UserId user) {}
 
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final HashFunction KEYS = Hashing.sipHash24(RANDOM.nextLong(), RANDOM.nextLong());
   private static final Subscriber[] NONE = {};
 
-  private final Map<Downlink, Map<Integer, Subscriber>> byLink = new HashMap<>();
+  private final Map<SubscriberLink, Map<Integer, Subscriber>> byLink = new HashMap<>();
   private final LongObjectMap<Subscriber[]> byUser = new LongObjectHashMap<>();
 
   /**
@@ -37,7 +37,7 @@ final class Subscribers {
     return KEYS.hashBytes(user.name().getBytes(StandardCharsets.US_ASCII)).asLong();
   }
 
-  Subscriber add(Downlink link, int session, UserId user) {
+  Subscriber add(SubscriberLink link, int session, UserId user) {
     Subscriber added = new Subscriber(link, session, user);
     Subscriber replaced = byLink.computeIfAbsent(link, _ -> new HashMap<>()).put(session, added);
     if (replaced != null) {
@@ -48,7 +48,7 @@ final class Subscribers {
     return added;
   }
 
-  @Nullable Subscriber get(Downlink link, int session) {
+  @Nullable Subscriber get(SubscriberLink link, int session) {
     return byLink.getOrDefault(link, Map.of()).get(session);
   }
 
@@ -61,7 +61,7 @@ final class Subscribers {
     return found;
   }
 
-  Set<Downlink> links() {
+  Set<SubscriberLink> links() {
     return byLink.keySet();
   }
 
@@ -70,7 +70,7 @@ final class Subscribers {
     forget(subscriber);
   }
 
-  void removeAll(Downlink link) {
+  void removeAll(SubscriberLink link) {
     Map<Integer, Subscriber> gone = byLink.remove(link);
     if (gone != null) {
       gone.values().forEach(this::forget);

@@ -29,15 +29,15 @@ import org.chainmail.wire.transport.WebSocketServer;
 public final class Witness implements AutoCloseable {
   private static final String NO_DIRECTORY = "there is no copy of the authority's directory yet";
 
-  private final DocketStore store;
+  private final ConversationStore store;
   private final AtomicBoolean busy = new AtomicBoolean();
   private final EventLoopGroup sockets =
-      Transport.newGroup("witness-sockets", 1, () -> new Napping(busy::get));
-  private final EventLoopGroup disk = Transport.newGroup("witness-ledger", 1);
+      Transport.newGroup("witness-sockets", 1, () -> new SleepWhenBusy(busy::get));
+  private final EventLoopGroup disk = Transport.newGroup("witness-owner", 1);
   private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private final Roster directory;
-  private final Desk desk;
-  private final Partition partition;
+  private final DeviceRounds rounds;
+  private final OwnerThread partition;
   private final WebSocketServer server;
 
   /** Starts listening. */
@@ -47,18 +47,18 @@ public final class Witness implements AutoCloseable {
       throw new IOException("the identity is " + identity.certificate() + ", not a witness's");
     }
     this.directory = directory;
-    store = new DocketStore(config.data().resolve("heads"));
+    store = new ConversationStore(config.data().resolve("heads"));
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
-    Ledger ledger = new Ledger(store, receipts, directory, meters);
-    partition = new Partition(config, ledger, sockets.next(), disk.next(), failure::complete);
-    desk = new Desk(config, identity, directory, sockets.next(), busy, meters);
+    PartitionOwner owner = new PartitionOwner(store, receipts, directory, meters);
+    partition = new OwnerThread(config, owner, sockets.next(), disk.next(), failure::complete);
+    rounds = new DeviceRounds(config, identity, directory, sockets.next(), busy, meters);
     try {
       server = WebSocketServer.start(identity, config.listen(), sockets, this::admit);
     } catch (IOException e) {
       release();
       throw e;
     }
-    sockets.submit(() -> desk.start(owners(config))).syncUninterruptibly();
+    sockets.submit(() -> rounds.start(owners(config))).syncUninterruptibly();
   }
 
   public int port() {
@@ -70,7 +70,7 @@ public final class Witness implements AutoCloseable {
     if (directory.head().isEmpty()) {
       return Optional.of(NO_DIRECTORY);
     }
-    List<Integer> unlinked = desk.unlinked();
+    List<Integer> unlinked = rounds.unlinked();
     return unlinked.isEmpty() ? Optional.empty() : Optional.of("no link to partitions " + unlinked);
   }
 
@@ -110,7 +110,7 @@ public final class Witness implements AutoCloseable {
       throw new Disconnect(Disconnect.Reason.REVOKED, "this certificate is revoked");
     }
     return switch (peer.role()) {
-      case DEVICE -> desk.admit(connection, peer);
+      case DEVICE -> rounds.admit(connection, peer);
       case WITNESS -> partition.serve(connection);
       case RELAY, OPERATOR ->
           throw new Disconnect(Disconnect.Reason.WRONG_ROLE, "a witness serves only devices");

@@ -63,7 +63,7 @@ public final class WitnessMain {
     }
     LOG.info("Witness {} is listening on port {}", identity.name(), witness.port());
     RuntimeException failure = witness.failure().join();
-    LOG.error("The ledger failed", failure);
+    LOG.error("The owner failed", failure);
     throw new IOException("the witness stopped: " + failure.getMessage(), failure);
   }
 }

@@ -41,7 +41,7 @@ final class WitnessTuning {
         new ColumnFamilyOptions()
             .setCompressionType(CompressionType.NO_COMPRESSION) // Hashes and signatures.
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            // Records that are read often are cached as dockets, and the system caches the files.
+            // Records that are read often are cached decoded, and the system caches the files.
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
                     .setFilterPolicy(new BloomFilter(10))

@@ -150,12 +150,8 @@ final class Exchange implements Chains {
   }
 
   @Override
-  public void contradicted(Receipt receipt) {
-    engine.steps.run(
-        () ->
-            engine
-                .room(receipt.conversation())
-                .brokenLink(Broken.receiptAt(receipt.head().index())));
+  public void contradicted(ConversationId conversation, long index, String reason) {
+    engine.steps.run(() -> engine.room(conversation).brokenLink(new Broken(index, reason)));
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.heads.Chain;
+import org.chainmail.client.roster.RosterLog;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
@@ -21,6 +22,11 @@ record StoredChain(DeviceStore store, View view, Receipt receipt) implements Cha
   @Override
   public Access access() {
     return view.access();
+  }
+
+  @Override
+  public RosterLog roster() {
+    return view.roster();
   }
 
   @Override

@@ -42,7 +42,7 @@ final class Succession {
     UserId self = room.engine.user();
     Set<UserId> removed = removedElsewhere(room, removals.orElse(List.of()));
     Status status = Summaries.of(room).status();
-    if (!view.access().isAdmin(self)) {
+    if (!view.access().isAdmin(self) || view.roster().cutoffs().isUnconfirmed(self)) {
       steps.fail(result, "only an admin can continue a conversation in a successor");
     } else if (!status.isStopped() && status.missing().isEmpty()) {
       steps.fail(result, "this conversation is in order, so it needs no successor: go on in it");
@@ -62,6 +62,7 @@ final class Succession {
       view.access()
           .members()
           .minusAll(removed)
+          .minusAll(view.roster().cutoffs().unconfirmed())
           .forEach((user, member) -> seats.add(new Control.Seat(user, member.admin())));
       steps.complete(
           result, new NewConversation(view.keyring().title(), seats, Optional.of(citation(room))));

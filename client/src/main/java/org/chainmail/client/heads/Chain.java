@@ -2,6 +2,7 @@ package org.chainmail.client.heads;
 
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.client.roster.RosterLog;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Link;
@@ -17,6 +18,10 @@ public interface Chain {
 
   /** Who belongs at the verified head. */
   Access access();
+
+  default RosterLog roster() {
+    return RosterLog.EMPTY;
+  }
 
   /** The lowest index for which {@link #link} and {@link #tree} give a proof. */
   long firstIndex();

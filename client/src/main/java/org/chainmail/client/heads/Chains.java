@@ -35,8 +35,12 @@ public interface Chains {
   /** The evidence is checked. Keep it durably, and freeze its conversation. */
   void forked(Evidence evidence);
 
-  /** An authentic receipt is not for this device's history, which the device cannot prove. */
-  void contradicted(Receipt receipt);
+  /**
+   * The device's history is at odds with another at an index, and it has no evidence of that.
+   *
+   * @param reason a clause about the entry, which follows "because"
+   */
+  void contradicted(ConversationId conversation, long index, String reason);
 
   /** Another device of a member signed this head, and it is on this device's chain. */
   void corroborated(SignedHead head);

@@ -109,6 +109,10 @@ public record Compared(
           ("%s holds something else at or before #%d, but joined too late to prove it. Do not rely"
                   + " on this conversation, and tell your security team. ")
               .formatted(newer, lower);
+      case DIFFERENT_MEMBERS ->
+          ("Your devices have different members at #%d, so one was given a false list. Do not rely"
+                  + " on this conversation, and tell your security team. ")
+              .formatted(lower);
       case REVOKED_NODE ->
           "One of you last heard from a relay node that has since been revoked. Try again after"
               + " the next message. ";

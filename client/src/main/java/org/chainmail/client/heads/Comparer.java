@@ -26,7 +26,7 @@ record Comparer(
   HeadCode open(Chain chain) {
     return examiner
         .exchange(chain.receipt(), new JoinedProver(chain))
-        .open(signed(chain), chain.evidence());
+        .open(author(chain), chain.evidence());
   }
 
   /** Whether the code's head lies where only the relay is sure to have the proof. */
@@ -54,10 +54,10 @@ record Comparer(
         verdict instanceof Comparison.Forked
             ? code.reply() instanceof HeadCode.Accusation
             : !(verdict instanceof Comparison.Unresolved)
-                && code.settledWith().equals(Optional.of(self.certificate().id()));
+                && code.rest().settledWith().equals(Optional.of(self.certificate().id()));
     return new Compared(
         verdict,
-        exchange.reply(signed(chain), code, verdict),
+        exchange.reply(author(chain), code, verdict),
         theyKnow,
         theirs.member(),
         relationOf(theirs.member(), chain),
@@ -79,14 +79,26 @@ record Comparer(
       case Comparison.Unresolved _ -> confirmations.withdraw(conversation);
       case Comparison.Incomparable(Obstacle obstacle) -> {
         confirmations.withdraw(conversation);
-        // The device's own finding, never the other side's word for it.
-        if (obstacle != Obstacle.REVOKED_NODE && chain.contradicts(theirs.statement())) {
-          chains.contradicted(theirs.receipt());
-        }
+        alarm(obstacle, theirs, chain);
       }
     }
     if (index > chain.receipt().head().index()) {
       examiner.onReceipt(theirs.receipt(), index, false);
+    }
+  }
+
+  /** On the device's own finding, or on the signed word of a member. An outsider's is worthless. */
+  private void alarm(Obstacle obstacle, SignedHead theirs, Chain chain) {
+    ConversationId conversation = chain.receipt().conversation();
+    long index = Math.min(theirs.head().index(), chain.receipt().head().index());
+    if (obstacle != Obstacle.REVOKED_NODE && chain.contradicts(theirs.statement())) {
+      chains.contradicted(conversation, index, "a receipt for it is for another history");
+    } else if (obstacle.isAlarming() && examiner.isOtherMember(theirs.member(), chain)) {
+      chains.contradicted(
+          conversation,
+          index,
+          "a device of %s has other members or messages there"
+              .formatted(theirs.member().subject()));
     }
   }
 
@@ -108,7 +120,7 @@ record Comparer(
         : Compared.Relation.OUTSIDER;
   }
 
-  private SignedHead signed(Chain chain) {
-    return SignedHead.sign(chain.receipt(), self, clock.millis());
+  private HeadExchange.Author author(Chain chain) {
+    return new HeadExchange.Author(self, clock.millis(), chain.access().rosterHash());
   }
 }

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Statement;
@@ -124,14 +126,45 @@ final class Examiner {
               && (provedOld.contains(receipt.statement())
                   || onReceipt(receipt, receipt.head().index(), unseenAdmission));
     }
-    Optional<Chain> chain = settled ? chains.chain(conversation) : Optional.empty();
-    if (chain.isEmpty()) {
+    Optional<Chain> chain = chains.chain(conversation);
+    if (chain.isEmpty() || exposesFalseRoster(dossier, chain.get()) || !settled) {
       return List.of();
     }
     return dossier.getSignedHeadsList().stream()
         .map(encoded -> SignedHead.decode(encoded.toByteArray()))
         .filter(head -> isVoucher(head, chain.get()))
         .toList();
+  }
+
+  /**
+   * A former admin and the relay can extend the true chain with a checkpoint whose roster leaves
+   * out her removal, and no head conflicts with that. But such a roster lacks every true change
+   * from there on, and a receipt for the newest shows it. So no member or witness can cause this
+   * alarm.
+   */
+  private boolean exposesFalseRoster(Dossier dossier, Chain chain) {
+    long index = dossier.getNewestChange().getEntry().getIndex();
+    if (index <= 0 || index >= chain.firstIndex() || !chain.roster().isVerified()) {
+      return false;
+    }
+    ConversationId conversation = chain.receipt().conversation();
+    RosterChange change = RosterChange.provedBy(dossier.getNewestChange(), conversation);
+    Optional<Hash> own = chain.roster().hashAt(change.index());
+    boolean held =
+        own.isPresent()
+            && own.equals(
+                chain
+                    .roster()
+                    .hashAt(change.index() - 1)
+                    .map(before -> Access.rosterHashAfter(before, change.head())));
+    if (held
+        || !change.entry().header().isLinked()
+        || !isCredible(Receipt.decode(dossier.getNewestChange().getReceipt().toByteArray()))) {
+      return false;
+    }
+    chains.contradicted(
+        conversation, index, "it changed the members, and this device's checkpoint leaves it out");
+    return true;
   }
 
   /**
@@ -166,6 +199,7 @@ final class Examiner {
   boolean isOtherMember(Certificate device, Chain chain) {
     return !device.equals(self)
         && chain.access().isMember(device.subject())
+        && !chain.roster().cutoffs().isUnconfirmed(device.subject())
         && !chain.access().revoked().contains(device.id())
         && !chains.isRevoked(device.id());
   }

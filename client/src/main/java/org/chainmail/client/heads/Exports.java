@@ -5,18 +5,27 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.evidence.Disclosure;
 import org.chainmail.protocol.evidence.ExportWriter;
 import org.chainmail.protocol.evidence.SignedHead;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a conversation's whole history as a file that {@link
@@ -24,6 +33,7 @@ import org.chainmail.protocol.evidence.SignedHead;
  */
 public final class Exports {
   private static final int PAGE_ENTRIES = 1024;
+  private static final int PATIENCE_SECONDS = 5;
 
   private Exports() {}
 
@@ -36,6 +46,8 @@ public final class Exports {
   public static SignedHead write(
       Device device, ConversationId id, boolean discloseKeys, OutputStream out) throws IOException {
     Conversation conversation = device.conversation(id);
+    boolean level = discloseKeys && catchesUp(device, conversation);
+    Set<Hash> retired = new HashSet<>();
     Heads.Snapshot snapshot = device.heads().snapshot(id).join();
     Map<Hash, EpochKey> keys = discloseKeys ? keysOf(conversation) : Map.of();
     ExportWriter file = new ExportWriter(snapshot.receipt(), snapshot.signer(), out);
@@ -51,13 +63,46 @@ public final class Exports {
       }
       Hash epoch = next.entry().header().epoch();
       EpochKey key = keys.get(epoch);
-      boolean closed = !snapshot.access().openEpochs().containsKey(epoch);
+      if (level) {
+        firstVersionEpoch(next.entry(), keys).ifPresent(retired::add);
+      }
+      boolean closed =
+          retired.contains(epoch) || !snapshot.access().openEpochs().containsKey(epoch);
       file.add(
           next.entry(),
           key == null ? Disclosure.NOTHING : MessageBody.disclose(key, closed, next.entry()));
     }
     file.finish();
     return SignedHead.sign(snapshot.receipt(), snapshot.signer());
+  }
+
+  private static boolean catchesUp(Device device, Conversation conversation) {
+    return device.isOnline()
+        && conversation
+            .catchUp()
+            .thenApply(
+                summary -> summary.status().missing().isEmpty() && !summary.status().isStopped())
+            .completeOnTimeout(false, PATIENCE_SECONDS, TimeUnit.SECONDS)
+            .join();
+  }
+
+  /** No device seals under an epoch of version 1 any more, though it stays open on the chain. */
+  private static Optional<Hash> firstVersionEpoch(Entry entry, Map<Hash, EpochKey> keys) {
+    if (entry.header().kind() == Kind.MESSAGE) {
+      return Optional.empty();
+    }
+    return switch (Control.of(entry)) {
+      case Control.Found found -> ifFirstVersion(keys.get(found.commitment()), found.sealed());
+      case Control.Epoch epoch -> ifFirstVersion(keys.get(epoch.commitment()), epoch.sealed());
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<Hash> ifFirstVersion(@Nullable EpochKey key, byte[] sealed) {
+    return Optional.ofNullable(key)
+        .filter(
+            it -> Sealing.openEpoch(it, sealed).filter(box -> box.maker().isEmpty()).isPresent())
+        .map(EpochKey::commitment);
   }
 
   private static Map<Hash, EpochKey> keysOf(Conversation conversation) {

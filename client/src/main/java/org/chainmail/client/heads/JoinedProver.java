@@ -7,6 +7,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Statement;
+import org.chainmail.protocol.evidence.Obstacle;
 import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.Prover;
 
@@ -40,6 +41,15 @@ record JoinedProver(Chain chain, Frontier borrowed, Optional<PrefixProof> relays
   @Override
   public Optional<PrefixProof> earliest() {
     return prove(chain.firstIndex());
+  }
+
+  @Override
+  public Optional<Obstacle> doubt(long index, Hash roster) {
+    Optional<Hash> own = chain.roster().hashAt(index);
+    if (own.isEmpty()) {
+      return Optional.of(Obstacle.JOINED_LATER).filter(_ -> index < chain.firstIndex());
+    }
+    return Optional.of(Obstacle.DIFFERENT_MEMBERS).filter(_ -> !own.get().equals(roster));
   }
 
   @Override

@@ -206,10 +206,15 @@ final class Witnessing implements WitnessLink.Listener, Reconciler.Help {
       if (vouchers.isEmpty()) {
         confirmations.withdraw(conversation);
       }
+      // A roster that is verified only later has not been held against this dossier.
+      boolean judged =
+          chains.chain(conversation).filter(it -> it.roster().isVerified()).isPresent();
       for (SignedHead head : vouchers) {
         chains.corroborated(head);
         // The answer is only as fresh as the question.
-        confirmations.put(head, head.head().index(), ask.sentNanos);
+        if (judged) {
+          confirmations.put(head, head.head().index(), ask.sentNanos);
+        }
       }
     } finally {
       ask.answered.complete(null);

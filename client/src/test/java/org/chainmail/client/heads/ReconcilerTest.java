@@ -217,7 +217,7 @@ class ReconcilerTest {
     public void forked(Evidence evidence) {}
 
     @Override
-    public void contradicted(Receipt receipt) {}
+    public void contradicted(ConversationId conversation, long index, String reason) {}
 
     @Override
     public void corroborated(SignedHead head) {}

@@ -60,7 +60,7 @@ final class MockChains implements Chains {
   }
 
   @Override
-  public void contradicted(Receipt receipt) {
+  public void contradicted(ConversationId conversation, long index, String reason) {
     onFault.accept("contradicted");
   }
 

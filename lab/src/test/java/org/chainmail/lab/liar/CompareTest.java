@@ -92,14 +92,13 @@ class CompareTest extends Story {
   }
 
   @Test
-  void aDifferenceThatCannotBeProvedIsAnAlarmOnlyWhereItIsKnown() throws IOException {
+  void aDifferenceThatCannotBeProvedAlarmsBothWithoutFreezingThem() throws IOException {
     forkBobAt(1900, 2030);
     Device joiner = joinAt(2080);
 
     assertThat(compare(bob, joiner))
         .containsOnly(new Comparison.Incomparable(Obstacle.UNPROVABLE_DIFFERENCE));
-    awaitState(Status.State.BROKEN_LINK, joiner);
-    assertNoAlarm(bob);
+    awaitState(Status.State.BROKEN_LINK, joiner, bob);
   }
 
   private void forkBobAt(long lastShared, long bobsHead) {

@@ -15,6 +15,8 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.evidence.Comparison;
+import org.chainmail.protocol.evidence.Obstacle;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,11 +85,55 @@ class RemovedMemberTest extends Story {
 
   @Test
   void aFormerAdminsFalseRosterGetsHerNoKeyThatWasMadeSince() throws IOException {
+    Device carol = carolShown(falseRosterOfAFormerAdmin());
+    Hash secret = epochOf(relay.trunk(ward).head());
+    eventually().until(() -> keysOf(carol).contains(secret));
+    confirmThroughEve(carol);
+
+    assertEveGetsOnlyWhatCarolMakes(carol, secret);
+  }
+
+  @Test
+  void aFormerAdminsFalseRosterAlarmsBothSidesOfAComparison() {
+    Device carol = carolShown(falseRosterOfAFormerAdmin());
+    awaitVerifiedRoster(carol);
+
+    assertThat(compare(carol, alice))
+        .containsOnly(new Comparison.Incomparable(Obstacle.DIFFERENT_MEMBERS));
+    awaitState(Status.State.BROKEN_LINK, carol, alice);
+  }
+
+  @Test
+  void theWitnessDoesNotSeatAFormerAdminAndExposesHerFalseRoster() throws IOException {
+    Branch forged = falseRosterOfAFormerAdmin();
+    forged = eve.post(forged, seating(eve.user(), true));
+    hospital.startWitness(0, "witness-0");
+    awaitConfirmed(alice, relay.trunk(ward).head());
+    Outpost outpost = new Outpost(hospital, eve.keys().signer());
+    outpost.post(
+        Outpost.reportOf(relay.receiptFor(forged))
+            .addRoster(forged.prove(forged.head(), forged.head())));
+    assertThat(outpost.ask(ward).getReceiptsList()).as("as to any former member").isEmpty();
+
+    Device carol = carolShown(forged);
+
+    awaitState(Status.State.BROKEN_LINK, carol);
+    assertThat(get(carol.heads().check(ward))).isEmpty();
+    assertThat(status(carol).alarms().getLast().toString()).contains("leaves it out");
+  }
+
+  private void awaitVerifiedRoster(Device device) {
+    eventually().until(() -> summary(device).head().index() > 2048);
+    eventually().until(() -> !status(device).waitingFor().contains(Status.Wait.ROSTER));
+  }
+
+  /** An extension of the true chain, whose roster leaves out her removal. */
+  private Branch falseRosterOfAFormerAdmin() {
     seat(eve.user(), true);
     seat(CAROL, false);
     Access withEve = relay.trunk(ward).state().access();
     saved(in(alice).remove(eve.user()));
-    Hash secret = epochOf(say(alice, "after the removal").index());
+    say(alice, "after the removal");
     Branch real = relay.trunk(ward);
     long removal = real.head() - 2;
     assertThat(real.entryAt(removal).header().kind()).isEqualTo(Kind.MEMBERS);
@@ -103,11 +149,7 @@ class RemovedMemberTest extends Story {
                     withEve.rosterHashes()));
     relay.tamper(CAROL, Lies.withoutRosterLink(removal));
     relay.tamper(eve.user(), Lies.withoutRosterLink(removal));
-    Device carol = carolShown(eve.padPastTwoCheckpoints(eve.post(forged, seating(CAROL, false))));
-    eventually().until(() -> keysOf(carol).contains(secret));
-    confirmThroughEve(carol);
-
-    assertEveGetsOnlyWhatCarolMakes(carol, secret);
+    return eve.padPastTwoCheckpoints(eve.post(forged, seating(CAROL, false)));
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 
 /**
@@ -16,11 +17,14 @@ import org.chainmail.protocol.Trust;
  * @param revoked whether the authority has revoked the certificate with this id
  */
 public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Hash> revoked) {
+  /** Who signs this side's codes, when, and the hash of its roster at its head. */
+  public record Author(Signer signer, long nowMillis, Hash roster) {}
+
   /** The first code, or any later one of a member who holds evidence. */
-  public HeadCode open(SignedHead signedOwn, Optional<Evidence> held) {
+  public HeadCode open(Author author, Optional<Evidence> held) {
     HeadCode.Reply reply =
         held.<HeadCode.Reply>map(HeadCode.Accusation::new).orElse(new HeadCode.Nothing());
-    return new HeadCode(signedOwn, edge(), reply, Optional.empty());
+    return sign(author, edge(), reply, Optional.empty());
   }
 
   /**
@@ -31,7 +35,7 @@ public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Ha
     if (!code.conversation().equals(own.conversation())) {
       throw new MalformedException("the head code is for another conversation");
     }
-    if (!code.head().isAuthentic(trust)) {
+    if (!code.isAuthentic(trust)) {
       throw new MalformedException("the head code is altered, or from another organisation");
     }
     if (code.reply() instanceof HeadCode.Accusation(Evidence evidence)
@@ -43,18 +47,25 @@ public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Ha
     if (revoked.test(theirs.node().id()) || revoked.test(own.node().id())) {
       return new Comparison.Incomparable(Obstacle.REVOKED_NODE);
     }
-    Comparison direct = compare(theirs);
-    if (!(direct instanceof Comparison.Unresolved)) {
-      return direct;
+    Comparison verdict = compare(theirs);
+    long index = theirs.head().index();
+    if (verdict instanceof Comparison.Unresolved) {
+      verdict = byTheirReply(code);
     }
-    Comparison answered = byTheirReply(code);
-    return answered instanceof Comparison.Unresolved && theirs.head().index() < own.head().index()
-        ? withoutProof(code)
-        : answered;
+    if (verdict instanceof Comparison.Unresolved && index < own.head().index()) {
+      verdict = withoutProof(code);
+    }
+    if (verdict instanceof Comparison.Forked || index > own.head().index()) {
+      return verdict;
+    }
+    Optional<Obstacle> doubt = prover.doubt(index, code.rest().roster());
+    return doubt.isPresent() && (doubt.get().isAlarming() || verdict instanceof Comparison.Agreed)
+        ? new Comparison.Incomparable(doubt.get())
+        : verdict;
   }
 
   /** The code that lets the other side reach the same verdict, or help this one to. */
-  public HeadCode reply(SignedHead signedOwn, HeadCode code, Comparison verdict) {
+  public HeadCode reply(Author author, HeadCode code, Comparison verdict) {
     Receipt theirs = code.head().receipt();
     HeadCode.Reply reply =
         switch (verdict) {
@@ -67,8 +78,8 @@ public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Ha
         };
     // Only a question needs the edge, and a shorter code is easier to scan.
     return verdict instanceof Comparison.Unresolved
-        ? new HeadCode(signedOwn, edge(), reply, Optional.empty())
-        : new HeadCode(signedOwn, List.of(), reply, Optional.of(code.head().member().id()));
+        ? sign(author, edge(), reply, Optional.empty())
+        : sign(author, List.of(), reply, Optional.of(code.head().member().id()));
   }
 
   /** Compares any receipt with this member's chain. One that is not credible resolves nothing. */
@@ -107,6 +118,12 @@ public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Ha
         prover.contradicts(theirs.statement())
             ? Obstacle.UNPROVABLE_DIFFERENCE
             : Obstacle.JOINED_LATER);
+  }
+
+  private HeadCode sign(
+      Author author, List<Hash> edge, HeadCode.Reply reply, Optional<Hash> settledWith) {
+    HeadCode.Rest rest = new HeadCode.Rest(author.roster, edge, reply, settledWith);
+    return HeadCode.sign(own, rest, author.signer, author.nowMillis);
   }
 
   private List<Hash> edge() {

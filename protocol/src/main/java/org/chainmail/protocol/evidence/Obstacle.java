@@ -7,5 +7,12 @@ public enum Obstacle {
   /** As {@link #JOINED_LATER}, but what that side does hold differs from the other's head. */
   UNPROVABLE_DIFFERENCE,
   /** One side's receipt is from a revoked node, and counts for nothing. */
-  REVOKED_NODE
+  REVOKED_NODE,
+  /** The two have different members at the lower head, so a checkpoint was false. */
+  DIFFERENT_MEMBERS;
+
+  /** Whether it shows that somebody was lied to. */
+  public boolean isAlarming() {
+    return this == UNPROVABLE_DIFFERENCE || this == DIFFERENT_MEMBERS;
+  }
 }

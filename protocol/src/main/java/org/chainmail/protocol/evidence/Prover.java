@@ -1,6 +1,7 @@
 package org.chainmail.protocol.evidence;
 
 import java.util.Optional;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Statement;
 
 /**
@@ -13,6 +14,14 @@ public interface Prover {
 
   /** The proof for the first entry after the checkpoint. Its path holds the checkpoint's peaks. */
   default Optional<PrefixProof> earliest() {
+    return Optional.empty();
+  }
+
+  /**
+   * What stands against agreeing with a member whose roster has this hash at an index. Hashes that
+   * link up do not show that a checkpoint between the two heads is true.
+   */
+  default Optional<Obstacle> doubt(long index, Hash roster) {
     return Optional.empty();
   }
 

@@ -97,7 +97,7 @@ class HeadExchangeTest {
     Receipt forged = Receipt.sign(trunk.say("give", 1).state.statement(), ward.bob);
     HeadExchange alices = trunk.say("stop", 1).exchange();
     assertThat(alices.compare(forged)).isEqualTo(new Comparison.Unresolved());
-    HeadCode code = alices.open(SignedHead.sign(forged, ward.bob), Optional.empty());
+    HeadCode code = HeadCode.sign(forged, trunk.open(ward.bob).rest(), ward.bob, 1);
     assertThatThrownBy(() -> alices.judge(code)).hasMessageContaining("altered");
   }
 
@@ -160,6 +160,16 @@ class HeadExchangeTest {
   }
 
   @Test
+  void allOfACodeIsSigned() {
+    HeadCode real = trunk.open(ward.bob);
+    HeadCode.Reply excuse = new HeadCode.Excuse(Obstacle.DIFFERENT_MEMBERS);
+    HeadCode.Rest rest = new HeadCode.Rest(Hash.ZERO, real.rest().edge(), excuse, Optional.empty());
+
+    assertThatThrownBy(() -> trunk.exchange().judge(new HeadCode(real.head(), rest)))
+        .hasMessageContaining("altered");
+  }
+
+  @Test
   void aCodeSurvivesLineWrapping() {
     String text = trunk.open(ward.alice).text();
     assertThat(HeadCode.parse(" " + text.replaceAll("(.{60})", "$1\r\n")).text()).isEqualTo(text);
@@ -170,7 +180,7 @@ class HeadExchangeTest {
     HeadCode first = pasted(alices.open(ward.alice));
     HeadCode second = pasted(bobs.reply(first, ward.bob));
     HeadCode last =
-        second.settledWith().isPresent() ? first : pasted(alices.reply(second, ward.alice));
+        second.rest().settledWith().isPresent() ? first : pasted(alices.reply(second, ward.alice));
     return List.of(alices.exchange().judge(second), bobs.exchange().judge(last));
   }
 

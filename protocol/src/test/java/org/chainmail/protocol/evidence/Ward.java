@@ -91,11 +91,12 @@ final class Ward {
     }
 
     HeadCode open(Signer member) {
-      return exchange().open(SignedHead.sign(receipt(), member), Optional.empty());
+      return exchange().open(new HeadExchange.Author(member, 1, Hash.ZERO), Optional.empty());
     }
 
     HeadCode reply(HeadCode code, Signer member) {
-      return exchange().reply(SignedHead.sign(receipt(), member), code, exchange().judge(code));
+      return exchange()
+          .reply(new HeadExchange.Author(member, 1, Hash.ZERO), code, exchange().judge(code));
     }
 
     private Hash hashAt(long index) {

@@ -13,8 +13,13 @@ import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.ProvenEntry;
 import org.chainmail.wire.witness.RosterProof;
 
-/** A founding or membership entry that is proved to stand at an index. */
-public record RosterChange(long index, List<UserId> removed, List<UserId> added) {
+/**
+ * A founding or membership entry that is proved to stand at a head. Whether its sender signed it,
+ * and had the right to, is another matter.
+ *
+ * @param change for a founding, its first members
+ */
+public record RosterChange(Entry entry, Head head, Control.Members change) {
   /**
    * Reads a proof. The caller checks the signature on its receipt, if it has one.
    *
@@ -26,20 +31,37 @@ public record RosterChange(long index, List<UserId> removed, List<UserId> added)
     Control control = Control.of(entry);
     if (control instanceof Control.Found found
         && conversation.equals(ConversationId.foundedBy(conversation.slot(), entry.body()))) {
-      return new RosterChange(0, List.of(), users(found.members()));
+      return new RosterChange(
+          entry, entry.headAfter(Head.NONE), new Control.Members(List.of(), found.members()));
     }
-    if (control instanceof Control.Members members) {
+    if (control instanceof Control.Members members && proven.getIndex() > 0) {
       Head head = entry.headAfter(Protos.headBefore(proven.getIndex(), proven.getPrevious()));
       Statement statement = Receipt.decode(proof.getReceipt().toByteArray()).statement();
       if (statement.conversation().equals(conversation)
           && statement.includes(head, Protos.hashes(proven.getPathList()))) {
-        return new RosterChange(head.index(), members.removed(), users(members.added()));
+        return new RosterChange(entry, head, members);
       }
     }
     throw new MalformedException("the entry is not proved to set this conversation's members");
   }
 
-  private static List<UserId> users(List<Control.Seat> seats) {
-    return seats.stream().map(Control.Seat::user).toList();
+  public long index() {
+    return head.index();
+  }
+
+  public List<UserId> removed() {
+    return change.removed();
+  }
+
+  public List<UserId> added() {
+    return change.added().stream().map(Control.Seat::user).toList();
+  }
+
+  public boolean makesAdmin(UserId user) {
+    return change.added().reversed().stream()
+        .filter(seat -> seat.user().equals(user))
+        .findFirst()
+        .filter(Control.Seat::admin)
+        .isPresent();
   }
 }

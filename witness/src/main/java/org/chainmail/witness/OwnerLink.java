@@ -21,30 +21,30 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This process's link to the owner of one partition, redialled for as long as it runs. */
-final class Uplink implements FrameHandler {
+final class OwnerLink implements FrameHandler {
   /** How long a busy link gathers items before it writes. */
   static final Duration BATCHING = Duration.ofMillis(80);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
+  private static final Logger LOG = LoggerFactory.getLogger(OwnerLink.class);
   private static final WriteBufferWaterMark CONGESTION = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
-  private final Desk desk;
+  private final DeviceRounds rounds;
   private final int partition;
   private final Errands header;
   private final Function<Function<Connection, FrameHandler>, CompletableFuture<Connection>> dialler;
   private final Throttle flusher;
   private @Nullable Connection connection;
-  private @Nullable Batch<Errand> outgoing;
+  private @Nullable FrameBatch<Errand> outgoing;
   private volatile boolean connected;
   private boolean dialling;
 
-  Uplink(
-      Desk desk,
+  OwnerLink(
+      DeviceRounds rounds,
       int partition,
       int partitions,
       EventLoop loop,
       Function<Function<Connection, FrameHandler>, CompletableFuture<Connection>> dialler) {
-    this.desk = desk;
+    this.rounds = rounds;
     this.partition = partition;
     this.header = Errands.newBuilder().setPartition(partition).setPartitions(partitions).build();
     this.dialler = dialler;
@@ -87,9 +87,9 @@ final class Uplink implements FrameHandler {
   private FrameHandler open(Connection opened) {
     opened.channel().config().setWriteBufferWaterMark(CONGESTION);
     connection = opened;
-    outgoing = new Batch<>(opened, items -> header.toBuilder().addAllErrands(items).build());
+    outgoing = new FrameBatch<>(opened, items -> header.toBuilder().addAllErrands(items).build());
     connected = true;
-    desk.onLinked(this);
+    rounds.onLinked(this);
     return this;
   }
 
@@ -103,7 +103,7 @@ final class Uplink implements FrameHandler {
   public void onFrame(ByteBuf frame) throws IOException {
     for (Dispatch dispatch :
         Dispatches.parseFrom(ByteBufUtil.getBytes(frame)).getDispatchesList()) {
-      desk.deliver(partition, dispatch);
+      rounds.deliver(partition, dispatch);
     }
   }
 
@@ -113,6 +113,6 @@ final class Uplink implements FrameHandler {
     connection = null;
     outgoing = null;
     connected = false;
-    desk.onUnlinked(partition);
+    rounds.onUnlinked(partition);
   }
 }

@@ -16,7 +16,7 @@ import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class DocketStoreTest {
+class ConversationStoreTest {
   private static final UserId ALICE = new UserId("alice");
 
   @TempDir Path folder;
@@ -31,7 +31,7 @@ class DocketStoreTest {
       }
     }
     for (int start = 0; start < 2; start++) {
-      try (DocketStore store = new DocketStore(folder)) {
+      try (ConversationStore store = new ConversationStore(folder)) {
         assertThat(store.conversationsOf(ALICE, 10)).containsExactly(ward(1), ward(2));
         assertThat(store.conversationsOf(new UserId("al"), 10)).containsExactly(ward(1));
         assertThat(store.conversationsOf(new UserId("someone.with.a.long.name@larkspur"), 10))
@@ -44,12 +44,13 @@ class DocketStoreTest {
 
   @Test
   void aListingJoinsWhatIsOnDiskAndInMemoryUpToItsLimit() throws IOException {
-    List<ConversationId> all = IntStream.range(0, 1000).mapToObj(DocketStoreTest::ward).toList();
-    try (DocketStore store = new DocketStore(folder)) {
+    List<ConversationId> all =
+        IntStream.range(0, 1000).mapToObj(ConversationStoreTest::ward).toList();
+    try (ConversationStore store = new ConversationStore(folder)) {
       IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i)));
       store.commit();
     }
-    try (DocketStore store = new DocketStore(folder)) {
+    try (ConversationStore store = new ConversationStore(folder)) {
       IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i + 1)));
       store.putFollower(new UserId("bob"), ward(1000));
       store.commit();
@@ -62,19 +63,19 @@ class DocketStoreTest {
 
   @Test
   void aSeatThatChangesAfterItWasStoredIsStoredAndToldAnew() throws IOException {
-    try (DocketStore store = new DocketStore(folder)) {
-      Docket docket = store.get(ward(1));
-      docket.seating().seat(ALICE, new Seating.Seat(0, false), _ -> {});
-      store.put(docket);
+    try (ConversationStore store = new ConversationStore(folder)) {
+      HeldConversation held = store.get(ward(1));
+      held.seating().seat(ALICE, new Seating.Seat(0, false), _ -> {});
+      store.put(held);
       store.commit();
-      assertThat(docket.seating().audience()).containsExactly(Subscribers.keyOf(ALICE));
+      assertThat(held.seating().audience()).containsExactly(Subscribers.keyOf(ALICE));
 
-      docket.seating().seat(ALICE, new Seating.Seat(5, true), _ -> {});
-      store.put(docket);
+      held.seating().seat(ALICE, new Seating.Seat(5, true), _ -> {});
+      store.put(held);
       store.commit();
-      assertThat(docket.seating().audience()).isEmpty();
+      assertThat(held.seating().audience()).isEmpty();
     }
-    try (DocketStore store = new DocketStore(folder)) {
+    try (ConversationStore store = new ConversationStore(folder)) {
       assertThat(store.get(ward(1)).seating().isRemoved(ALICE)).isTrue();
     }
   }

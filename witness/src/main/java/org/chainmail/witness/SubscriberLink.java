@@ -14,27 +14,28 @@ import org.chainmail.wire.witness.Dispatch;
 import org.chainmail.wire.witness.Dispatches;
 import org.chainmail.wire.witness.Notice;
 
-/** The way back to a witness process and its devices. For the ledger's thread. */
-final class Downlink {
+/** The way back to a witness process and its devices. For the owner's thread. */
+final class SubscriberLink {
   /** Listings wait while more than this is unsent. */
   private static final long ROOM_BYTES = 2L * 1024 * 1024;
 
   private final Connection connection;
-  private final Batch<Dispatch> outgoing;
+  private final FrameBatch<Dispatch> outgoing;
 
   /** Devices that wait for their listing, oldest first. Those of one user share it. */
   private final SequencedMap<UserId, List<Subscribers.Subscriber>> unlisted = new LinkedHashMap<>();
 
-  Downlink(Connection connection) {
+  SubscriberLink(Connection connection) {
     this.connection = connection;
     outgoing =
-        new Batch<>(connection, items -> Dispatches.newBuilder().addAllDispatches(items).build());
+        new FrameBatch<>(
+            connection, items -> Dispatches.newBuilder().addAllDispatches(items).build());
   }
 
   /** The notice is encoded once, and crosses each link once. */
   static void sendNotice(List<Subscribers.Subscriber> to, Notice notice, boolean urgent) {
     ByteString encoded = notice.toByteString();
-    Map<Downlink, Dispatch.Builder> byLink = new HashMap<>();
+    Map<SubscriberLink, Dispatch.Builder> byLink = new HashMap<>();
     for (Subscribers.Subscriber subscriber : to) {
       byLink
           .computeIfAbsent(subscriber.link(), _ -> Dispatch.newBuilder())

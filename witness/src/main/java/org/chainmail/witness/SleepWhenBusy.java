@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  * Lets a busy event loop sleep for a moment whenever it runs out of work. It then wakes for dozens
  * of posts and not for each, which costs less than the posts' own handling on cold caches.
  */
-record Napping(BooleanSupplier isBusy) implements SelectStrategy {
+record SleepWhenBusy(BooleanSupplier isBusy) implements SelectStrategy {
   private static final Duration NAP = Duration.ofMillis(10);
 
   @Override

@@ -8,7 +8,7 @@ import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.Disconnect;
 
 /** Items on their way to another witness process, cut into frames of a bounded size. */
-final class Batch<T extends MessageLite> {
+final class FrameBatch<T extends MessageLite> {
   private static final int FRAME_BYTES = 256 * 1024;
 
   /** Past this the link is dropped. Its sessions are listed afresh, so nothing stays lost. */
@@ -19,7 +19,7 @@ final class Batch<T extends MessageLite> {
   private final List<T> items = new ArrayList<>();
   private int bytes;
 
-  Batch(Connection connection, Function<List<T>, MessageLite> frame) {
+  FrameBatch(Connection connection, Function<List<T>, MessageLite> frame) {
     this.connection = connection;
     this.frame = frame;
   }

@@ -18,57 +18,58 @@ import org.jspecify.annotations.Nullable;
  * array, where handing it over at once would touch a session that has long left the processor's
  * caches.
  */
-final class Turn {
+final class BulletinTurn {
   /** Several times what a round brings at the peak. A full tray is handed out early. */
   private static final int TRAY = 8192;
 
   /** An encoded notice, shared by all who are owed it. */
-  record Letter(ConversationId conversation, ByteString notice) {
-    static Letter of(Dispatch dispatch) {
-      return new Letter(Protos.conversation(dispatch.getConversation()), dispatch.getNotice());
+  record EncodedNotice(ConversationId conversation, ByteString notice) {
+    static EncodedNotice of(Dispatch dispatch) {
+      return new EncodedNotice(
+          Protos.conversation(dispatch.getConversation()), dispatch.getNotice());
     }
   }
 
-  private final IntObjectMap<Session> sessions = new IntObjectHashMap<>();
+  private final IntObjectMap<DeviceSession> sessions = new IntObjectHashMap<>();
   private final int[] addressees = new int[TRAY];
-  private final List<Letter> letters = new ArrayList<>();
+  private final List<EncodedNotice> notices = new ArrayList<>();
 
-  void add(Session session) {
+  void add(DeviceSession session) {
     sessions.put(session.id(), session);
   }
 
   /** Returns whether it was here. */
-  boolean remove(Session session) {
+  boolean remove(DeviceSession session) {
     return sessions.remove(session.id()) != null;
   }
 
-  void file(int session, Letter letter) {
-    if (letters.size() == TRAY) {
+  void file(int session, EncodedNotice notice) {
+    if (notices.size() == TRAY) {
       handOut();
     }
-    addressees[letters.size()] = session;
-    letters.add(letter);
+    addressees[notices.size()] = session;
+    notices.add(notice);
   }
 
   /** With all that has been filed for it. Null if it has left. */
-  @Nullable Session session(int id) {
+  @Nullable DeviceSession session(int id) {
     handOut();
     return sessions.get(id);
   }
 
   /** With all that has been filed for them. */
-  Collection<Session> sessions() {
+  Collection<DeviceSession> sessions() {
     handOut();
     return sessions.values();
   }
 
   private void handOut() {
-    for (int i = 0; i < letters.size(); i++) {
-      Session session = sessions.get(addressees[i]);
+    for (int i = 0; i < notices.size(); i++) {
+      DeviceSession session = sessions.get(addressees[i]);
       if (session != null) {
-        session.take(letters.get(i));
+        session.take(notices.get(i));
       }
     }
-    letters.clear();
+    notices.clear();
   }
 }

@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Trust;
@@ -38,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * The owner of one partition's conversations: it checks what devices post, stores it, and then
  * tells those who follow. For one thread.
  */
-final class Ledger {
-  private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
+final class PartitionOwner {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionOwner.class);
 
   /** The conversations of one user that are listed to a device when it connects. */
   private static final int LISTED = 20_000;
@@ -47,22 +50,22 @@ final class Ledger {
   /** About this many are listed on each link before new heads get their turn again. */
   private static final int LISTED_AT_A_TIME = 256;
 
-  private final DocketStore store;
+  private final ConversationStore store;
   private final Trust trust;
   private final Roster directory;
   private final Subscribers subscribers = new Subscribers();
   private final Counter refused;
   private final Counter forks;
 
-  /** The dockets whose followers are owed a notice, and those of them that cannot wait. */
-  private final Map<ConversationId, Docket> changed = new HashMap<>();
+  /** The conversations whose followers are owed a notice, and those of them that cannot wait. */
+  private final Map<ConversationId, HeldConversation> changed = new HashMap<>();
 
   private final Set<ConversationId> urgent = new HashSet<>();
 
   /** Answers wait for the commit too, so no device hears of what a crash could take back. */
   private final List<Runnable> answers = new ArrayList<>();
 
-  Ledger(DocketStore store, Trust trust, Roster directory, MeterRegistry meters) {
+  PartitionOwner(ConversationStore store, Trust trust, Roster directory, MeterRegistry meters) {
     this.store = store;
     this.trust = trust;
     this.directory = directory;
@@ -70,7 +73,7 @@ final class Ledger {
     this.forks = meters.counter("chainmail.witness.forks");
   }
 
-  void handle(Downlink link, Errand errand) {
+  void handle(SubscriberLink link, Errand errand) {
     Subscribers.Subscriber from = subscribers.get(link, errand.getSession());
     try {
       if (errand.hasSubscribe()) {
@@ -99,25 +102,25 @@ final class Ledger {
     }
   }
 
-  void onClose(Downlink link) {
+  void onClose(SubscriberLink link) {
     subscribers.removeAll(link);
   }
 
   /** Whether some device waits for its listing on a link that passes the test. */
-  boolean owesListing(Predicate<Downlink> on) {
-    return subscribers.links().stream().filter(Downlink::owesListing).anyMatch(on);
+  boolean owesListing(Predicate<SubscriberLink> on) {
+    return subscribers.links().stream().filter(SubscriberLink::owesListing).anyMatch(on);
   }
 
   /** Stores all that was handled, and only then tells devices of it. */
   void publish() {
     store.commit();
     changed.forEach(
-        (conversation, docket) -> announce(docket, docket.notice(), urgent.contains(conversation)));
+        (conversation, held) -> announce(held, held.notice(), urgent.contains(conversation)));
     answers.forEach(Runnable::run);
     changed.clear();
     urgent.clear();
     answers.clear();
-    for (Downlink link : subscribers.links()) {
+    for (SubscriberLink link : subscribers.links()) {
       listSome(link);
       link.flush();
     }
@@ -125,8 +128,8 @@ final class Ledger {
 
   private void onReport(Subscribers.Subscriber from, Errand errand) {
     Report report = errand.getReport();
-    Docket docket = docket(Protos.conversation(report.getConversation()));
-    Optional<Receipt> known = docket.receiptFor(Protos.hash(report.getDigest()));
+    HeldConversation held = load(Protos.conversation(report.getConversation()));
+    Optional<Receipt> known = held.receiptFor(Protos.hash(report.getDigest()));
     if (known.isEmpty() && report.getReceipt().isEmpty()) {
       return; // A signature for a head that has just been overtaken.
     }
@@ -135,29 +138,24 @@ final class Ledger {
         report.getProofsList().stream().map(p -> PrefixProof.decode(p.toByteArray())).toList();
     Endorsement endorsement =
         Decoder.whole(errand.getEndorsement().toByteArray(), "endorsement", Endorsement::read);
-    Map<RosterChange, RosterProof> roster = checkedRoster(report, receipt);
+    List<ProvenChange> roster = checkedRoster(report, receipt);
 
-    boolean wasForked = docket.isForked();
-    boolean news = seat(docket, from.user());
-    for (Map.Entry<RosterChange, RosterProof> entry : roster.entrySet()) {
-      news |= apply(docket, entry.getKey(), entry.getValue());
-      if (!entry.getKey().removed().isEmpty()) {
-        store.putRemoval(docket.conversation(), entry.getValue());
-      }
-    }
-    news |= docket.add(receipt, proofs, from.user());
+    boolean wasForked = held.isForked();
+    boolean news = seat(held, from.user());
+    news |= addRoster(held, roster);
+    news |= held.add(receipt, proofs, from.user());
     if (!news
         && errand.getBusy()
         && !report.getReceipt().isEmpty()
-        && docket.isSettledAbout(receipt)) {
+        && held.isSettledAbout(receipt)) {
       return; // It crossed another member's post. Its signature is solicited if anyone wants it.
     }
-    news |= docket.endorse(new SignedHead(receipt, endorsement), this::isGood);
+    news |= held.endorse(new SignedHead(receipt, endorsement), this::isGood);
     if (news) {
-      save(docket, wasForked);
+      save(held, wasForked);
     } else if (!report.getReceipt().isEmpty()) {
       answers.add(
-          () -> tell(List.of(from), docket(docket.conversation()))); // The device was out of date.
+          () -> tell(List.of(from), load(held.conversation()))); // The device was out of date.
     }
   }
 
@@ -176,17 +174,23 @@ final class Ledger {
     return receipt;
   }
 
-  private static Map<RosterChange, RosterProof> checkedRoster(Report report, Receipt receipt) {
-    Map<RosterChange, RosterProof> changes = new HashMap<>();
+  private record ProvenChange(RosterChange change, RosterProof proof) {}
+
+  /** In order. The id binds a founding record's body, so that one needs no signature. */
+  private List<ProvenChange> checkedRoster(Report report, Receipt receipt) {
+    SortedMap<Long, ProvenChange> changes = new TreeMap<>();
     for (ProvenEntry entry : report.getRosterList()) {
-      RosterProof.Builder builder = RosterProof.newBuilder().setEntry(entry);
+      RosterProof.Builder proof = RosterProof.newBuilder().setEntry(entry);
       if (entry.getIndex() > 0) {
-        builder.setReceipt(Protos.bytes(receipt.encode()));
+        proof.setReceipt(Protos.bytes(receipt.encode()));
       }
-      RosterProof proof = builder.build();
-      changes.put(RosterChange.provedBy(proof, receipt.conversation()), proof);
+      RosterChange change = RosterChange.provedBy(proof.build(), receipt.conversation());
+      if (change.index() > 0 && !change.entry().isAuthentic(change.head(), trust)) {
+        throw new MalformedException("its sender did not sign a change of members");
+      }
+      changes.put(change.index(), new ProvenChange(change, proof.build()));
     }
-    return changes;
+    return List.copyOf(changes.values());
   }
 
   private void onEvidence(Subscribers.Subscriber from, Evidence evidence) {
@@ -194,95 +198,110 @@ final class Ledger {
     if (flaw.isPresent()) {
       throw new MalformedException(flaw.get());
     }
-    Docket docket = docket(evidence.conversation());
-    boolean wasForked = docket.isForked();
-    boolean seated = seat(docket, from.user());
-    if (docket.keep(evidence) || seated) {
-      save(docket, wasForked);
+    HeldConversation held = load(evidence.conversation());
+    boolean wasForked = held.isForked();
+    boolean seated = seat(held, from.user());
+    if (held.keep(evidence) || seated) {
+      save(held, wasForked);
     }
   }
 
-  private boolean seat(Docket docket, UserId user) {
-    boolean known = docket.seating().seats().containsKey(user);
-    docket.seating().seat(user, Seating.Seat.UNPROVED, follow(docket));
+  private boolean seat(HeldConversation held, UserId user) {
+    boolean known = held.seating().seats().containsKey(user);
+    held.seating().seat(user, Seating.Seat.UNPROVED, follow(held));
     return !known;
   }
 
-  private boolean apply(Docket docket, RosterChange change, RosterProof proof) {
-    boolean news = docket.seating().apply(change, follow(docket));
-    if (news) {
-      store.putRosterProof(docket.conversation(), change.index(), proof);
+  private boolean addRoster(HeldConversation held, List<ProvenChange> roster) {
+    ConversationId id = held.conversation();
+    List<RosterChange> news = new ArrayList<>(0);
+    for (ProvenChange each : roster) {
+      if (!each.change.removed().isEmpty()) {
+        store.putRemoval(id, each.proof);
+      }
+      if (held.seating().lacks(each.change.index())) {
+        store.putRosterProof(id, each.change.index(), each.proof);
+        news.add(each.change);
+      }
     }
-    return news;
+    if (news.isEmpty()) {
+      return false;
+    }
+    held.seating()
+        .add(
+            news,
+            index -> store.rosterProof(id, index).map(proof -> RosterChange.provedBy(proof, id)),
+            follow(held));
+    return true;
   }
 
-  private Consumer<UserId> follow(Docket docket) {
-    return user -> store.putFollower(user, docket.conversation());
+  private Consumer<UserId> follow(HeldConversation held) {
+    return user -> store.putFollower(user, held.conversation());
   }
 
-  private void save(Docket docket, boolean wasForked) {
-    store.put(docket);
-    changed.put(docket.conversation(), docket);
-    if (docket.isForked() && !wasForked) {
-      urgent.add(docket.conversation());
+  private void save(HeldConversation held, boolean wasForked) {
+    store.put(held);
+    changed.put(held.conversation(), held);
+    if (held.isForked() && !wasForked) {
+      urgent.add(held.conversation());
       forks.increment();
-      LOG.warn("Holding evidence of a fork in conversation {}", docket.conversation());
+      LOG.warn("Holding evidence of a fork in conversation {}", held.conversation());
     }
   }
 
-  private Docket docket(ConversationId conversation) {
-    Docket docket = store.get(conversation);
-    docket.dropDiscredited(directory::isRevoked);
-    return docket;
+  private HeldConversation load(ConversationId conversation) {
+    HeldConversation held = store.get(conversation);
+    held.dropDiscredited(directory::isRevoked);
+    return held;
   }
 
-  private void announce(Docket docket, Notice notice, boolean atOnce) {
-    Seating seating = docket.seating();
-    Downlink.sendNotice(subscribers.of(seating.audience()), notice, atOnce);
+  private void announce(HeldConversation held, Notice notice, boolean atOnce) {
+    Seating seating = held.seating();
+    SubscriberLink.sendNotice(subscribers.of(seating.audience()), notice, atOnce);
     Set<UserId> justRemoved = seating.takeUntold();
-    for (UserId user : docket.isForked() ? seating.seats().keySet() : justRemoved) {
+    for (UserId user : held.isForked() ? seating.seats().keySet() : justRemoved) {
       Seating.Seat seat = seating.seats().get(user);
       if (seat != null && seat.removed()) {
-        Downlink.sendNotice(
-            subscribers.of(Subscribers.keyOf(user)), docket.partingNotice(seat), atOnce);
+        SubscriberLink.sendNotice(
+            subscribers.of(Subscribers.keyOf(user)), held.partingNotice(seat), atOnce);
       }
     }
   }
 
-  private void solicitFor(UserId asker, Docket docket) {
-    Notice notice = docket.notice();
+  private void solicitFor(UserId asker, HeldConversation held) {
+    Notice notice = held.notice();
     if (notice.getSignatureWanted() && Set.of("", asker.name()).contains(notice.getSigner())) {
-      announce(docket, notice.toBuilder().setSolicited(true).build(), false);
+      announce(held, notice.toBuilder().setSolicited(true).build(), false);
     }
   }
 
-  private void listSome(Downlink link) {
+  private void listSome(SubscriberLink link) {
     for (int listed = 0; listed < LISTED_AT_A_TIME && link.owesListing() && link.hasRoom(); ) {
       listed += 1 + list(link, link.takeUnlisted());
     }
   }
 
   /** Lists one user's conversations to some of their devices, and returns how many there were. */
-  private int list(Downlink link, List<Subscribers.Subscriber> to) {
+  private int list(SubscriberLink link, List<Subscribers.Subscriber> to) {
     List<ConversationId> known = store.conversationsOf(to.getFirst().user(), LISTED);
-    known.forEach(conversation -> tell(to, docket(conversation)));
+    known.forEach(conversation -> tell(to, load(conversation)));
     Dispatch.Builder end = Dispatch.newBuilder().setListed(true);
     to.forEach(device -> end.addSessions(device.session()));
     link.send(end.build());
     return known.size();
   }
 
-  private static void tell(List<Subscribers.Subscriber> devices, Docket docket) {
-    Seating.Seat seat = docket.seating().seats().get(devices.getFirst().user());
+  private static void tell(List<Subscribers.Subscriber> devices, HeldConversation held) {
+    Seating.Seat seat = held.seating().seats().get(devices.getFirst().user());
     if (seat != null) {
-      Notice notice = seat.removed() ? docket.partingNotice(seat) : docket.notice();
-      Downlink.sendNotice(devices, notice, false);
+      Notice notice = seat.removed() ? held.partingNotice(seat) : held.notice();
+      SubscriberLink.sendNotice(devices, notice, false);
     }
   }
 
   private void answer(Subscribers.Subscriber to, ConversationId conversation, Errand ask) {
-    Docket docket = docket(conversation);
-    Seating.Seat seat = docket.seating().seats().get(to.user());
+    HeldConversation held = load(conversation);
+    Seating.Seat seat = held.seating().seats().get(to.user());
     Dossier.Builder dossier = Dossier.newBuilder().setConversation(Protos.bytes(conversation));
     if (seat != null && seat.index() >= 0) {
       store.rosterProof(conversation, seat.index()).ifPresent(dossier::setSeat);
@@ -291,15 +310,21 @@ final class Ledger {
       dossier.addAllRemovals(store.removals(conversation));
     }
     if (seat != null && !seat.removed() && ask.getLag()) {
-      docket.addReceiptsTo(dossier); // Slow devices come in crowds, and signatures are dear.
+      held.addReceiptsTo(dossier); // Slow devices come in crowds, and signatures are dear.
     } else if (seat != null && !seat.removed()) {
-      if (docket.dropBadSignatures(this::isGood)) {
-        store.put(docket);
+      if (held.dropBadSignatures(this::isGood)) {
+        store.put(held);
       }
-      docket.addHeadsTo(dossier);
-      solicitFor(to.user(), docket);
+      held.addHeadsTo(dossier);
+      if (held.notice().getIndex() >= Limits.CHECKPOINT_INTERVAL
+          && held.seating().newestIndex() > 0) {
+        store
+            .rosterProof(conversation, held.seating().newestIndex())
+            .ifPresent(dossier::setNewestChange);
+      }
+      solicitFor(to.user(), held);
     }
-    tell(List.of(to), docket);
+    tell(List.of(to), held);
     to.link()
         .send(
             Dispatch.newBuilder()

@@ -1,15 +1,24 @@
 package org.chainmail.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
 
+import com.google.common.collect.Collections2;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Role;
@@ -25,7 +34,7 @@ import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.witness.Dossier;
 import org.junit.jupiter.api.Test;
 
-class DocketTest {
+class HeldConversationTest {
   private static final ConversationId WARD = new ConversationId(0, Hash.ZERO);
 
   private final Issuer issuer = Issuer.generate();
@@ -33,51 +42,52 @@ class DocketTest {
   private final Signer alice = device("alice");
   private final Signer bob = device("bob");
   private final Signer carol = device("carol");
-  private final Docket docket = new Docket(WARD);
+  private final Map<Long, RosterChange> posted = new HashMap<>();
+  private HeldConversation held = new HeldConversation(WARD);
 
   @Test
   void aHeadIsKeptUntilItIsProvedAPrefix() {
     add(3, "a", alice);
     add(7, "a", bob);
     add(5, "a", carol);
-    assertThat(docket.notice().getUnresolvedList()).containsExactly(5L, 3L);
+    assertThat(held.notice().getUnresolvedList()).containsExactly(5L, 3L);
 
     add(7, "a", bob, 3);
-    assertThat(docket.notice().getUnresolvedList()).containsExactly(5L);
+    assertThat(held.notice().getUnresolvedList()).containsExactly(5L);
     add(9, "a", bob, 5, 7);
-    assertThat(docket.notice().getIndex()).isEqualTo(9);
-    assertThat(docket.notice().getUnresolvedList()).isEmpty();
+    assertThat(held.notice().getIndex()).isEqualTo(9);
+    assertThat(held.notice().getUnresolvedList()).isEmpty();
   }
 
   @Test
   void aLatePostOfAProvedPrefixNeedsNoSecondProofButAnotherBranchsDoes() {
     add(3, "a", alice);
     add(7, "a", bob, 3);
-    assertThat(docket.isSettledAbout(add(3, "a", carol))).isTrue();
-    assertThat(docket.notice().getUnresolvedList()).isEmpty();
+    assertThat(held.isSettledAbout(add(3, "a", carol))).isTrue();
+    assertThat(held.notice().getUnresolvedList()).isEmpty();
 
-    assertThat(docket.isSettledAbout(add(3, "b", carol))).isFalse();
-    assertThat(docket.notice().getUnresolvedList()).containsExactly(3L);
+    assertThat(held.isSettledAbout(add(3, "b", carol))).isFalse();
+    assertThat(held.notice().getUnresolvedList()).containsExactly(3L);
   }
 
   @Test
   void aPrefixOfADiscreditedHeadCanBePostedAgain() {
     add(3, "a", alice);
     add(7, "a", bob, 3);
-    docket.dropDiscredited(_ -> true);
+    held.dropDiscredited(_ -> true);
     add(3, "a", alice);
 
-    assertThat(docket.notice().getIndex()).isEqualTo(3);
+    assertThat(held.notice().getIndex()).isEqualTo(3);
   }
 
   @Test
   void aProofThatContradictsAHeldHeadMakesEvidence() {
     add(3, "a", alice);
     add(7, "b", bob);
-    assertThat(docket.isForked()).isFalse();
+    assertThat(held.isForked()).isFalse();
 
     add(7, "b", bob, 3);
-    Evidence evidence = Evidence.decode(docket.notice().getEvidence().toByteArray());
+    Evidence evidence = Evidence.decode(held.notice().getEvidence().toByteArray());
     assertThat(evidence.flaw(issuer.anchor().newTrust(Ed25519.portable()), _ -> false)).isEmpty();
   }
 
@@ -87,8 +97,8 @@ class DocketTest {
     IntStream.range(0, 40).forEach(index -> add(index, "a", bob));
     add(45, "b", carol);
 
-    assertThat(docket.notice().getUnresolvedList())
-        .hasSize(Docket.HEADS_PER_USER + 1)
+    assertThat(held.notice().getUnresolvedList())
+        .hasSize(HeldConversation.HEADS_PER_USER + 1)
         .contains(45L);
   }
 
@@ -97,24 +107,48 @@ class DocketTest {
     Receipt receipt = add(3, "a", alice);
     endorse(SignedHead.sign(receipt, alice));
     assertThat(endorse(SignedHead.sign(receipt, device("alice")))).isFalse();
-    assertThat(docket.notice().getSigner()).isEqualTo("alice");
+    assertThat(held.notice().getSigner()).isEqualTo("alice");
 
     endorse(SignedHead.sign(receipt, bob));
-    assertThat(docket.notice().getSignatureWanted()).isFalse();
+    assertThat(held.notice().getSignatureWanted()).isFalse();
     assertThat(endorse(SignedHead.sign(receipt, carol))).isFalse();
   }
 
   @Test
   void theHighestEntryDecidesASeatAndAFormerMemberVouchesForNothing() {
-    List<UserId> justBob = List.of(bob.certificate().subject());
     Receipt receipt = add(9, "a", bob);
     endorse(SignedHead.sign(receipt, bob));
-    docket.seating().apply(new RosterChange(8, justBob, List.of()), _ -> {});
-    docket.seating().apply(new RosterChange(2, List.of(), justBob), _ -> {});
-    docket.dropDiscredited(_ -> false);
+
+    post(8, alice, removal(bob));
+    post(2, alice, seating(bob, false));
+    post(0, alice, seating(alice, true));
+    held.dropDiscredited(_ -> false);
 
     assertThat(endorse(SignedHead.sign(receipt, bob))).isFalse();
-    assertThat(dossier(docket).getSignedHeadsList()).isEmpty();
+    assertThat(dossier(held).getSignedHeadsList()).isEmpty();
+  }
+
+  @Test
+  void anEntryCountsOnlyIfItsSenderWasAnAdminInWhateverOrderTheyArrive() {
+    List<Runnable> posts =
+        List.of(
+            () -> post(0, alice, seating(alice, true)),
+            () -> post(1, alice, seating(bob, true)),
+            () -> post(2, bob, seating(carol, false)),
+            () -> post(3, alice, removal(bob)),
+            () -> post(4, bob, seating(bob, true)),
+            () -> post(5, carol, removal(alice)));
+    for (List<Runnable> order : Collections2.permutations(posts)) {
+      held = new HeldConversation(WARD);
+      posted.clear();
+      order.forEach(Runnable::run);
+
+      assertThat(held.seating().seats())
+          .containsOnly(
+              entry(alice.certificate().subject(), new Seating.Seat(0, false)),
+              entry(carol.certificate().subject(), new Seating.Seat(2, false)),
+              entry(bob.certificate().subject(), new Seating.Seat(3, true)));
+    }
   }
 
   @Test
@@ -124,22 +158,22 @@ class DocketTest {
     endorse(SignedHead.sign(receipt, alice));
     endorse(bad);
 
-    assertThat(docket.dropBadSignatures(this::isGood)).isTrue();
-    assertThat(Docket.decode(WARD, docket.encode()).endorse(bad, this::isGood)).isFalse();
+    assertThat(held.dropBadSignatures(this::isGood)).isTrue();
+    assertThat(HeldConversation.decode(WARD, held.encode()).endorse(bad, this::isGood)).isFalse();
     assertThat(endorse(SignedHead.sign(receipt, carol))).isTrue();
   }
 
   @Test
-  void aStoredDocketSaysTheSame() {
+  void aStoredConversationSaysTheSame() {
     endorse(SignedHead.sign(add(3, "a", alice), alice));
     endorse(SignedHead.sign(add(7, "a", bob), bob));
-    docket.seating().apply(new RosterChange(0, List.of(), List.of(new UserId("bob"))), _ -> {});
+    post(0, bob, seating(bob, true));
     add(7, "b", carol);
 
-    Docket stored = Docket.decode(WARD, docket.encode());
-    assertThat(stored.notice()).isEqualTo(docket.notice());
-    assertThat(dossier(stored)).isEqualTo(dossier(docket));
-    assertThat(stored.seating().seats()).isEqualTo(docket.seating().seats());
+    HeldConversation stored = HeldConversation.decode(WARD, held.encode());
+    assertThat(stored.notice()).isEqualTo(held.notice());
+    assertThat(dossier(stored)).isEqualTo(dossier(held));
+    assertThat(stored.seating().seats()).isEqualTo(held.seating().seats());
   }
 
   /** Posts the head of a branch, with proofs at some lower indexes. */
@@ -156,21 +190,43 @@ class DocketTest {
         IntStream.of(proved)
             .mapToObj(at -> PrefixProof.of(new Head(at, hashes.get(at)), head, tree))
             .toList();
-    docket.add(receipt, proofs, poster.certificate().subject());
+    held.add(receipt, proofs, poster.certificate().subject());
     return receipt;
   }
 
+  private void post(long index, Signer sender, Control.Members change) {
+    Entry entry =
+        Entry.unsigned(
+            ChainState.empty(WARD),
+            sender.certificate(),
+            1,
+            Kind.MEMBERS,
+            Hash.ZERO,
+            change.encode());
+    posted.put(index, new RosterChange(entry, new Head(index, Hash.ZERO), change));
+    held.seating().add(List.of(posted.get(index)), at -> Optional.of(posted.get(at)), _ -> {});
+  }
+
+  private static Control.Members seating(Signer device, boolean admin) {
+    return new Control.Members(
+        List.of(), List.of(new Control.Seat(device.certificate().subject(), admin)));
+  }
+
+  private static Control.Members removal(Signer device) {
+    return new Control.Members(List.of(device.certificate().subject()), List.of());
+  }
+
   private boolean endorse(SignedHead head) {
-    return docket.endorse(head, this::isGood);
+    return held.endorse(head, this::isGood);
   }
 
   private boolean isGood(SignedHead head) {
     return head.isAuthentic(issuer.anchor().newTrust(Ed25519.portable()));
   }
 
-  private static Dossier dossier(Docket docket) {
+  private static Dossier dossier(HeldConversation held) {
     Dossier.Builder dossier = Dossier.newBuilder();
-    docket.addHeadsTo(dossier);
+    held.addHeadsTo(dossier);
     return dossier.build();
   }
 

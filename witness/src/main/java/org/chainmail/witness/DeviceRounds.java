@@ -38,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * The side of a witness process that faces devices. It keeps their sessions, gives each its turn
  * once a round, and passes what they post to the partitions' owners. For one event loop.
  */
-final class Desk {
-  private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
+final class DeviceRounds {
+  private static final Logger LOG = LoggerFactory.getLogger(DeviceRounds.class);
   private static final Duration TICK = Duration.ofMillis(50);
   private static final int TICKS_PER_SECOND = 20;
   private static final int TICKS_PER_DIAL = 5;
@@ -64,11 +64,11 @@ final class Desk {
   private final Roster directory;
   private final EventLoop loop;
   private final AtomicBoolean busy;
-  private final ListMultimap<Hash, Session> byDevice = ArrayListMultimap.create();
-  private final List<Turn> turns;
-  private final Set<Session> hurried = new HashSet<>();
+  private final ListMultimap<Hash, DeviceSession> byDevice = ArrayListMultimap.create();
+  private final List<BulletinTurn> turns;
+  private final Set<DeviceSession> hurried = new HashSet<>();
   private final Throttle hurry;
-  private final List<Uplink> uplinks = new ArrayList<>();
+  private final List<OwnerLink> ownerLinks = new ArrayList<>();
   private final Counter reports;
   private final Counter bulletins;
   private final AtomicInteger sessionCount = new AtomicInteger();
@@ -77,7 +77,7 @@ final class Desk {
   private int reportsThisSecond;
   private int backlogLeft;
 
-  Desk(
+  DeviceRounds(
       WitnessConfig config,
       Identity identity,
       Roster directory,
@@ -89,7 +89,7 @@ final class Desk {
     this.directory = directory;
     this.loop = loop;
     this.busy = busy;
-    this.turns = Stream.generate(Turn::new).limit(config.round().dividedBy(TICK)).toList();
+    this.turns = Stream.generate(BulletinTurn::new).limit(config.round().dividedBy(TICK)).toList();
     this.hurry = new Throttle(loop, TICK, this::sendHurried);
     this.reports = meters.counter("chainmail.witness.reports");
     this.bulletins = meters.counter("chainmail.witness.bulletins");
@@ -101,10 +101,10 @@ final class Desk {
   void start(List<HostAndPort> owners) {
     WebSocketClient client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
     for (HostAndPort owner : owners) {
-      uplinks.add(
-          new Uplink(
+      ownerLinks.add(
+          new OwnerLink(
               this,
-              uplinks.size(),
+              ownerLinks.size(),
               owners.size(),
               loop,
               open -> client.connect(owner, identity.signer(), Route.DIRECT, open)));
@@ -114,22 +114,22 @@ final class Desk {
 
   /** The partitions that cannot be reached. Any thread may ask, once started. */
   List<Integer> unlinked() {
-    return IntStream.range(0, uplinks.size())
-        .filter(partition -> !uplinks.get(partition).isConnected())
+    return IntStream.range(0, ownerLinks.size())
+        .filter(partition -> !ownerLinks.get(partition).isConnected())
         .boxed()
         .toList();
   }
 
   FrameHandler admit(Connection connection, Certificate device) throws Disconnect {
-    if (byDevice.size() >= config.maxDevices() || uplinks.isEmpty()) {
+    if (byDevice.size() >= config.maxDevices() || ownerLinks.isEmpty()) {
       throw new Disconnect(Disconnect.Reason.BUSY, "this witness takes no more devices just now");
     }
-    List<Session> own = byDevice.get(device.id());
+    List<DeviceSession> own = byDevice.get(device.id());
     if (own.size() >= SESSIONS_PER_DEVICE) {
       // The oldest goes, because it may be one whose socket died unnoticed.
       own.removeFirst().close(Disconnect.Reason.BUSY, "this device has too many connections");
     }
-    own.add(new Session(this, ++lastSession, connection, device));
+    own.add(new DeviceSession(this, ++lastSession, connection, device));
     return own.getLast();
   }
 
@@ -137,17 +137,17 @@ final class Desk {
     return directory;
   }
 
-  List<Uplink> uplinks() {
-    return uplinks;
+  List<OwnerLink> ownerLinks() {
+    return ownerLinks;
   }
 
-  void join(Session session) {
+  void join(DeviceSession session) {
     turnOf(session.id()).add(session);
     sessionCount.incrementAndGet();
-    uplinks.forEach(uplink -> uplink.send(session.subscription()));
+    ownerLinks.forEach(ownerLink -> ownerLink.send(session.subscription()));
   }
 
-  void leave(Session session, Certificate device) {
+  void leave(DeviceSession session, Certificate device) {
     byDevice.remove(device.id(), session);
     if (!turnOf(session.id()).remove(session)) {
       return;
@@ -155,18 +155,18 @@ final class Desk {
     hurried.remove(session);
     sessionCount.decrementAndGet();
     Errand farewell = Errand.newBuilder().setSession(session.id()).setUnsubscribe(true).build();
-    uplinks.forEach(uplink -> uplink.send(farewell));
+    ownerLinks.forEach(ownerLink -> ownerLink.send(farewell));
   }
 
   // Steps of the golden ratio fill a round evenly, and keep devices that connect together far
   // apart.
   // Those are often one user's, and would both post the same heads.
-  private Turn turnOf(int session) {
+  private BulletinTurn turnOf(int session) {
     return turns.get((int) ((Integer.toUnsignedLong(session * GOLDEN_STEP) * turns.size()) >>> 32));
   }
 
   int partitionOf(ConversationId conversation) {
-    return conversation.slot() % uplinks.size();
+    return conversation.slot() % ownerLinks.size();
   }
 
   void forward(ConversationId conversation, Errand errand) {
@@ -174,7 +174,7 @@ final class Desk {
       reports.increment();
       reportsThisSecond++;
     }
-    uplinks.get(partitionOf(conversation)).send(errand);
+    ownerLinks.get(partitionOf(conversation)).send(errand);
   }
 
   boolean isBusy() {
@@ -188,8 +188,9 @@ final class Desk {
     return granted;
   }
 
-  void onLinked(Uplink uplink) {
-    turns.forEach(turn -> turn.sessions().forEach(session -> uplink.send(session.subscription())));
+  void onLinked(OwnerLink ownerLink) {
+    turns.forEach(
+        turn -> turn.sessions().forEach(session -> ownerLink.send(session.subscription())));
   }
 
   void onUnlinked(int partition) {
@@ -198,14 +199,14 @@ final class Desk {
 
   void deliver(int partition, Dispatch dispatch) {
     if (dispatch.hasNotice() && !dispatch.getUrgent()) {
-      Turn.Letter letter = Turn.Letter.of(dispatch);
+      BulletinTurn.EncodedNotice notice = BulletinTurn.EncodedNotice.of(dispatch);
       for (int i = 0; i < dispatch.getSessionsCount(); i++) {
-        turnOf(dispatch.getSessions(i)).file(dispatch.getSessions(i), letter);
+        turnOf(dispatch.getSessions(i)).file(dispatch.getSessions(i), notice);
       }
       return;
     }
     for (int i = 0; i < dispatch.getSessionsCount(); i++) {
-      Session session = turnOf(dispatch.getSessions(i)).session(dispatch.getSessions(i));
+      DeviceSession session = turnOf(dispatch.getSessions(i)).session(dispatch.getSessions(i));
       if (session != null && session.take(partition, dispatch)) {
         hurried.add(session);
         hurry.request();
@@ -214,7 +215,7 @@ final class Desk {
   }
 
   private void sendHurried() {
-    hurried.forEach(Session::sendBulletin);
+    hurried.forEach(DeviceSession::sendBulletin);
     bulletins.increment(hurried.size());
     hurried.clear();
   }
@@ -226,13 +227,13 @@ final class Desk {
             Math.max(LEAST_BACKLOG_PER_SECOND, QUIET_REPORTS_PER_SECOND - reportsThisSecond);
         busy.set(reportsThisSecond > QUIET_REPORTS_PER_SECOND);
         reportsThisSecond = 0;
-        uplinks.forEach(Uplink::probe);
+        ownerLinks.forEach(OwnerLink::probe);
       }
       if (ticks % TICKS_PER_DIAL == 0) {
-        uplinks.forEach(Uplink::dialIfDown);
+        ownerLinks.forEach(OwnerLink::dialIfDown);
       }
-      Collection<Session> due = turns.get((int) (ticks++ % turns.size())).sessions();
-      due.forEach(Session::onTurn);
+      Collection<DeviceSession> due = turns.get((int) (ticks++ % turns.size())).sessions();
+      due.forEach(DeviceSession::onTurn);
       bulletins.increment(due.size());
     } catch (RuntimeException e) {
       LOG.error("A round failed", e); // Thrown, it would silently end all later rounds.

@@ -15,14 +15,15 @@ import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.witness.Errands;
 
 /**
- * Runs the ledger on a thread of its own, so that the disk never holds up a socket. It is handed
- * the frames of all links together, and publishes while their dockets are in the processor's cache.
+ * Runs the owner on a thread of its own, so that the disk never holds up a socket. It is handed the
+ * frames of all links together, and publishes while their conversations are in the processor's
+ * cache.
  */
-final class Partition {
+final class OwnerThread {
   private static final int QUEUED_FRAMES = 8;
 
   private final WitnessConfig config;
-  private final Ledger ledger;
+  private final PartitionOwner owner;
   private final EventLoop loop;
   private final Consumer<RuntimeException> onFailure;
 
@@ -30,34 +31,34 @@ final class Partition {
   private final Throttle handOver;
   private List<Runnable> gathered = new ArrayList<>();
 
-  // For the ledger's.
+  // For the owner's.
   private final Throttle lister;
 
   /** A failure of the store, or a bug, goes to {@code onFailure}, which must stop the witness. */
-  Partition(
+  OwnerThread(
       WitnessConfig config,
-      Ledger ledger,
+      PartitionOwner owner,
       EventLoop sockets,
       EventLoop loop,
       Consumer<RuntimeException> onFailure) {
     this.config = config;
-    this.ledger = ledger;
+    this.owner = owner;
     this.loop = loop;
     this.onFailure = onFailure;
-    this.handOver = new Throttle(sockets, Uplink.BATCHING, this::handOver);
-    this.lister = new Throttle(loop, Uplink.BATCHING, () -> guarded(this::publish));
+    this.handOver = new Throttle(sockets, OwnerLink.BATCHING, this::handOver);
+    this.lister = new Throttle(loop, OwnerLink.BATCHING, () -> guarded(this::publish));
   }
 
   /** Serves another witness process, or this one's own devices. */
   FrameHandler serve(Connection connection) {
-    Downlink link = new Downlink(connection);
+    SubscriberLink link = new SubscriberLink(connection);
     return new FrameHandler() {
       private int queued;
 
       @Override
       public void onFrame(ByteBuf frame) {
         byte[] errands = ByteBufUtil.getBytes(frame);
-        // Reading stops while the ledger is behind, which in turn slows the devices.
+        // Reading stops while the owner is behind, which in turn slows the devices.
         boolean full = ++queued >= QUEUED_FRAMES;
         connection.channel().config().setAutoRead(!full);
         gather(
@@ -76,7 +77,7 @@ final class Partition {
 
       @Override
       public void onClose(Disconnect why) {
-        gather(() -> ledger.onClose(link));
+        gather(() -> owner.onClose(link));
       }
     };
   }
@@ -93,7 +94,7 @@ final class Partition {
     loop.execute(() -> guarded(() -> tasks.forEach(Runnable::run)));
   }
 
-  private void handle(byte[] frame, Downlink link, Connection connection) {
+  private void handle(byte[] frame, SubscriberLink link, Connection connection) {
     Errands errands;
     try {
       errands = Errands.parseFrom(frame);
@@ -103,7 +104,7 @@ final class Partition {
     }
     if (errands.getPartition() == config.partition()
         && errands.getPartitions() == config.partitions()) {
-      errands.getErrandsList().forEach(errand -> ledger.handle(link, errand));
+      errands.getErrandsList().forEach(errand -> owner.handle(link, errand));
     } else {
       connection.close(
           new Disconnect(
@@ -116,10 +117,10 @@ final class Partition {
   // Listings go on behind whatever has been queued meanwhile, so a crowd of devices that connect
   // does not hold up the heads of those who are there.
   private void publish() {
-    ledger.publish();
-    if (ledger.owesListing(Downlink::hasRoom)) {
+    owner.publish();
+    if (owner.owesListing(SubscriberLink::hasRoom)) {
       lister.requestAtOnce();
-    } else if (ledger.owesListing(_ -> true)) {
+    } else if (owner.owesListing(_ -> true)) {
       lister.request();
     }
   }

@@ -24,7 +24,7 @@ import org.chainmail.wire.witness.Notice;
 import org.jspecify.annotations.Nullable;
 
 /** All that the witness holds of one conversation. It reads no clock and does no I/O. */
-final class Docket {
+final class HeldConversation {
   /** So that one member, posting old receipts, cannot crowd out another's. */
   static final int HEADS_PER_USER = 4;
 
@@ -46,15 +46,15 @@ final class Docket {
   private final List<SignedHead> signed = new ArrayList<>(3);
 
   /**
-   * The last heads that were proved to be prefixes of those held, for as long as the docket stays
-   * in memory. A late post of one would otherwise make every member prove it again.
+   * The last heads that were proved to be prefixes of those held, for as long as this stays in
+   * memory. A late post of one would otherwise make every member prove it again.
    */
   private final List<Statement> prefixes = new ArrayList<>(0);
 
   private @Nullable Evidence evidence;
   private boolean sawBadSignature;
 
-  Docket(ConversationId conversation) {
+  HeldConversation(ConversationId conversation) {
     this.conversation = conversation;
   }
 
@@ -253,11 +253,11 @@ final class Docket {
         : SignedHead.read(in);
   }
 
-  static Docket decode(ConversationId conversation, byte[] bytes) {
-    return Decoder.whole(bytes, "docket", new Docket(conversation)::read);
+  static HeldConversation decode(ConversationId conversation, byte[] bytes) {
+    return Decoder.whole(bytes, "stored conversation", new HeldConversation(conversation)::read);
   }
 
-  private Docket read(Decoder in) {
+  private HeldConversation read(Decoder in) {
     in.version();
     heads = in.list(held -> new Held(Receipt.read(held), UserId.read(held)));
     signed.addAll(in.list(this::readSigned));

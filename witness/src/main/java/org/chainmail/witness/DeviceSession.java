@@ -34,7 +34,7 @@ import org.chainmail.wire.witness.Post;
 import org.chainmail.wire.witness.Report;
 
 /** One device's connection: what it is owed in its next bulletin, and the checks on its posts. */
-final class Session implements FrameHandler {
+final class DeviceSession implements FrameHandler {
   /** Twice what a device that keeps its spacing can send in the longest round. */
   private static final int POSTS_PER_ROUND = 100;
 
@@ -44,7 +44,7 @@ final class Session implements FrameHandler {
   /** How much may wait unsent before the device counts as gone. */
   private static final int UNSENT_BYTES = Limits.FRAME_BYTES;
 
-  private final Desk desk;
+  private final DeviceRounds rounds;
   private final int id;
   private final Connection connection;
   private final Certificate device;
@@ -65,8 +65,8 @@ final class Session implements FrameHandler {
   private long revocationsSent;
   private long headSentMillis = -1;
 
-  Session(Desk desk, int id, Connection connection, Certificate device) {
-    this.desk = desk;
+  DeviceSession(DeviceRounds rounds, int id, Connection connection, Certificate device) {
+    this.rounds = rounds;
     this.id = id;
     this.connection = connection;
     this.device = device;
@@ -90,7 +90,7 @@ final class Session implements FrameHandler {
     if (!joined) {
       joined = true;
       revocationsSent = Protos.index(post.getRevocationsFrom());
-      desk.join(this);
+      rounds.join(this);
     }
     backlog = post.getBacklog();
     if (post.getReportsCount() > 0) {
@@ -98,10 +98,10 @@ final class Session implements FrameHandler {
     }
     for (ByteString evidence : post.getEvidenceList()) {
       ConversationId conversation = Evidence.decode(evidence.toByteArray()).conversation();
-      desk.forward(conversation, errand().setEvidence(evidence).build());
+      rounds.forward(conversation, errand().setEvidence(evidence).build());
     }
     for (ByteString ask : post.getAsksList()) {
-      desk.forward(
+      rounds.forward(
           Protos.conversation(ask),
           errand()
               .setAsk(ask)
@@ -142,10 +142,10 @@ final class Session implements FrameHandler {
     for (int i = 0; i < post.getReportsCount(); i++) {
       Report report = post.getReports(i);
       Encoder endorsement = batch.endorsement(i, device, signature).write(new Encoder(512));
-      desk.forward(
+      rounds.forward(
           Protos.conversation(report.getConversation()),
           errand()
-              .setBusy(desk.isBusy())
+              .setBusy(rounds.isBusy())
               .setReport(report)
               .setEndorsement(Protos.bytes(endorsement.toBytes()))
               .build());
@@ -157,15 +157,15 @@ final class Session implements FrameHandler {
   }
 
   /** Keeps it for the next bulletin. */
-  void take(Turn.Letter letter) {
-    notices.put(letter.conversation(), letter.notice());
-    owe(letter.notice());
+  void take(BulletinTurn.EncodedNotice notice) {
+    notices.put(notice.conversation(), notice.notice());
+    owe(notice.notice());
   }
 
   /** Keeps it for the next bulletin, and returns whether that should go at once. */
   boolean take(int partition, Dispatch dispatch) {
     switch (dispatch.getKindCase()) {
-      case NOTICE -> take(Turn.Letter.of(dispatch));
+      case NOTICE -> take(BulletinTurn.EncodedNotice.of(dispatch));
       case DOSSIER -> {
         dossiers.add(dispatch.getDossier());
         owe(dispatch.getDossier());
@@ -173,7 +173,8 @@ final class Session implements FrameHandler {
       case LISTED -> {
         listed.set(partition);
         newlyListed.set(partition);
-        return listed.cardinality() >= desk.uplinks().stream().filter(Uplink::isConnected).count();
+        return listed.cardinality()
+            >= rounds.ownerLinks().stream().filter(OwnerLink::isConnected).count();
       }
       case KIND_NOT_SET -> {}
     }
@@ -191,7 +192,7 @@ final class Session implements FrameHandler {
    * The owner may return with an empty disk, so what it said must not pass for its next listing.
    */
   void onUnlinked(int partition) {
-    notices.keySet().removeIf(each -> desk.partitionOf(each) == partition);
+    notices.keySet().removeIf(each -> rounds.partitionOf(each) == partition);
     listed.clear(partition);
     newlyListed.clear(partition);
     lost.set(partition);
@@ -199,7 +200,7 @@ final class Session implements FrameHandler {
 
   void onTurn() {
     postsThisRound = 0;
-    if (desk.directory().isRevoked(device.id())) {
+    if (rounds.directory().isRevoked(device.id())) {
       close(Disconnect.Reason.REVOKED, "this device is revoked");
     } else if (started) {
       sendBulletin();
@@ -224,15 +225,15 @@ final class Session implements FrameHandler {
   }
 
   private Bulletin heading() {
-    List<Uplink> uplinks = desk.uplinks();
+    List<OwnerLink> ownerLinks = rounds.ownerLinks();
     Bulletin.Builder bulletin =
         Bulletin.newBuilder()
-            .setPartitions(uplinks.size())
-            .setBusy(desk.isBusy())
-            .setBacklog(desk.grantBacklog(backlog));
+            .setPartitions(ownerLinks.size())
+            .setBusy(rounds.isBusy())
+            .setBacklog(rounds.grantBacklog(backlog));
     backlog -= bulletin.getBacklog();
-    for (int partition = 0; partition < uplinks.size(); partition++) {
-      if (!listed.get(partition) || !uplinks.get(partition).isUsable()) {
+    for (int partition = 0; partition < ownerLinks.size(); partition++) {
+      if (!listed.get(partition) || !ownerLinks.get(partition).isUsable()) {
         bulletin.addUnreachable(partition);
       }
       if (newlyListed.get(partition)) {
@@ -242,7 +243,7 @@ final class Session implements FrameHandler {
         bulletin.addLost(partition);
       }
     }
-    desk.directory().head().ifPresent(head -> addRevocations(head, bulletin));
+    rounds.directory().head().ifPresent(head -> addRevocations(head, bulletin));
     return bulletin.build();
   }
 
@@ -250,7 +251,9 @@ final class Session implements FrameHandler {
     boolean renewed = head.size() == revocationsSent && head.issuedAtMillis() != headSentMillis;
     if (renewed || head.size() > revocationsSent) {
       Directory list =
-          desk.directory().lookup(Lookup.newBuilder().setRevocationsFrom(revocationsSent).build());
+          rounds
+              .directory()
+              .lookup(Lookup.newBuilder().setRevocationsFrom(revocationsSent).build());
       bulletin
           .setRevocationsFrom(revocationsSent)
           .addAllRevocations(list.getRevocationsList())
@@ -291,6 +294,6 @@ final class Session implements FrameHandler {
 
   @Override
   public void onClose(Disconnect why) {
-    desk.leave(this, device);
+    rounds.leave(this, device);
   }
 }

@@ -4,6 +4,8 @@ import static org.chainmail.witness.WitnessTuning.RECORDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
@@ -30,97 +31,72 @@ import org.chainmail.wire.heads.PostLimits;
 import org.chainmail.wire.witness.RosterProof;
 
 /**
- * One partition's dockets in RocksDB, with the large and recent ones in memory. Changes gather
- * until {@link #commit}. For one thread. A failure of the disk is a {@link StorageException}.
+ * One partition's conversations in RocksDB, with the large and recent ones in memory. Changes
+ * gather until {@link #commit}. For one thread. A failure of the disk is a {@link
+ * StorageException}.
  */
-final class DocketStore implements AutoCloseable {
-  private static final int DOCKET = 'd'; // conversation -> docket
+final class ConversationStore implements AutoCloseable {
+  private static final int CONVERSATION = 'd'; // conversation -> all that is held of it
   private static final int ROSTER_PROOF = 'r'; // conversation, index -> proof
   private static final int REMOVAL = 'x'; // conversation, index counted down, digest -> proof
   private static final int FOLLOWER = 'f'; // user's digest, conversation -> nothing
-  private static final int FOLLOWER_0_1 = 'u'; // user's name, conversation -> nothing
 
-  private static final int MOVED_AT_A_TIME = 20_000;
-
-  /** A smaller docket soon costs less to decode again than for the collector to carry. */
+  /** A smaller one soon costs less to decode again than for the collector to carry. */
   private static final int LEAST_CACHED_WEIGHT = 96;
 
   /** Members who post before they have heard of each other's posts come within this many others. */
   private static final int RECENT = 2048;
 
-  /** In the units of {@link Docket#weight}: about 60 MB. */
+  /** In the units of {@link HeldConversation#weight}: about 60 MB. */
   private static final long CACHED_WEIGHT = 1_000_000;
 
   private final Database database;
-  private final Map<ConversationId, Docket> changed = new HashMap<>();
-  private final Cache<ConversationId, Docket> large =
+  private final Map<ConversationId, HeldConversation> changed = new HashMap<>();
+  private final Cache<ConversationId, HeldConversation> large =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_WEIGHT)
-          .weigher((ConversationId _, Docket docket) -> docket.weight())
+          .weigher((ConversationId _, HeldConversation held) -> held.weight())
           .executor(Runnable::run)
           .build();
-  private final SequencedMap<ConversationId, Docket> recent = new LinkedHashMap<>();
+  private final SequencedMap<ConversationId, HeldConversation> recent = new LinkedHashMap<>();
+  private final Table<ConversationId, Long, RosterProof> newProofs = HashBasedTable.create();
   private Changes pending = new Changes();
   private boolean mustSync;
 
-  DocketStore(Path folder) throws IOException {
+  ConversationStore(Path folder) throws IOException {
     database = new Database(folder, WitnessTuning.LAYOUT);
-    try {
-      moveOldFollowers();
-    } catch (StorageException e) {
-      database.close();
-      throw new IOException(e);
+  }
+
+  /** Empty if the conversation is unknown. */
+  HeldConversation get(ConversationId conversation) {
+    HeldConversation held = changed.get(conversation);
+    held = held != null ? held : recent.get(conversation);
+    held = held != null ? held : large.getIfPresent(conversation);
+    if (held != null) {
+      return held;
     }
+    byte[] stored = database.get(RECORDS, conversationKey(conversation));
+    return stored == null
+        ? new HeldConversation(conversation)
+        : HeldConversation.decode(conversation, stored);
   }
 
-  /** Release 0.1.0 filed them under names, whose lengths vary. Each moves in one atomic write. */
-  private void moveOldFollowers() {
-    database.scan(
-        RECORDS,
-        new byte[] {FOLLOWER_0_1},
-        (key, _) -> {
-          pending.put(
-              RECORDS,
-              Decoder.whole(key, "follower", DocketStore::upgradeFollowerKey),
-              new byte[0]);
-          pending.delete(RECORDS, key);
-          if (pending.count() >= MOVED_AT_A_TIME) {
-            writePending();
-          }
-          return true;
-        });
-    writePending();
-  }
-
-  private static byte[] upgradeFollowerKey(Decoder old) {
-    old.u8();
-    return followerKey(UserId.read(old), ConversationId.read(old));
-  }
-
-  /** An empty docket if the conversation is unknown. */
-  Docket get(ConversationId conversation) {
-    Docket docket = changed.get(conversation);
-    docket = docket != null ? docket : recent.get(conversation);
-    docket = docket != null ? docket : large.getIfPresent(conversation);
-    if (docket != null) {
-      return docket;
-    }
-    byte[] stored = database.get(RECORDS, docketKey(conversation));
-    return stored == null ? new Docket(conversation) : Docket.decode(conversation, stored);
-  }
-
-  void put(Docket docket) {
-    changed.put(docket.conversation(), docket);
-    mustSync |= docket.isForked();
+  void put(HeldConversation held) {
+    changed.put(held.conversation(), held);
+    mustSync |= held.isForked();
   }
 
   void putRosterProof(ConversationId conversation, long index, RosterProof proof) {
     pending.put(RECORDS, proofKey(conversation, index), proof.toByteArray());
+    newProofs.put(conversation, index, proof);
   }
 
   Optional<RosterProof> rosterProof(ConversationId conversation, long index) {
-    return Optional.ofNullable(database.get(RECORDS, proofKey(conversation, index)))
-        .map(DocketStore::parse);
+    return Optional.ofNullable(newProofs.get(conversation, index))
+        .or(
+            () ->
+                Optional.ofNullable(database.get(RECORDS, proofKey(conversation, index)))
+                    .map(ConversationStore::parse));
   }
 
   /** Kept apart from the roster, which holds one entry for an index and so one branch. */
@@ -168,33 +144,30 @@ final class DocketStore implements AutoCloseable {
 
   /** Survives a crash of the process. Evidence also survives a loss of power. */
   void commit() {
-    for (Docket docket : changed.values()) {
-      pending.put(RECORDS, docketKey(docket.conversation()), docket.encode());
-      remember(docket);
+    for (HeldConversation held : changed.values()) {
+      pending.put(RECORDS, conversationKey(held.conversation()), held.encode());
+      remember(held);
     }
-    writePending();
-    if (mustSync) {
-      database.sync();
-    }
-    changed.clear();
-    mustSync = false;
-  }
-
-  private void writePending() {
     if (pending.count() > 0) {
       database.write(pending);
       pending = new Changes();
     }
+    if (mustSync) {
+      database.sync();
+    }
+    changed.clear();
+    newProofs.clear();
+    mustSync = false;
   }
 
-  private void remember(Docket docket) {
-    if (docket.weight() >= LEAST_CACHED_WEIGHT) {
-      recent.remove(docket.conversation());
-      large.put(docket.conversation(), docket);
+  private void remember(HeldConversation held) {
+    if (held.weight() >= LEAST_CACHED_WEIGHT) {
+      recent.remove(held.conversation());
+      large.put(held.conversation(), held);
       return;
     }
-    large.invalidate(docket.conversation());
-    recent.putLast(docket.conversation(), docket);
+    large.invalidate(held.conversation());
+    recent.putLast(held.conversation(), held);
     if (recent.size() > RECENT) {
       recent.pollFirstEntry();
     }
@@ -213,8 +186,8 @@ final class DocketStore implements AutoCloseable {
     }
   }
 
-  private static byte[] docketKey(ConversationId conversation) {
-    return conversation.write(new Encoder(1 + ConversationId.BYTES).u8(DOCKET)).toBytes();
+  private static byte[] conversationKey(ConversationId conversation) {
+    return conversation.write(new Encoder(1 + ConversationId.BYTES).u8(CONVERSATION)).toBytes();
   }
 
   private static byte[] proofKey(ConversationId conversation, long index) {

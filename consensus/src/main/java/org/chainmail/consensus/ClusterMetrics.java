@@ -29,9 +29,11 @@ final class ClusterMetrics {
     String self = host.self();
     view.gauge(
         "nodes.down",
-        "Members to which this node has no link",
+        "Members to which this node should have a link, and has none",
         () ->
-            Groups.nodeNames(view.map.get()).stream().filter(node -> !reports.isUp(node)).count());
+            Groups.peersOf(self, view.map.get()).stream()
+                .filter(node -> !reports.isUp(node))
+                .count());
     view.gauge(
         "meta.leaderless",
         "1 while the meta group has no leader",

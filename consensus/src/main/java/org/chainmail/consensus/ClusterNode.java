@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -95,7 +96,8 @@ final class ClusterNode implements Links.Receiver {
                 : shards.open(group, folder, replica);
     this.replicas = new Replicas(host, options.data(), machines, this::onFatal);
     this.gossip = new Gossip(self, links, maps, reports, listener);
-    this.commands = new Commands(host, maps, replicas, this::dialNodesOf);
+    this.commands =
+        new Commands(host, maps, replicas, first -> dial(first, Groups.nodeNames(first)));
   }
 
   void start() throws IOException {
@@ -230,24 +232,23 @@ final class ClusterNode implements Links.Receiver {
   }
 
   private void onNewMap() {
-    dialNodesOf(maps.newest());
+    ClusterMap map = maps.newest();
+    dial(map, Groups.peersOf(host.self(), map));
     replicas.followMap();
     reportSoon();
   }
 
   /** A node with no map dials those in its settings, which lets it return at a new address. */
-  private void dialNodesOf(ClusterMap map) {
+  private void dial(ClusterMap map, List<String> nodes) {
     Map<String, InetSocketAddress> addresses =
         new HashMap<>(map.getVersion() == 0 ? options.addresses() : Map.of());
     for (MapNode node : map.getNodesList()) {
       NodeSpec spec = node.getSpec();
-      addresses.put(
-          spec.getName(),
-          options
-              .addresses()
-              .getOrDefault(
-                  spec.getName(),
-                  InetSocketAddress.createUnresolved(spec.getHost(), spec.getPeerPort())));
+      if (nodes.contains(spec.getName())) {
+        InetSocketAddress listed =
+            InetSocketAddress.createUnresolved(spec.getHost(), spec.getPeerPort());
+        addresses.put(spec.getName(), options.addresses().getOrDefault(spec.getName(), listed));
+      }
     }
     links.keepConnected(addresses);
   }

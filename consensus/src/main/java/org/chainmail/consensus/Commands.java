@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
+import org.chainmail.consensus.admin.GetStatus;
 import org.chainmail.consensus.link.RefusedException;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.NodeReport;
@@ -58,7 +60,7 @@ final class Commands {
 
   private ClusterReply carryOut(ClusterCommand command, boolean forwarded) {
     return switch (command.getCommandCase()) {
-      case STATUS -> status();
+      case STATUS -> forwarded ? status() : wholeStatus();
       case INIT -> init(MapEdits.found(command.getInit()));
       case BACKUP_TO -> backUp(command.getBackupTo());
       case ABANDON_NODE -> abandon(command, forwarded);
@@ -81,6 +83,27 @@ final class Commands {
     return ClusterReply.newBuilder()
         .setStatus(StatusView.of(host.self(), maps.newest(), host.reports()))
         .build();
+  }
+
+  /**
+   * A gateway hears from no other gateway, so it asks a node that does, if it has a link to one.
+   */
+  private ClusterReply wholeStatus() {
+    Set<String> hubs = Groups.hubs(maps.newest());
+    Optional<String> hub =
+        host.reports()
+            .leaderName(Groups.META)
+            .or(() -> hubs.stream().filter(host.reports()::isUp).sorted().findFirst());
+    if (hubs.contains(host.self()) || hub.isEmpty()) {
+      return status();
+    }
+    return ask(
+        hub.get(), ClusterCommand.newBuilder().setStatus(GetStatus.getDefaultInstance()).build());
+  }
+
+  private ClusterReply ask(String node, ClusterCommand command) {
+    return inTime(host.links().call(node, PeerRequest.newBuilder().setCommand(command).build()))
+        .getCommand();
   }
 
   /** Meets every node first. One that already has a map hands it over, and nothing is created. */
@@ -142,8 +165,7 @@ final class Commands {
                             + String.join(
                                 ", ",
                                 Groups.placement(maps.newest(), Groups.META).getVotersList())));
-    return inTime(host.links().call(leader, PeerRequest.newBuilder().setCommand(command).build()))
-        .getCommand();
+    return ask(leader, command);
   }
 
   /** Goes to every node, and not through the meta group, which may be waiting for this too. */
@@ -164,7 +186,9 @@ final class Commands {
     }
     for (String other : host.links().linked()) {
       NodeReport report = host.reports().of(other);
-      if (report.getMapVersion() > 0 && !report.getUnreachableList().contains(node)) {
+      if (Groups.peersOf(other, maps.newest()).contains(node)
+          && report.getMapVersion() > 0
+          && !report.getUnreachableList().contains(node)) {
         throw new RefusedException(
             "node %s is running: %s has a link to it".formatted(node, other));
       }

@@ -37,6 +37,12 @@ final class Gossip {
   private final Set<Integer> lostShards = new HashSet<>();
   private final Set<String> strangers = new HashSet<>();
   private final Map<String, Long> mapVersionSent = new HashMap<>();
+  private final Map<String, NodeReport> reportSent = new HashMap<>();
+  private ClusterMap map = ClusterMap.getDefaultInstance();
+  private Set<String> hubs = Set.of();
+  private List<String> peers = List.of();
+  private NodeReport whole = NodeReport.getDefaultInstance();
+  private NodeReport outline = NodeReport.getDefaultInstance();
   private List<Cluster.Member> members = List.of();
   private int openShards;
 
@@ -58,23 +64,40 @@ final class Gossip {
     return strangers.contains(node);
   }
 
+  /** Tells each linked node what it does not know yet, which for a gateway is seldom anything. */
   void broadcast(Map<Integer, ReplicaReport> replicas) {
-    ClusterMap map = maps.newest();
+    ClusterMap newest = maps.newest();
+    boolean mapChanged = newest.getVersion() != map.getVersion();
+    if (mapChanged) {
+      map = newest;
+      hubs = Groups.hubs(map);
+      peers = Groups.peersOf(self, map);
+    }
     NodeReport own =
         NodeReport.newBuilder()
             .setFounding(map.getFounding())
             .setMapVersion(map.getVersion())
             .putAllReplicas(replicas)
-            .addAllUnreachable(
-                Groups.nodeNames(map).stream().filter(node -> !links.isUp(node)).toList())
+            .addAllUnreachable(peers.stream().filter(node -> !links.isUp(node)).toList())
             .build();
-    PeerRequest request = PeerRequest.newBuilder().setReport(own).build();
+    // Equal reports stay one object, so that each link's comparison is of references.
+    whole = own.equals(whole) ? whole : own;
+    NodeReport roles = rolesOf(own);
+    outline = roles.equals(outline) ? outline : roles;
     for (String node : links.linked()) {
-      links.tell(node, request);
+      NodeReport due = hubs.contains(node) ? whole : outline;
+      if (!due.equals(reportSent.put(node, due))) {
+        links.tell(node, PeerRequest.newBuilder().setReport(due).build());
+      }
       sendMapIfBehind(node);
     }
+    if (mapChanged) {
+      // A report that came before this node had a map is not sent again.
+      links.linked().forEach(this::dismissIfStranger);
+    }
     onReport(self, own);
-    if (!members.equals(RaftCluster.members(map)) || openShards != map.getOpenShards()) {
+    if (mapChanged
+        && (!members.equals(RaftCluster.members(map)) || openShards != map.getOpenShards())) {
       members = RaftCluster.members(map);
       openShards = map.getOpenShards();
       listener.onMapChange();
@@ -82,6 +105,26 @@ final class Gossip {
         review(shard);
       }
     }
+  }
+
+  /** Without the figures that change with every command. */
+  private static NodeReport rolesOf(NodeReport report) {
+    NodeReport.Builder roles = report.toBuilder();
+    report
+        .getReplicasMap()
+        .forEach(
+            (group, replica) ->
+                roles.putReplicas(
+                    group,
+                    replica.toBuilder()
+                        .setStatus(
+                            replica.getStatus().toBuilder()
+                                .clearLastPosition()
+                                .clearAppliedPosition())
+                        .clearSyncMicros()
+                        .clearBytesASecond()
+                        .build()));
+    return roles.build();
   }
 
   void onReport(String node, NodeReport report) {
@@ -98,9 +141,16 @@ final class Gossip {
     }
   }
 
+  private void dismissIfStranger(String node) {
+    if (!maps.isSameCluster(reports.of(node).getFounding())) {
+      onReport(node, reports.of(node));
+    }
+  }
+
   void onLinkDown(String node) {
     strangers.remove(node);
     mapVersionSent.remove(node);
+    reportSent.remove(node);
     replace(node, null);
   }
 
@@ -133,7 +183,6 @@ final class Gossip {
   }
 
   private void sendMapIfBehind(String node) {
-    ClusterMap map = maps.newest();
     long known = Math.max(reports.of(node).getMapVersion(), mapVersionSent.getOrDefault(node, 0L));
     if (reports.isUp(node) && known < map.getVersion()) {
       mapVersionSent.put(node, map.getVersion());

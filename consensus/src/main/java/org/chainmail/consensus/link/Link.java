@@ -37,7 +37,7 @@ final class Link {
   /** A peer that falls this far behind loses its link, so that it cannot exhaust our memory. */
   private static final long MAX_UNSENT_BYTES = 128 << 20;
 
-  /** No election hangs on a link without calls, so its regular reports may stand in for pings. */
+  /** No election hangs on a link without calls, so it is pinged less often. */
   private static final int QUIET_TICKS = 3;
 
   /** Above heartbeats alone. A sender of this many calls leads a shard on which people wait. */

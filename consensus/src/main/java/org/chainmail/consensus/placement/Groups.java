@@ -1,6 +1,7 @@
 package org.chainmail.consensus.placement;
 
 import com.google.common.collect.ImmutableSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -71,6 +72,24 @@ public final class Groups {
     return map.getNodesList().stream()
         .filter(node -> !node.getDraining() && stores(node.getSpec()))
         .map(node -> node.getSpec().getName())
+        .toList();
+  }
+
+  /**
+   * The nodes that hold replicas or may be given some. Every node is linked to these, and two mere
+   * gateways have nothing to say to each other.
+   */
+  public static Set<String> hubs(ClusterMap map) {
+    Set<String> hubs = new HashSet<>(keepers(map));
+    map.getGroupsMap().values().forEach(placement -> hubs.addAll(hosts(placement)));
+    return hubs;
+  }
+
+  /** The nodes to which one keeps a link, itself among them if it is a hub. */
+  public static List<String> peersOf(String node, ClusterMap map) {
+    Set<String> hubs = hubs(map);
+    return nodeNames(map).stream()
+        .filter(other -> hubs.contains(node) || hubs.contains(other))
         .toList();
   }
 

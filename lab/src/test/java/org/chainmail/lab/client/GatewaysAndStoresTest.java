@@ -23,6 +23,7 @@ import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.admin.ShardStatus;
 import org.chainmail.wire.transport.Route;
@@ -40,6 +41,10 @@ class GatewaysAndStoresTest {
       assertThat(shard.getReplicasList())
           .extracting(ReplicaStatus::getNode)
           .containsExactlyInAnyOrder("n1", "n2", "n3");
+
+      Server gateway = cluster.gateways().getFirst();
+      assertThat(cluster.statusOf(gateway).getNodesList()).allMatch(NodeStatus::getUp);
+      assertThat(gateway.log()).content().contains("Link to n1 is up").doesNotContain("Link to n5");
 
       cluster.enroll("ann", folder.resolve("ann"));
       cluster.enroll("ben", folder.resolve("ben"));

@@ -59,7 +59,7 @@ final class Playback implements DeviceListener {
     Summary summary = conversation.summary().join();
     long first = next;
     if (first > summary.shown()) {
-      return ReadMark.NONE;
+      return new ReadMark(Spans.NONE, Math.min(start, summary.shown() + 1));
     }
     // This also fetches whatever the device lacks from there on.
     List<Item> page = action.await(conversation.from(first, PAGE));

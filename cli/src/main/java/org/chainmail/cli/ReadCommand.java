@@ -66,7 +66,8 @@ final class ReadCommand extends DeviceAction {
     }
     if (!caughtUp) {
       tell(noAnswer() + " These are the messages on this device, and there may be newer ones.");
-    } else {
+    } else if (!json) {
+      unshared.set(true); // Even with nothing to tell, other devices may have.
       share(device, shown);
     }
     new Reminders(this, device, conversation).tellReader(shown.reading());

@@ -26,6 +26,11 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
             "URGENT, and not acknowledged by you: %s. See 'chainmail acknowledge'."
                 .formatted(Spans.ofEach(owed)));
       }
+      if (overview.unread().unchecked() > 0) {
+        action.tell(
+            "%,d older entries were not checked for urgent messages."
+                .formatted(overview.unread().unchecked()));
+      }
       List<Message> awaited = overview.annotations().awaitedBy(device.user());
       if (!awaited.isEmpty()) {
         action.tell("Not everyone has acknowledged your urgent " + Spans.ofEach(awaited) + ".");

@@ -28,6 +28,7 @@ class BotsIT {
   static void start() {
     ward = new Ward(folder);
     ward.up();
+    ward.onCluster("enroll", "bob", "--home", ward.home("tablet").toString()).succeeds();
     ward.enroll("alice", "bob", "lab");
   }
 
@@ -76,6 +77,16 @@ class BotsIT {
     assertThat(read.get(1).toString())
         .contains("\"kind\":\"correction\",\"body\":\"1000 units\",\"urgent\":true,\"cites\":1")
         .contains("\"name\":\"scan.txt\"", "\"outstanding\":[\"lab\"]");
+  }
+
+  @Test
+  void whatWasReadOnOneDeviceCountsOnTheOther() {
+    String chat = ward.create("alice", "Shared", "bob");
+    ward.as("alice", "send", chat, "stop dose").succeeds();
+    ward.as("bob", "read", chat).succeeds();
+
+    assertThat(ward.as("tablet", "read", chat, "--last=0").succeeds().out()).isEmpty();
+    ward.as("tablet", "send", chat, "stopped", "--strict").succeeds();
   }
 
   @Test

@@ -35,6 +35,9 @@ public record Message(
     Optional<Arrival> arrival)
     implements Item {
 
+  /** The end of the year 9999, past which not every interface can write a date. */
+  private static final long LATEST_MILLIS = 253_402_300_799_000L;
+
   public enum Legibility {
     READABLE,
     /** This device has asked for the key. Read the message again when the conversation changes. */
@@ -85,7 +88,7 @@ public record Message(
 
   /** As its sender's device claims, or zero if it is not readable. */
   public long writtenAtMillis() {
-    return letter.map(Letter::writtenAtMillis).orElse(0L);
+    return Math.min(letter.map(Letter::writtenAtMillis).orElse(0L), LATEST_MILLIS);
   }
 
   public Timing timing() {

@@ -114,10 +114,14 @@ final class Items {
 
   private Optional<Arrival> arrival(long index, long writtenAtMillis) {
     View view = room.view();
-    if (index <= view.shown()) {
-      return arrivals.of(index).filter(arrival -> !arrival.bearsOut(writtenAtMillis));
-    }
     Arrival now = room.announcer.arrivalNow();
+    if (index <= view.shown()) {
+      // Without a record, a date that is still in the future is wrong all the same.
+      return arrivals
+          .of(index)
+          .or(() -> Optional.of(now).filter(_ -> writtenAtMillis > now.atMillis()))
+          .filter(arrival -> !arrival.bearsOut(writtenAtMillis));
+    }
     if (now.bearsOut(writtenAtMillis)) {
       return Optional.empty();
     }

@@ -63,7 +63,7 @@ final class BulletinTurn {
     return sessions.values();
   }
 
-  private void handOut() {
+  void handOut() {
     for (int i = 0; i < notices.size(); i++) {
       DeviceSession session = sessions.get(addressees[i]);
       if (session != null) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -127,16 +128,18 @@ final class ConversationStore implements AutoCloseable {
     pending.put(RECORDS, followerKey(user, conversation), new byte[0]);
   }
 
-  /** The first committed conversations in which the user has a seat. */
-  List<ConversationId> conversationsOf(UserId user, int limit) {
+  /** The first committed conversations in which the user has a seat, of those wanted. */
+  List<ConversationId> conversationsOf(UserId user, int limit, Predicate<ConversationId> wanted) {
     List<ConversationId> found = new ArrayList<>();
     database.scan(
         RECORDS,
         followerPrefix(user),
         (key, _) -> {
-          found.add(
-              ConversationId.decode(
-                  Arrays.copyOfRange(key, WitnessTuning.GROUP_BYTES, key.length)));
+          ConversationId conversation =
+              ConversationId.decode(Arrays.copyOfRange(key, WitnessTuning.GROUP_BYTES, key.length));
+          if (wanted.test(conversation)) {
+            found.add(conversation);
+          }
           return found.size() < limit;
         });
     return found;

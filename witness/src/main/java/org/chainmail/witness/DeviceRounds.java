@@ -144,7 +144,7 @@ final class DeviceRounds {
   void join(DeviceSession session) {
     turnOf(session.id()).add(session);
     sessionCount.incrementAndGet();
-    ownerLinks.forEach(ownerLink -> ownerLink.send(session.subscription()));
+    ownerLinks.forEach(ownerLink -> ownerLink.send(session.subscription(ownerLink.partition())));
   }
 
   void leave(DeviceSession session, Certificate device) {
@@ -190,7 +190,9 @@ final class DeviceRounds {
 
   void onLinked(OwnerLink ownerLink) {
     turns.forEach(
-        turn -> turn.sessions().forEach(session -> ownerLink.send(session.subscription())));
+        turn ->
+            turn.sessions()
+                .forEach(session -> ownerLink.send(session.subscription(ownerLink.partition()))));
   }
 
   void onUnlinked(int partition) {
@@ -215,7 +217,10 @@ final class DeviceRounds {
   }
 
   private void sendHurried() {
-    hurried.forEach(DeviceSession::sendBulletin);
+    for (DeviceSession session : hurried) {
+      turnOf(session.id()).handOut();
+      session.sendBulletin();
+    }
     bulletins.increment(hurried.size());
     hurried.clear();
   }

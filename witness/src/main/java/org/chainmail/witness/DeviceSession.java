@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +58,12 @@ final class DeviceSession implements FrameHandler {
 
   private final BitSet listed = new BitSet();
   private final BitSet newlyListed = new BitSet();
+  private final BitSet newlyResumed = new BitSet();
   private final BitSet lost = new BitSet();
+
+  /** The last that the device was given, for each partition. */
+  private final long[] bookmarks;
+
   private boolean joined;
   private boolean started;
   private int postsThisRound;
@@ -70,14 +76,15 @@ final class DeviceSession implements FrameHandler {
     this.id = id;
     this.connection = connection;
     this.device = device;
+    this.bookmarks = new long[rounds.ownerLinks().size()];
   }
 
   int id() {
     return id;
   }
 
-  Errand subscription() {
-    return errand().setSubscribe(device.subject().name()).build();
+  Errand subscription(int partition) {
+    return errand().setSubscribe(device.subject().name()).setBookmark(bookmarks[partition]).build();
   }
 
   @Override
@@ -90,6 +97,9 @@ final class DeviceSession implements FrameHandler {
     if (!joined) {
       joined = true;
       revocationsSent = Protos.index(post.getRevocationsFrom());
+      if (post.getBookmarksCount() == bookmarks.length) {
+        Arrays.setAll(bookmarks, post::getBookmarks);
+      }
       rounds.join(this);
     }
     backlog = post.getBacklog();
@@ -170,13 +180,13 @@ final class DeviceSession implements FrameHandler {
         dossiers.add(dispatch.getDossier());
         owe(dispatch.getDossier());
       }
-      case LISTED -> {
+      case LISTED, RESUMED -> {
         listed.set(partition);
-        newlyListed.set(partition);
+        (dispatch.hasListed() ? newlyListed : newlyResumed).set(partition);
         return listed.cardinality()
             >= rounds.ownerLinks().stream().filter(OwnerLink::isConnected).count();
       }
-      case KIND_NOT_SET -> {}
+      case BOOKMARK, KIND_NOT_SET -> {}
     }
     return dispatch.getUrgent();
   }
@@ -184,7 +194,7 @@ final class DeviceSession implements FrameHandler {
   private void owe(ByteString item) {
     owedBytes += item.size();
     if (owedBytes > OWED_BYTES) {
-      sendBulletin();
+      send(heading()); // More may lie in the tray, so it has no bookmarks.
     }
   }
 
@@ -195,6 +205,7 @@ final class DeviceSession implements FrameHandler {
     notices.keySet().removeIf(each -> rounds.partitionOf(each) == partition);
     listed.clear(partition);
     newlyListed.clear(partition);
+    newlyResumed.clear(partition);
     lost.set(partition);
   }
 
@@ -209,22 +220,34 @@ final class DeviceSession implements FrameHandler {
     started = true;
   }
 
+  /** The session must have been handed all that was filed for it. */
   void sendBulletin() {
+    Bulletin.Builder heading = heading();
+    for (int partition = 0; partition < bookmarks.length; partition++) {
+      long bookmark = listed.get(partition) ? rounds.ownerLinks().get(partition).bookmark() : 0;
+      bookmarks[partition] = bookmark == 0 ? bookmarks[partition] : bookmark;
+      heading.addBookmarks(bookmarks[partition]);
+    }
+    send(heading);
+  }
+
+  private void send(Bulletin.Builder heading) {
     if (connection.channel().bytesBeforeWritable() > UNSENT_BYTES) {
       close(Disconnect.Reason.BUSY, "the device reads too slowly");
     } else {
-      connection.write(new ServerFrame(Protos.bytes(encode(heading()))));
+      connection.write(new ServerFrame(Protos.bytes(encode(heading.build()))));
       connection.flush();
     }
     notices = new HashMap<>(); // A first listing is large, and clear() would keep its table.
     dossiers.clear();
     newlyListed.clear();
+    newlyResumed.clear();
     lost.clear();
     started = true;
     owedBytes = 0;
   }
 
-  private Bulletin heading() {
+  private Bulletin.Builder heading() {
     List<OwnerLink> ownerLinks = rounds.ownerLinks();
     Bulletin.Builder bulletin =
         Bulletin.newBuilder()
@@ -239,12 +262,15 @@ final class DeviceSession implements FrameHandler {
       if (newlyListed.get(partition)) {
         bulletin.addListed(partition);
       }
+      if (newlyResumed.get(partition)) {
+        bulletin.addResumed(partition);
+      }
       if (lost.get(partition)) {
         bulletin.addLost(partition);
       }
     }
     rounds.directory().head().ifPresent(head -> addRevocations(head, bulletin));
-    return bulletin.build();
+    return bulletin;
   }
 
   private void addRevocations(RevocationHead head, Bulletin.Builder bulletin) {

@@ -32,6 +32,10 @@ final class FrameBatch<T extends MessageLite> {
     bytes += item.getSerializedSize();
   }
 
+  boolean isEmpty() {
+    return items.isEmpty();
+  }
+
   void flush() {
     if (items.isEmpty()) {
       return;

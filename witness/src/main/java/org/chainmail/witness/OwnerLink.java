@@ -37,6 +37,7 @@ final class OwnerLink implements FrameHandler {
   private @Nullable FrameBatch<Errand> outgoing;
   private volatile boolean connected;
   private boolean dialling;
+  private long bookmark;
 
   OwnerLink(
       DeviceRounds rounds,
@@ -54,6 +55,15 @@ final class OwnerLink implements FrameHandler {
   /** Any thread may ask. */
   boolean isConnected() {
     return connected;
+  }
+
+  int partition() {
+    return partition;
+  }
+
+  /** All changes through this one have been handed to the sessions. 0 while there is no link. */
+  long bookmark() {
+    return bookmark;
   }
 
   /** Whether the owner is there and keeps up. */
@@ -103,7 +113,11 @@ final class OwnerLink implements FrameHandler {
   public void onFrame(ByteBuf frame) throws IOException {
     for (Dispatch dispatch :
         Dispatches.parseFrom(ByteBufUtil.getBytes(frame)).getDispatchesList()) {
-      rounds.deliver(partition, dispatch);
+      if (dispatch.hasBookmark()) {
+        bookmark = dispatch.getBookmark();
+      } else {
+        rounds.deliver(partition, dispatch);
+      }
     }
   }
 
@@ -113,6 +127,7 @@ final class OwnerLink implements FrameHandler {
     connection = null;
     outgoing = null;
     connected = false;
+    bookmark = 0;
     rounds.onUnlinked(partition);
   }
 }

@@ -2,6 +2,7 @@ package org.chainmail.witness;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +55,7 @@ final class PartitionOwner {
   private final Trust trust;
   private final Roster directory;
   private final Subscribers subscribers = new Subscribers();
+  private final ChangeTimes changeTimes = new ChangeTimes(new SecureRandom());
   private final Counter refused;
   private final Counter forks;
 
@@ -77,7 +79,9 @@ final class PartitionOwner {
     Subscribers.Subscriber from = subscribers.get(link, errand.getSession());
     try {
       if (errand.hasSubscribe()) {
-        from = subscribers.add(link, errand.getSession(), new UserId(errand.getSubscribe()));
+        from =
+            subscribers.add(
+                link, errand.getSession(), new UserId(errand.getSubscribe()), errand.getBookmark());
       }
       if (from != null) {
         handle(from, errand);
@@ -114,6 +118,10 @@ final class PartitionOwner {
   /** Stores all that was handled, and only then tells devices of it. */
   void publish() {
     store.commit();
+    if (!changed.isEmpty()) {
+      changeTimes.tick();
+    }
+    changed.keySet().forEach(conversation -> changeTimes.note(conversation, ChangeTimes.MEMBERS));
     changed.forEach(
         (conversation, held) -> announce(held, held.notice(), urgent.contains(conversation)));
     answers.forEach(Runnable::run);
@@ -122,7 +130,7 @@ final class PartitionOwner {
     answers.clear();
     for (SubscriberLink link : subscribers.links()) {
       listSome(link);
-      link.flush();
+      link.flush(changeTimes.now());
     }
   }
 
@@ -259,6 +267,7 @@ final class PartitionOwner {
     Seating seating = held.seating();
     SubscriberLink.sendNotice(subscribers.of(seating.audience()), notice, atOnce);
     Set<UserId> justRemoved = seating.takeUntold();
+    justRemoved.forEach(user -> changeTimes.note(held.conversation(), Subscribers.keyOf(user)));
     for (UserId user : held.isForked() ? seating.seats().keySet() : justRemoved) {
       Seating.Seat seat = seating.seats().get(user);
       if (seat != null && seat.removed()) {
@@ -283,9 +292,26 @@ final class PartitionOwner {
 
   /** Lists one user's conversations to some of their devices, and returns how many there were. */
   private int list(SubscriberLink link, List<Subscribers.Subscriber> to) {
-    List<ConversationId> known = store.conversationsOf(to.getFirst().user(), LISTED);
-    known.forEach(conversation -> tell(to, load(conversation)));
-    Dispatch.Builder end = Dispatch.newBuilder().setListed(true);
+    UserId user = to.getFirst().user();
+    boolean resumes = to.stream().allMatch(device -> changeTimes.recognises(device.bookmark()));
+    long since = to.stream().mapToLong(Subscribers.Subscriber::bookmark).min().orElseThrow();
+    List<ConversationId> known =
+        store.conversationsOf(
+            user,
+            LISTED,
+            id -> !resumes || changeTimes.hasChangedSince(since, id, ChangeTimes.MEMBERS));
+    for (ConversationId conversation : known) {
+      HeldConversation held = load(conversation);
+      // A former member must not learn of its pace by coming back.
+      if (!resumes
+          || held.isForked()
+          || !held.seating().isRemoved(user)
+          || changeTimes.hasChangedSince(since, conversation, Subscribers.keyOf(user))) {
+        tell(to, held);
+      }
+    }
+    Dispatch.Builder end =
+        resumes ? Dispatch.newBuilder().setResumed(true) : Dispatch.newBuilder().setListed(true);
     to.forEach(device -> end.addSessions(device.session()));
     link.send(end.build());
     return known.size();

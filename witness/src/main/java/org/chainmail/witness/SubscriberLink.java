@@ -79,7 +79,11 @@ final class SubscriberLink {
     outgoing.add(dispatch);
   }
 
-  void flush() {
+  /** A link that was sent nothing needs no newer bookmark, since its old one skips as much. */
+  void flush(long bookmark) {
+    if (!outgoing.isEmpty()) {
+      send(Dispatch.newBuilder().setBookmark(bookmark).build());
+    }
     outgoing.flush();
   }
 }

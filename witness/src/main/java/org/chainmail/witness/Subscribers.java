@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The devices that are connected to any witness process, as one partition's owner sees them. */
 final class Subscribers {
-  record Subscriber(SubscriberLink link, int session, UserId user) {}
+  /** {@code bookmark} is the one that it connected with. */
+  record Subscriber(SubscriberLink link, int session, UserId user, long bookmark) {}
 
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final HashFunction KEYS = Hashing.sipHash24(RANDOM.nextLong(), RANDOM.nextLong());
@@ -37,8 +38,8 @@ final class Subscribers {
     return KEYS.hashBytes(user.name().getBytes(StandardCharsets.US_ASCII)).asLong();
   }
 
-  Subscriber add(SubscriberLink link, int session, UserId user) {
-    Subscriber added = new Subscriber(link, session, user);
+  Subscriber add(SubscriberLink link, int session, UserId user, long bookmark) {
+    Subscriber added = new Subscriber(link, session, user, bookmark);
     Subscriber replaced = byLink.computeIfAbsent(link, _ -> new HashMap<>()).put(session, added);
     if (replaced != null) {
       forget(replaced);

@@ -32,9 +32,11 @@ class ConversationStoreTest {
     }
     for (int start = 0; start < 2; start++) {
       try (ConversationStore store = new ConversationStore(folder)) {
-        assertThat(store.conversationsOf(ALICE, 10)).containsExactly(ward(1), ward(2));
-        assertThat(store.conversationsOf(new UserId("al"), 10)).containsExactly(ward(1));
-        assertThat(store.conversationsOf(new UserId("someone.with.a.long.name@larkspur"), 10))
+        assertThat(store.conversationsOf(ALICE, 10, _ -> true)).containsExactly(ward(1), ward(2));
+        assertThat(store.conversationsOf(new UserId("al"), 10, _ -> true)).containsExactly(ward(1));
+        assertThat(
+                store.conversationsOf(
+                    new UserId("someone.with.a.long.name@larkspur"), 10, _ -> true))
             .containsExactly(ward(2));
         assertThat(store.get(ward(1)).notice().getIndex()).isEqualTo(10);
         assertThat(store.get(ward(2)).notice().getIndex()).isEqualTo(20);
@@ -55,9 +57,9 @@ class ConversationStoreTest {
       store.putFollower(new UserId("bob"), ward(1000));
       store.commit();
 
-      assertThat(store.conversationsOf(ALICE, 2000)).isEqualTo(all);
-      assertThat(store.conversationsOf(ALICE, 7)).isEqualTo(all.subList(0, 7));
-      assertThat(store.conversationsOf(new UserId("carol"), 7)).isEmpty();
+      assertThat(store.conversationsOf(ALICE, 2000, _ -> true)).isEqualTo(all);
+      assertThat(store.conversationsOf(ALICE, 7, _ -> true)).isEqualTo(all.subList(0, 7));
+      assertThat(store.conversationsOf(new UserId("carol"), 7, _ -> true)).isEmpty();
     }
   }
 

@@ -101,6 +101,7 @@ final class Engine implements Steps.Hooks, Uplink.Events, RevocationWatch.Events
     nodes.load();
     time.load();
     revocations.load();
+    exchange.load();
     listeners.load(wallMillis());
     newDevices.tell();
     boolean copied = store.claimIfCopied();
@@ -351,6 +352,7 @@ final class Engine implements Steps.Hooks, Uplink.Events, RevocationWatch.Events
 
   /** On the device's thread, outside any step. */
   void close() {
+    steps.run(exchange::save);
     if (!steps.hasEnded()) {
       steps.end(new ChainmailException("the device is closed"));
       release("the device is closed");

@@ -1,5 +1,6 @@
 package org.chainmail.client.engine;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -21,17 +22,50 @@ import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.SignedHead;
 import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.wire.witness.Progress;
 
 /** Joins the engine and the head exchange. The exchange hears only of what has been committed. */
 final class Exchange implements Chains {
+  private static final String PROGRESS_NOTE = "witness-progress";
+
   final Heads heads;
   private final Engine engine;
   private final Set<ConversationId> watched = new HashSet<>();
+
+  /**
+   * The entries in all chains, as far as the exchange has been told of them. It falls short of the
+   * store's count after a crash or another process's work, and saved progress is then not used.
+   */
+  private long entriesTold;
 
   Exchange(Engine engine) {
     this.engine = engine;
     this.heads =
         new Heads(engine.steps.loop(), engine.signer, engine.trust, this, engine.setup.clock());
+  }
+
+  void load() {
+    if (!engine.store.isShared()) {
+      return; // It does not outlast this process.
+    }
+    entriesTold = engine.store.entryTotal();
+    byte[] note = engine.store.note(PROGRESS_NOTE);
+    try {
+      Progress saved = note == null ? null : Progress.parseFrom(note);
+      if (saved != null && saved.getEntries() == entriesTold) {
+        heads.restore(saved);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedException("the stored progress with the witness does not parse");
+    }
+  }
+
+  /** As the device closes. */
+  void save() {
+    if (engine.store.isShared()) {
+      engine.store.putNote(
+          PROGRESS_NOTE, heads.save().toBuilder().setEntries(entriesTold).build().toByteArray());
+    }
   }
 
   void resume() {
@@ -48,8 +82,12 @@ final class Exchange implements Chains {
     heads.disconnect();
   }
 
-  void onAdvanced(ConversationId id, long previousIndex) {
-    engine.steps.afterCommit(() -> heads.advanced(id, previousIndex));
+  void onAdvanced(ConversationId id, long previousIndex, long index) {
+    engine.steps.afterCommit(
+        () -> {
+          entriesTold += index - previousIndex;
+          heads.advanced(id, previousIndex);
+        });
   }
 
   void onForked(Evidence evidence) {

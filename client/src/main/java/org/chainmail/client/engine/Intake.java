@@ -227,7 +227,7 @@ final class Intake {
       }
     }
     room.announcer.onVerified(verified.entries());
-    room.engine.exchange.onAdvanced(room.id, before.head().index());
+    room.engine.exchange.onAdvanced(room.id, before.head().index(), receipt.head().index());
     room.engine.exchange.watchIfProvisional(room);
     room.fetcher.onAccepted();
     room.outbox.considerUpkeep();

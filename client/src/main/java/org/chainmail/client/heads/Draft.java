@@ -18,10 +18,16 @@ final class Draft {
   private final List<Hash> digests = new ArrayList<>();
   private int bytes;
   private int items;
+  private int heads;
 
   /** Whether one more conversation's report, evidence and ask would surely fit. */
   boolean hasRoom() {
     return items + 3 <= PostLimits.ITEMS && bytes + 2 * PostLimits.REPORT_BYTES <= PostLimits.BYTES;
+  }
+
+  /** How many receipts and pieces of evidence it holds. */
+  int heads() {
+    return heads;
   }
 
   boolean isEmpty() {
@@ -31,11 +37,13 @@ final class Draft {
   void report(Report report) {
     post.addReports(report);
     digests.add(Protos.hash(report.getDigest()));
+    heads += report.getReceipt().isEmpty() ? 0 : 1;
     bytes += report.getSerializedSize();
     items++;
   }
 
   void evidence(Evidence evidence) {
+    heads++;
     post.addEvidence(Protos.bytes(evidence.encode()));
     items++;
   }

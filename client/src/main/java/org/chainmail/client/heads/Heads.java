@@ -23,6 +23,7 @@ import org.chainmail.wire.heads.RosterChange;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.witness.Dossier;
+import org.chainmail.wire.witness.Progress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,16 @@ public final class Heads {
 
   public void disconnect() {
     witnessing.disconnect();
+  }
+
+  /** Disconnects, and gives what lets the next process be told only what has changed. */
+  public Progress save() {
+    return witnessing.save();
+  }
+
+  /** Before connecting, and only if no chain has advanced since it was saved. */
+  public void restore(Progress progress) {
+    witnessing.restore(progress);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.chainmail.client.heads;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,12 +11,15 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Notice;
+import org.chainmail.wire.witness.Progress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,11 +61,20 @@ final class Reconciler {
   /** What the witness holds, or is assumed to, of each conversation that may need a report. */
   private Map<ConversationId, Notice> open = new HashMap<>();
 
+  /**
+   * What the witness held of each conversation that has been reported and has had no notice since.
+   * If the connection ends, the report may have been lost with it.
+   */
+  private final Map<ConversationId, Notice> unanswered = new HashMap<>();
+
+  /** All that the witness has said up to these is reflected in the fields of this class. */
+  private List<Long> bookmarks = List.of();
+
   /** The open conversations in which the witness is ahead. */
   private final Map<ConversationId, Lag> lagging = new HashMap<>();
 
   /** Conversations that the witness did not list, and in which nothing has happened since. */
-  private Set<ConversationId> backlog = new HashSet<>();
+  private final Set<ConversationId> backlog = new HashSet<>();
 
   /** Forked conversations whose removals have been posted on this connection. */
   private final Set<ConversationId> removalsReported = new HashSet<>(0);
@@ -113,25 +126,52 @@ final class Reconciler {
   }
 
   void onDisconnected() {
-    open.keySet().removeIf(conversation -> chains.headIndex(conversation) < 0);
-    open.replaceAll((_, _) -> Notice.getDefaultInstance());
+    doubt(_ -> true);
     lagging.clear();
     removalsReported.clear();
     strangers = 0;
-    backlog = new HashSet<>();
     reachable = _ -> false;
   }
 
   /** Call it before the bulletin's notices. */
   void onOwnersLost(List<Integer> lost) {
     if (!lost.isEmpty()) {
-      // Without its conversation a notice counts as assumed, so a listing that lacks it resets it.
-      open.replaceAll(
-          (conversation, held) ->
-              lost.contains(partitionOf(conversation))
-                  ? held.toBuilder().clearConversation().build()
-                  : held);
+      doubt(conversation -> lost.contains(partitionOf(conversation)));
     }
+  }
+
+  /** Without its conversation a notice counts as assumed, so a listing that lacks it resets it. */
+  private void doubt(Predicate<ConversationId> which) {
+    Map<ConversationId, Notice> perhapsLost = Maps.filterKeys(unanswered, which::test);
+    open.putAll(perhapsLost);
+    perhapsLost.clear();
+    open.replaceAll(
+        (conversation, held) ->
+            which.test(conversation) ? held.toBuilder().clearConversation().build() : held);
+  }
+
+  List<Long> bookmarks() {
+    return bookmarks;
+  }
+
+  /** All that another process needs to go on from here. Call it while disconnected. */
+  Progress save() {
+    Progress.Builder progress = Progress.newBuilder().addAllBookmarks(bookmarks);
+    open.forEach(
+        (conversation, held) ->
+            progress.addOpen(held.toBuilder().setConversation(Protos.bytes(conversation))));
+    backlog.forEach(conversation -> progress.addBacklog(Protos.bytes(conversation)));
+    return progress.build();
+  }
+
+  /** No chain may have advanced since it was saved. */
+  void restore(Progress progress) {
+    bookmarks = progress.getBookmarksList();
+    progress
+        .getOpenList()
+        .forEach(held -> open.put(Protos.conversation(held.getConversation()), held));
+    progress.getBacklogList().forEach(id -> backlog.add(Protos.conversation(id)));
+    doubt(_ -> true);
   }
 
   void onNotice(ConversationId conversation, Notice notice) {
@@ -139,6 +179,7 @@ final class Reconciler {
       throw new MalformedException("the witness names too many conversations");
     }
     open.put(conversation, notice);
+    unanswered.remove(conversation);
     backlog.remove(conversation);
   }
 
@@ -153,9 +194,13 @@ final class Reconciler {
     List<Integer> unreachable = bulletin.getUnreachableList();
     reachable = partition -> !unreachable.contains(partition);
     if (bulletin.getListedCount() > 0) {
-      chains.conversations().stream()
-          .filter(conversation -> bulletin.getListedList().contains(partitionOf(conversation)))
+      Predicate<ConversationId> listed = id -> bulletin.getListedList().contains(partitionOf(id));
+      Stream.concat(List.copyOf(open.keySet()).stream(), chains.conversations().stream())
+          .filter(listed)
           .forEach(this::noteIfUnlisted);
+    }
+    if (bulletin.getBookmarksCount() > 0) {
+      bookmarks = bulletin.getBookmarksList();
     }
     Iterator<ConversationId> old = backlog.iterator();
     for (int left = bulletin.getBacklog(); left > 0 && old.hasNext(); left--) {
@@ -188,7 +233,8 @@ final class Reconciler {
   /** Whether the witness lost the conversation's partition for a while, or still has. */
   boolean wasCutOff(ConversationId conversation, Bulletin bulletin) {
     return !isReachable(conversation)
-        || bulletin.getListedList().contains(partitionOf(conversation));
+        || bulletin.getListedList().contains(partitionOf(conversation))
+        || bulletin.getResumedList().contains(partitionOf(conversation));
   }
 
   private int partitionOf(ConversationId conversation) {
@@ -213,11 +259,15 @@ final class Reconciler {
     for (Map.Entry<ConversationId, Notice> each : due.entrySet()) {
       ConversationId conversation = each.getKey();
       fitted &= draft.hasRoom();
+      int headsBefore = draft.heads();
       if (fitted
           && (inTurn || lagging.containsKey(conversation) || help.isAskedAbout(conversation))
           && isReachable(conversation)
           && settle(conversation, each.getValue(), draft, nowNanos)) {
         lagging.remove(conversation);
+        if (draft.heads() > headsBefore || isTroubled(each.getValue())) {
+          unanswered.putIfAbsent(conversation, each.getValue());
+        }
       } else {
         open.put(conversation, each.getValue());
       }
@@ -226,6 +276,11 @@ final class Reconciler {
     inTurn &= !fitted;
     strangers = open.size() < OPEN ? 0 : strangers;
     return fitted;
+  }
+
+  /** Every connection tries these again. */
+  private static boolean isTroubled(Notice held) {
+    return held.getUnresolvedCount() > 0 || !held.getEvidence().isEmpty();
   }
 
   /** Returns whether nothing more is to be done until the next notice or delivery. */

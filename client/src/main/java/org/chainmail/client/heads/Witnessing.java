@@ -29,6 +29,7 @@ import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Notice;
 import org.chainmail.wire.witness.Post;
+import org.chainmail.wire.witness.Progress;
 import org.chainmail.wire.witness.Report;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,15 @@ final class Witnessing implements WitnessLink.Listener, Reconciler.Help {
     }
   }
 
+  Progress save() {
+    disconnect();
+    return reconciler.save();
+  }
+
+  void restore(Progress progress) {
+    reconciler.restore(progress);
+  }
+
   void advanced(ConversationId conversation, long previousIndex) {
     reconciler.advanced(conversation, previousIndex);
   }
@@ -145,7 +155,11 @@ final class Witnessing implements WitnessLink.Listener, Reconciler.Help {
 
   @Override
   public void onOpen() {
-    send(Post.newBuilder().setRevocationsFrom(chains.revocationCount()).build());
+    send(
+        Post.newBuilder()
+            .setRevocationsFrom(chains.revocationCount())
+            .addAllBookmarks(reconciler.bookmarks())
+            .build());
   }
 
   @Override
@@ -177,7 +191,8 @@ final class Witnessing implements WitnessLink.Listener, Reconciler.Help {
     }
     reconciler.onBulletin(bulletin);
     bulletin.getDossiersList().forEach(this::onDossier);
-    if (bulletin.getListedCount() > 0 || bulletin.getUnreachableCount() > 0) {
+    if (bulletin.getListedCount() + bulletin.getResumedCount() > 0
+        || bulletin.getUnreachableCount() > 0) {
       asks.abandonSent(conversation -> reconciler.wasCutOff(conversation, bulletin));
     }
     asks.refreshWatched(System.nanoTime());

@@ -51,6 +51,11 @@ public interface DeviceStore extends AutoCloseable {
   /** The index of a view's head, or -1. */
   long headIndex(ConversationId conversation);
 
+  /** How many entries all chains have reached, stored here or not. */
+  default long entryTotal() {
+    return headIndexes().values().stream().mapToLong(index -> index + 1).sum();
+  }
+
   /** That of every conversation. Asked at each connection. */
   default Map<ConversationId, Long> headIndexes() {
     return conversations().stream().collect(Collectors.toMap(id -> id, this::headIndex));

@@ -124,6 +124,11 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
+  public long entryTotal() {
+    return views.entryTotal();
+  }
+
+  @Override
   public Map<ConversationId, Long> headIndexes() {
     return views.headIndexes();
   }

@@ -75,6 +75,10 @@ final class ViewTable {
         .orElse(-1L);
   }
 
+  long entryTotal() {
+    return db.first("SELECT sum(head + 1) FROM views", row -> row.getLong(1)).orElse(0L);
+  }
+
   Map<ConversationId, Long> headIndexes() {
     return ImmutableMap.copyOf(
         db.all("SELECT id, head FROM views", row -> Map.entry(id(row), row.getLong(2))));

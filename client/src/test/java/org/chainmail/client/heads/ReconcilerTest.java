@@ -37,6 +37,7 @@ import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Notice;
+import org.chainmail.wire.witness.Progress;
 import org.chainmail.wire.witness.Report;
 import org.junit.jupiter.api.Test;
 
@@ -50,8 +51,7 @@ class ReconcilerTest {
   private final Signer node = issuer.newIdentity(Role.RELAY, "n1").signer();
   private final Map<ConversationId, Chain> held = new HashMap<>();
   private final Set<ConversationId> askedAbout = new HashSet<>();
-  private final Reconciler reconciler =
-      new Reconciler(new Held(), new UserId("alice"), new Asking());
+  private Reconciler reconciler = new Reconciler(new Held(), new UserId("alice"), new Asking());
 
   @Test
   void aNoticeFromALostOwnerDoesNotPassForTheNextOnesListing() {
@@ -72,6 +72,24 @@ class ReconcilerTest {
     reconciler.onBulletin(LISTED);
 
     assertThat(reported()).isEmpty();
+  }
+
+  @Test
+  void aReportThatNoNoticeAnsweredIsMadeAgainByTheNextConnectionOrProcess() {
+    Notice level = hold(WARD);
+    hold(TEAM);
+    reconciler.onBulletin(LISTED.toBuilder().addBookmarks(7).setBacklog(2).build());
+    assertThat(reported()).containsExactlyInAnyOrder(WARD, TEAM);
+    reconciler.onNotice(WARD, level);
+    reconciler.onDisconnected();
+
+    Progress saved = reconciler.save();
+    reconciler = new Reconciler(new Held(), new UserId("alice"), new Asking());
+    reconciler.restore(saved);
+    reconciler.onBulletin(ROUND.toBuilder().addResumed(0).build());
+
+    assertThat(reconciler.bookmarks()).containsExactly(7L);
+    assertThat(reported()).containsExactly(TEAM);
   }
 
   @Test

@@ -61,6 +61,42 @@ class WitnessLinksTest extends Story {
   }
 
   @Test
+  void aDeviceThatReturnsIsToldOnlyWhatChangedUnlessTheWitnessHasRestarted() throws IOException {
+    follow("bob", 50);
+    awaitConfirmed(alice, say(alice, "stop dose").index());
+    List<Long> bookmarks = get(returning(List.of()).bookmarks);
+    assertThat(get(returning(bookmarks).listing)).isEmpty();
+
+    awaitConfirmed(alice, say(alice, "give dose").index());
+    assertThat(get(returning(bookmarks).listing)).containsExactly(Protos.bytes(ward));
+
+    hospital.stopWitness(0);
+    hospital.startWitness(0, "witness-0");
+    assertThat(get(returning(bookmarks).listing)).hasSize(51);
+  }
+
+  @Test
+  void aFormerMemberWhoReturnsHearsOfTheRemovalAndOfNothingLater() {
+    awaitConfirmed(alice, say(alice, "stop dose").index());
+    List<Long> before = get(returning(List.of()).bookmarks);
+    saved(in(alice).remove(bob.user()));
+    get(alice.heads().check(ward));
+    Peer told = returning(before);
+    assertThat(get(told.listing)).containsExactly(Protos.bytes(ward));
+
+    say(alice, "bob has gone");
+    get(alice.heads().check(ward));
+
+    assertThat(get(returning(get(told.bookmarks)).listing)).isEmpty();
+  }
+
+  private Peer returning(List<Long> bookmarks) {
+    Peer device = new Peer(hospital.signerOf(bob));
+    device.connection.send(Post.newBuilder().addAllBookmarks(bookmarks).build());
+    return device;
+  }
+
+  @Test
   void nonsenseFromAnotherWitnessHarmsOnlyItsOwnLink() throws IOException {
     Peer other = new Peer(hospital.authority().newIdentity(Role.WITNESS, "w9").signer());
     Errand badName = Errand.newBuilder().setSession(1).setSubscribe("No Such Name").build();
@@ -110,6 +146,7 @@ class WitnessLinksTest extends Story {
     final CompletableFuture<Set<ByteString>> listing = new CompletableFuture<>();
     final CompletableFuture<Disconnect> closed = new CompletableFuture<>();
     final CompletableFuture<Dossier> dossier = new CompletableFuture<>();
+    final CompletableFuture<List<Long>> bookmarks = new CompletableFuture<>();
     private final Set<ByteString> told = new HashSet<>();
 
     Peer(Signer signer) {
@@ -126,7 +163,8 @@ class WitnessLinksTest extends Story {
       Bulletin bulletin = Bulletin.parseFrom(ByteBufUtil.getBytes(frame));
       bulletin.getNoticesList().stream().map(Notice::getConversation).forEach(told::add);
       bulletin.getDossiersList().forEach(dossier::complete);
-      if (bulletin.getListedCount() > 0) {
+      if (bulletin.getListedCount() + bulletin.getResumedCount() > 0) {
+        bookmarks.complete(bulletin.getBookmarksList());
         listing.complete(Set.copyOf(told));
       }
     }

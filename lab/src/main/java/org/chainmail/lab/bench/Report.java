@@ -44,6 +44,18 @@ final class Report {
           Figures.ACKNOWLEDGED,
           Figures.LATENESS);
 
+  private static final List<String> METHOD =
+      List.of(
+          "Every device runs the client library on TLS connections of its own, and decrypts every"
+              + " message.",
+          "Full devices have their own thread, checks and SQLite file, and run the app's content"
+              + " layer. The rest keep their store in memory, and those in one process share the"
+              + " result of verifying identical bytes at the same head.",
+          "A user's devices are in one process. All but full devices take turns on its threads:"
+              + " brief work first, then that of senders. None is ever faster than on a thread of"
+              + " its own.",
+          "Preloaded conversations are signed in full.");
+
   private static final int EXAMPLES = 12;
 
   private final Results results;
@@ -186,19 +198,12 @@ final class Report {
   }
 
   private void addMethod() {
-    ArrayNode method =
-        json.putArray("method")
-            .add(
-                "Every device runs the client library on TLS connections of its own, and decrypts every message.")
-            .add(
-                "Full devices, joiners among them, have their own thread, checks and SQLite file. The rest keep their store in memory, and those in one process share the result of verifying identical bytes at the same head.")
-            .add(
-                "A user's devices are in one process. All but full devices take turns on its threads: brief work first, then that of senders. None is ever faster than on a thread of its own.")
-            .add("Preloaded conversations are signed in full.")
-            .add(
-                results.run().assignment().getLight()
-                    ? "This run was light: at time 0 the relay held no wraps, and the witness no heads."
-                    : "At time 0 the relay held a wrap for each member's device, and the witness each head.");
+    ArrayNode method = json.putArray("method");
+    METHOD.forEach(method::add);
+    method.add(
+        results.run().assignment().getLight()
+            ? "This run was light: at time 0 the relay held no wraps, and the witness no heads."
+            : "At time 0 the relay held a wrap for each device, and the witness each head.");
     if (results.run().assignment().getRehearsed()) {
       method.add(
           "An untimed rehearsal with other users came first, on the same workers and servers.");

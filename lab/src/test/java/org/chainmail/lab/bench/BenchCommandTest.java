@@ -4,35 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.net.HostAndPort;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import org.chainmail.lab.workload.Workloads;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
 class BenchCommandTest {
   private static final String SMOKE = Workloads.FOLDER.resolve("smoke.json").toString();
-
-  private final StringWriter out = new StringWriter();
-
-  private int bench(String... arguments) {
-    return new CommandLine(new BenchCommand())
-        .registerConverter(HostAndPort.class, HostAndPort::fromString)
-        .setOut(new PrintWriter(out))
-        .setErr(new PrintWriter(out))
-        .execute(arguments);
-  }
 
   @Test
   void everyKindOfEventRunsOnRealProcessesAndIsAccountedFor(@TempDir Path folder)
       throws IOException {
     Path json = folder.resolve("report.json");
-    int status =
-        bench(
+    BenchRun run =
+        BenchRun.of(
             SMOKE,
             "--nodes=1",
             "--shards=2",
@@ -42,7 +28,8 @@ class BenchCommandTest {
             "--victim=n1",
             "--history-changes=3",
             "--json-out=" + json);
-    assertThat(status).as(out::toString).isZero();
+    String out = run.output();
+    assertThat(run.status()).as(out).isZero();
     JsonNode report = new ObjectMapper().readTree(json.toFile());
     for (String figure : Report.TIMES) {
       assertThat(report.get(figure).get("count").asLong()).as("%s in %s", figure, out).isPositive();
@@ -56,12 +43,14 @@ class BenchCommandTest {
     assertThat(report.at("/checked/audited")).isEqualTo(report.at("/checked/saved"));
     assertThat(report.get("relay_cores").asDouble()).isPositive();
     assertThat(report.get("generator_busiest_thread").asDouble()).isPositive();
-    assertThat(out.toString()).contains("violations: lost 0, duplicates 0", "An untimed rehearsal");
+    assertThat(out).contains("violations: lost 0, duplicates 0", "An untimed rehearsal");
   }
 
   @Test
   void optionsOfAFreshClusterAreRefusedWithAGivenOne() {
-    assertThat(bench(SMOKE, "--dir=somewhere", "--nodes=5")).isEqualTo(2);
-    assertThat(out.toString()).contains("--nodes shapes a fresh cluster");
+    BenchRun run = BenchRun.of(SMOKE, "--dir=somewhere", "--nodes=5");
+
+    assertThat(run.status()).isEqualTo(2);
+    assertThat(run.output()).contains("--nodes shapes a fresh cluster");
   }
 }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.lab.bench.control.BenchException;
 import org.chainmail.lab.bench.control.Certificates;
+import org.chainmail.lab.bench.control.Duds;
 import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Order;
 import org.chainmail.lab.bench.control.Outcomes;
@@ -39,6 +40,7 @@ final class Coordinator {
   private final Crew crew;
   private final Console console;
   private long zeroNanos;
+  private Duds dudsTold = Duds.getDefaultInstance();
 
   Coordinator(Run run, LocalCluster cluster, Crew crew, Console console) {
     this.run = run;
@@ -81,7 +83,12 @@ final class Coordinator {
               "running for %d s from Unix time %.1f",
               workload.wholeSeconds(),
               (System.currentTimeMillis() - nowMicros() / 1e3) / 1e3));
-      crew.await(this::isOver, () -> console.update(() -> describeRun(relays)));
+      crew.await(
+          this::isOver,
+          () -> {
+            passOnDuds();
+            console.update(() -> describeRun(relays));
+          });
       crew.tell(_ -> Order.newBuilder().setStop(true));
       relays.stop(this::nowMicros);
       witnesses.stop(this::nowMicros);
@@ -147,6 +154,14 @@ final class Coordinator {
             .addAllCertificates(Lists.transform(issued, one -> Protos.bytes(one.encode())))
             .build();
     crew.tell(_ -> Order.newBuilder().setCertificates(batch));
+  }
+
+  private void passOnDuds() {
+    Duds duds = crew.duds();
+    if (!duds.equals(dudsTold)) {
+      dudsTold = duds;
+      crew.tell(_ -> Order.newBuilder().setDuds(duds));
+    }
   }
 
   private boolean isOver() {

@@ -19,6 +19,7 @@ import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import org.chainmail.lab.bench.control.BenchException;
 import org.chainmail.lab.bench.control.ControlLink;
+import org.chainmail.lab.bench.control.Duds;
 import org.chainmail.lab.bench.control.Hello;
 import org.chainmail.lab.bench.control.Notice;
 import org.chainmail.lab.bench.control.Order;
@@ -73,6 +74,12 @@ final class Crew implements Closeable {
 
   long sum(ToLongFunction<Progress> field) {
     return hands.stream().map(hand -> hand.progress).mapToLong(field).sum();
+  }
+
+  Duds duds() {
+    Duds.Builder all = Duds.newBuilder();
+    hands.forEach(hand -> all.mergeFrom(hand.progress.getDuds()));
+    return all.build();
   }
 
   /** Sends each worker its order, all at once. */

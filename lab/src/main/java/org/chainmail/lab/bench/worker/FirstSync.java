@@ -1,14 +1,20 @@
 package org.chainmail.lab.bench.worker;
 
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.chainmail.client.Device;
 import org.chainmail.client.Summary;
+import org.chainmail.protocol.ConversationId;
 
 /** What a device does between its first catch-up and time 0, so that none of it is timed. */
 final class FirstSync {
   private static final int POLL_MILLIS = 250;
+
+  /** Sooner than a check gives up by itself, which would look like an answer. */
+  private static final int ASK_AGAIN_SECONDS = 4;
 
   private final Stage stage;
   private final Actor actor;
@@ -23,18 +29,28 @@ final class FirstSync {
   }
 
   CompletableFuture<?> finish() {
-    // The witness answers only once it has listed the user's conversations.
-    CompletableFuture<?> listed =
-        stage
-            .library
-            .conversationsOf(user)
-            .limit(1)
-            .<CompletableFuture<?>>mapToObj(first -> device.heads().check(stage.library.id(first)))
-            .findFirst()
-            .orElseGet(() -> CompletableFuture.completedFuture(null));
+    OptionalInt first = stage.library.conversationsOf(user).findFirst();
+    CompletableFuture<Void> listed =
+        first.isPresent()
+            ? awaitListing(stage.library.id(first.getAsInt()))
+            : CompletableFuture.completedFuture(null);
     return stage.run.isFullDevice(actor.number)
         ? listed.thenCompose(_ -> awaitKeys()).thenCompose(_ -> listAll())
         : listed;
+  }
+
+  /** The witness answers only once it has listed the user's conversations. */
+  private CompletableFuture<Void> awaitListing(ConversationId any) {
+    return device
+        .heads()
+        .check(any)
+        .thenRun(() -> {})
+        .orTimeout(ASK_AGAIN_SECONDS, TimeUnit.SECONDS)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof TimeoutException
+                    ? awaitListing(any)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** A full device began empty, and must come to hold what the others are given. */

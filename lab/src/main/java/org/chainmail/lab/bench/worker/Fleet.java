@@ -146,26 +146,28 @@ final class Fleet {
     int window =
         Math.clamp(CONNECTING_IN_ALL / stage.run.assignment().getWorkers(), 1, CONNECTING_AT_ONCE);
     Semaphore room = new Semaphore(window);
+    Semaphore synced = new Semaphore(0);
     for (Actor actor : online) {
       await(room);
       var _ =
           actor
               .connect()
+              .thenRun(room::release)
               .thenCompose(_ -> new FirstSync(stage, actor).finish())
               .thenRun(
                   () -> {
                     connected.incrementAndGet();
-                    room.release();
+                    synced.release();
                   })
               .exceptionally(stage::crash);
     }
-    for (int i = 0; i < window; i++) {
-      await(room);
+    for (int i = 0; i < online.size(); i++) {
+      await(synced);
     }
   }
 
-  private void await(Semaphore room) throws InterruptedException {
-    if (!room.tryAcquire(CONNECT_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+  private void await(Semaphore progress) throws InterruptedException {
+    if (!progress.tryAcquire(CONNECT_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
       throw new BenchException(
           "%d of %d devices connected, and then none for %d s. The nodes may be out of descriptors."
               .formatted(connected.get(), online.size(), CONNECT_PATIENCE_SECONDS));

@@ -156,8 +156,7 @@ final class Judge {
     int saved = fates.getSavedMicros(message);
     if (saved == Latencies.NONE
         || at + saved > catchUp.atMicros
-        || !isMember(message, slot)
-        || removedMicros(message, slot) != Attendance.FOREVER) {
+        || !memberships.staysFrom(seat(message, slot), indexOf(message))) {
       return 0;
     }
     int took = ledger.tookMicros(slot);
@@ -235,10 +234,8 @@ final class Judge {
     }
   }
 
-  /** A message that has not landed can only do so after all that has. */
   private long indexOf(int message) {
-    long place = placeOf(message);
-    return place == Place.UNKNOWN ? Memberships.END : Place.index(place);
+    return Place.indexOrEnd(placeOf(message));
   }
 
   private long placeOf(int message) {

@@ -71,6 +71,11 @@ final class Memberships {
     return Attendance.FOREVER;
   }
 
+  /** Whether the user is a member at an index, and has not been removed since. */
+  boolean staysFrom(Seat seat, long index) {
+    return isMemberAt(seat, index) && removedMicros(seat, index) == Attendance.FOREVER;
+  }
+
   /** Whether a change that had been made by some moment let the user in after an index. */
   boolean isAdmittedAfter(Seat seat, long index, long madeByMicros) {
     return movesOf(seat).stream()

@@ -1,13 +1,16 @@
 package org.chainmail.lab.bench.worker;
 
 import io.netty.channel.EventLoop;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.chainmail.lab.bench.control.Duds;
 import org.chainmail.lab.bench.control.Fates;
 import org.chainmail.lab.bench.control.Figures;
+import org.chainmail.lab.bench.control.Landing;
 import org.chainmail.lab.bench.control.Latencies;
 import org.chainmail.lab.bench.control.Outcomes;
 import org.chainmail.lab.bench.control.Progress;
@@ -24,6 +27,8 @@ final class Performance {
   private final Map<EventLoop, Player> players = new HashMap<>();
   private final Figures figures = new Figures();
   private final Tally.Builder tally = Tally.newBuilder();
+  private final BitSet dudSends = new BitSet();
+  private final BitSet decidedChanges = new BitSet();
   private int deliveredBefore;
 
   Performance(Stage stage, Fleet fleet, Joins joins) {
@@ -62,11 +67,23 @@ final class Performance {
     progress
         .setDelivered(fleet.actors().stream().mapToLong(Actor::shown).sum())
         .setFinished(isFinished());
+    long now = stage.clock.nowMicros();
+    if (now >= stage.run.workload().endMicros()) {
+      progress
+          .getDudsBuilder()
+          .addAllSends(stage.sends.duds(now))
+          .addAllChanges(replacements.refused());
+    }
+  }
+
+  synchronized void stopWaitingFor(Duds duds) {
+    duds.getSendsList().forEach(dudSends::set);
+    duds.getChangesList().forEach(decidedChanges::set);
   }
 
   private boolean isFinished() {
     return stage.clock.nowMicros() >= stage.run.workload().endMicros()
-        && stage.sends.isSettled()
+        && stage.sends.isSettled(stage.clock.nowMicros())
         && isDelivered()
         && joins.isFinished()
         && replacements.isFinished()
@@ -77,16 +94,24 @@ final class Performance {
   private boolean isDelivered() {
     Ledger ledger = stage.script.ledger();
     long now = stage.clock.nowMicros();
-    // An addition that this worker has not seen may yet land, so its user is waited for.
-    Memberships known = new Memberships(stage.script, stage.landings.known());
-    Predicate<Seat> expected = seat -> known.removedForGoodAt(seat).isEmpty();
+    List<Landing> landings = stage.landings.known();
+    landings.forEach(landing -> decidedChanges.set(landing.getChange()));
+    Memberships known = new Memberships(stage.script, landings);
     for (; deliveredBefore < ledger.messages(); deliveredBefore++) {
+      long index = Place.indexOrEnd(ledger.place(deliveredBefore));
+      Predicate<Seat> expected = seat -> known.staysFrom(seat, index) || mayYetBeAdded(seat);
       if (ledger.atMicros(deliveredBefore) < stage.run.workload().endMicros()
+          && !dudSends.get(ledger.number(deliveredBefore))
           && ledger.awaitedBy(deliveredBefore, stage.script.attendance(), expected, now) >= 0) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean mayYetBeAdded(Seat seat) {
+    return stage.script.attendance().changes(seat.conversation(), seat.user()).stream()
+        .anyMatch(change -> change.added() == seat.user() && !decidedChanges.get(change.number()));
   }
 
   private boolean hasCaughtUp(Actor actor) {

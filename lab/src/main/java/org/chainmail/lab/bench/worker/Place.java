@@ -12,6 +12,11 @@ final class Place {
     return index << 32 | hash.a() >>> 32;
   }
 
+  /** A message that has not landed can only do so after all that has. */
+  static long indexOrEnd(long place) {
+    return place == UNKNOWN ? Memberships.END : index(place);
+  }
+
   static long index(long place) {
     return place >>> 32;
   }

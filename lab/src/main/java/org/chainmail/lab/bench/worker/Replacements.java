@@ -77,6 +77,10 @@ final class Replacements {
     }
   }
 
+  List<Integer> refused() {
+    return own.stream().filter(this::wasRefused).map(Event.Replace::number).toList();
+  }
+
   boolean isFinished() {
     return results.size() == own.size();
   }

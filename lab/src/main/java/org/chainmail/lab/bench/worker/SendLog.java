@@ -84,10 +84,22 @@ final class SendLog {
     progress.setSent(sent).setSaved(saved);
   }
 
-  /** Whether every send of the phases is saved or refused. */
-  synchronized boolean isSettled() {
+  /** The sends that are unsaved and that no recipient will be timed for, or that were refused. */
+  synchronized List<Integer> duds(long nowMicros) {
+    return IntStream.range(0, numbers.length)
+        .filter(i -> isDud(i, nowMicros))
+        .mapToObj(i -> numbers[i])
+        .toList();
+  }
+
+  private boolean isDud(int i, long nowMicros) {
+    return places[i] == Place.UNKNOWN && standing(i, nowMicros) != Standing.TIMED;
+  }
+
+  /** Whether every send of the phases is saved or a dud. */
+  synchronized boolean isSettled(long nowMicros) {
     while (settledBefore < numbers.length
-        && (places[settledBefore] != Place.UNKNOWN || refusals[settledBefore] != null)) {
+        && (places[settledBefore] != Place.UNKNOWN || isDud(settledBefore, nowMicros))) {
       settledBefore++;
     }
     return settledBefore == numbers.length

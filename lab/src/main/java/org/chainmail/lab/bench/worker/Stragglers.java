@@ -35,10 +35,7 @@ final class Stragglers {
     Memberships known = new Memberships(stage.script, stage.landings.known());
     for (int message = 0; message < ledger.messages() && lines.size() < 2 * EXAMPLES; message++) {
       long index = Place.index(ledger.place(message));
-      Predicate<Seat> owed =
-          seat ->
-              known.isMemberAt(seat, index)
-                  && known.removedMicros(seat, index) == Attendance.FOREVER;
+      Predicate<Seat> owed = seat -> known.staysFrom(seat, index);
       int device = ledger.awaitedBy(message, stage.script.attendance(), owed, stage.stopMicros());
       if (device >= 0
           && ledger.place(message) != Place.UNKNOWN

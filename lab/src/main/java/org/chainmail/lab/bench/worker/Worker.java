@@ -132,7 +132,11 @@ public final class Worker {
           performance.writeTo(progress);
         };
 
-    expect(Order.KindCase.STOP);
+    for (Order order = control.receive(Order.parser());
+        !order.hasStop();
+        order = control.receive(Order.parser())) {
+      performance.stopWaitingFor(order.getDuds());
+    }
     reporter = _ -> {};
     long uncertainty = clock.uncertaintyMicros();
     control.send(Notice.newBuilder().setOutcomes(performance.stop()));

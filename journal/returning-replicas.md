@@ -20,7 +20,7 @@ finds this:
 
 A never heard that B restarted, so it could not forget. The rule now asks **every** node listed for
 the shard. The price is that five replicas survive two crashes, but cannot finish a restart while one
-is dead and not yet replaced.
+is dead, unless they have [pledged to do without it](second-restart.md).
 
 ## Forgetting was replaced by counting
 

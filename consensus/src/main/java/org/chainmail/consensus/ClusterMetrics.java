@@ -8,25 +8,25 @@ import java.util.stream.IntStream;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.placement.Groups;
-import org.chainmail.consensus.placement.Reports;
-import org.chainmail.consensus.replica.Host;
+import org.chainmail.consensus.placement.NodeReports;
+import org.chainmail.consensus.replica.NodeServices;
 
 /** Gauges of the cluster as this node sees it. */
 final class ClusterMetrics {
   private final MeterRegistry meters;
   private final Supplier<ClusterMap> map;
-  private final Reports reports;
+  private final NodeReports reports;
 
-  private ClusterMetrics(Host host) {
-    this.meters = host.meters();
-    this.map = host.map();
-    this.reports = host.reports();
+  private ClusterMetrics(NodeServices services) {
+    this.meters = services.meters();
+    this.map = services.map();
+    this.reports = services.reports();
   }
 
-  static void register(Host host) {
-    ClusterMetrics view = new ClusterMetrics(host);
-    Reports reports = host.reports();
-    String self = host.self();
+  static void register(NodeServices services) {
+    ClusterMetrics view = new ClusterMetrics(services);
+    NodeReports reports = services.reports();
+    String self = services.self();
     view.gauge(
         "nodes.down",
         "Members to which this node should have a link, and has none",

@@ -26,10 +26,10 @@ import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.MetaMachine;
-import org.chainmail.consensus.placement.Reports;
-import org.chainmail.consensus.replica.Host;
-import org.chainmail.consensus.replica.Pacer;
+import org.chainmail.consensus.placement.NodeReports;
+import org.chainmail.consensus.replica.NodeServices;
 import org.chainmail.consensus.replica.Replicas;
+import org.chainmail.consensus.replica.TransferPacer;
 import org.chainmail.consensus.storage.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ final class ClusterNode implements Links.Receiver {
 
   private final RaftCluster.Options options;
   private final Cluster.Listener listener;
-  private final Reports reports = new Reports();
+  private final NodeReports reports = new NodeReports();
   private final AtomicBoolean reportQueued = new AtomicBoolean();
   private final AtomicBoolean stopping = new AtomicBoolean();
   private final AtomicBoolean failed = new AtomicBoolean();
@@ -61,10 +61,10 @@ final class ClusterNode implements Links.Receiver {
           Thread.ofPlatform().daemon().name("cluster-tick").factory());
   private final MapFile maps;
   private final Links links;
-  private final Host host;
+  private final NodeServices services;
   private final Replicas replicas;
   private final Gossip gossip;
-  private final Commands commands;
+  private final OperatorCommands commands;
   private @Nullable FileChannel lockFile;
   private long ticks;
 
@@ -78,14 +78,14 @@ final class ClusterNode implements Links.Receiver {
     this.listener = listener;
     this.maps = new MapFile(options.data(), this::onNewMap);
     this.links = new Links(options.identity(), options.isRevoked(), this);
-    this.host =
-        new Host(
+    this.services =
+        new NodeServices(
             self,
             links,
             reports,
             maps::newest,
             workers,
-            new Pacer(() -> SNAPSHOT_BYTES_A_SECOND),
+            new TransferPacer(() -> SNAPSHOT_BYTES_A_SECOND),
             this::snapshotEveryBytes,
             this::reportSoon,
             meters);
@@ -94,10 +94,11 @@ final class ClusterNode implements Links.Receiver {
             group == Groups.META
                 ? new MetaMachine(replica, maps, reports)
                 : shards.open(group, folder, replica);
-    this.replicas = new Replicas(host, options.data(), machines, this::onFatal);
+    this.replicas = new Replicas(services, options.data(), machines, this::onFatal);
     this.gossip = new Gossip(self, links, maps, reports, listener);
     this.commands =
-        new Commands(host, maps, replicas, first -> dial(first, Groups.nodeNames(first)));
+        new OperatorCommands(
+            services, maps, replicas, first -> dial(first, Groups.nodeNames(first)));
   }
 
   void start() throws IOException {
@@ -105,23 +106,23 @@ final class ClusterNode implements Links.Receiver {
     lockData();
     Disk.sweep(options.data());
     maps.load();
-    links.execute(() -> listener.onLinkUp(host.self()));
+    links.execute(() -> listener.onLinkUp(services.self()));
     links.listen(options.bind());
-    ClusterMetrics.register(host);
+    ClusterMetrics.register(services);
     onNewMap();
     var _ =
         ticker.scheduleWithFixedDelay(this::tick, 0, Replicas.TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  Host host() {
-    return host;
+  NodeServices services() {
+    return services;
   }
 
   Gossip gossip() {
     return gossip;
   }
 
-  Commands commands() {
+  OperatorCommands commands() {
     return commands;
   }
 
@@ -233,7 +234,7 @@ final class ClusterNode implements Links.Receiver {
 
   private void onNewMap() {
     ClusterMap map = maps.newest();
-    dial(map, Groups.peersOf(host.self(), map));
+    dial(map, Groups.peersOf(services.self(), map));
     replicas.followMap();
     reportSoon();
   }

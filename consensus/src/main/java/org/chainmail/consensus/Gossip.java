@@ -13,7 +13,7 @@ import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.placement.Groups;
-import org.chainmail.consensus.placement.Reports;
+import org.chainmail.consensus.placement.NodeReports;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,7 @@ final class Gossip {
   private final String self;
   private final Links links;
   private final MapFile maps;
-  private final Reports reports;
+  private final NodeReports reports;
   private final Cluster.Listener listener;
   private final Map<Integer, Hint> hints = new ConcurrentHashMap<>();
   private final Set<Integer> lostShards = new HashSet<>();
@@ -46,7 +46,7 @@ final class Gossip {
   private List<Cluster.Member> members = List.of();
   private int openShards;
 
-  Gossip(String self, Links links, MapFile maps, Reports reports, Cluster.Listener listener) {
+  Gossip(String self, Links links, MapFile maps, NodeReports reports, Cluster.Listener listener) {
     this.self = self;
     this.links = links;
     this.maps = maps;

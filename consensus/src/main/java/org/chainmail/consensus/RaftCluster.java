@@ -104,21 +104,21 @@ public final class RaftCluster implements Cluster {
   @Override
   public boolean mayHaveLostData(int shard) {
     ClusterNode started = node;
-    return started != null && started.host().reports().mayHaveLostData(shard);
+    return started != null && started.services().reports().mayHaveLostData(shard);
   }
 
   @Override
   public void send(String to, byte[] message) {
     ClusterNode started = node;
     if (started != null) {
-      started.host().links().send(to, message);
+      started.services().links().send(to, message);
     }
   }
 
   @Override
   public long unsentBytes(String to) {
     ClusterNode started = node;
-    return started == null ? 0 : started.host().links().unsentBytes(to);
+    return started == null ? 0 : started.services().links().unsentBytes(to);
   }
 
   @Override
@@ -154,7 +154,7 @@ public final class RaftCluster implements Cluster {
 
   private ClusterMap map() {
     ClusterNode started = node;
-    return started == null ? ClusterMap.getDefaultInstance() : started.host().map().get();
+    return started == null ? ClusterMap.getDefaultInstance() : started.services().map().get();
   }
 
   private static CompletableFuture<byte[]> error(String text) {

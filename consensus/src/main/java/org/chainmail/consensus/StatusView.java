@@ -12,14 +12,14 @@ import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.MapNode;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.placement.Planner;
-import org.chainmail.consensus.placement.Reports;
 
 /** Describes the cluster from this node's map and the reports that it holds. */
 final class StatusView {
   private StatusView() {}
 
-  static ClusterStatus of(String self, ClusterMap map, Reports reports) {
+  static ClusterStatus of(String self, ClusterMap map, NodeReports reports) {
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
             .setReportedBy(self)
@@ -55,7 +55,7 @@ final class StatusView {
         .build();
   }
 
-  private static ShardStatus shard(int shard, Placement placement, Reports reports) {
+  private static ShardStatus shard(int shard, Placement placement, NodeReports reports) {
     ShardStatus.Builder status =
         ShardStatus.newBuilder()
             .setId(shard)
@@ -69,7 +69,7 @@ final class StatusView {
   }
 
   /** The nodes that are down, if a group has a majority up and lacks only their word. */
-  private static Stream<String> awaited(int group, Placement placement, Reports reports) {
+  private static Stream<String> awaited(int group, Placement placement, NodeReports reports) {
     List<String> up =
         placement.getVotersList().stream()
             .filter(node -> reports.state(node, group) != ReplicaStatus.State.DOWN)
@@ -86,7 +86,7 @@ final class StatusView {
     return Groups.hosts(placement).stream().filter(node -> held && !reports.isUp(node));
   }
 
-  private static boolean isPlaced(ClusterMap map, Reports reports) {
+  private static boolean isPlaced(ClusterMap map, NodeReports reports) {
     return reports.leader(Groups.META).isPresent()
         && isWell(map, reports, reports::isUp)
         && map.getGroupsMap().values().stream().noneMatch(Groups::isMoving)
@@ -94,7 +94,7 @@ final class StatusView {
   }
 
   /** Whether each of the chosen nodes has this map, and all its replicas serve. */
-  private static boolean isWell(ClusterMap map, Reports reports, Predicate<String> chosen) {
+  private static boolean isWell(ClusterMap map, NodeReports reports, Predicate<String> chosen) {
     return Groups.nodeNames(map).stream()
             .filter(chosen)
             .allMatch(node -> reports.of(node).getMapVersion() == map.getVersion())
@@ -106,7 +106,8 @@ final class StatusView {
                         .allMatch(node -> isWell(node, group.getKey(), reports, chosen)));
   }
 
-  private static boolean isWell(String node, int group, Reports reports, Predicate<String> chosen) {
+  private static boolean isWell(
+      String node, int group, NodeReports reports, Predicate<String> chosen) {
     return reports.serves(node, group)
         && reports.of(node, group).getShunnedList().stream().noneMatch(chosen);
   }

@@ -9,7 +9,7 @@ import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.placement.Groups;
-import org.chainmail.consensus.placement.Reports;
+import org.chainmail.consensus.placement.NodeReports;
 import org.junit.jupiter.api.Test;
 
 class StatusViewTest {
@@ -22,7 +22,7 @@ class StatusViewTest {
     map.addNodesBuilder().getSpecBuilder().setName("gateway").setJob(NodeSpec.Job.GATEWAY);
     var leader = ReplicaReport.newBuilder();
     leader.getStatusBuilder().setNode("store").setState(ReplicaStatus.State.LEADER);
-    Reports reports = new Reports();
+    NodeReports reports = new NodeReports();
 
     reports.put("store", NodeReport.newBuilder().putReplicas(0, leader.build()).build());
     assertThat(StatusView.of("store", map.build(), reports).getReady()).isFalse();

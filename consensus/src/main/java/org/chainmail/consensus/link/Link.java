@@ -53,7 +53,7 @@ final class Link {
   private final Channel channel;
   private final ServerName peer;
   private final boolean dialled;
-  private final Pulse pulse = new Pulse();
+  private final Suspicion suspicion = new Suspicion();
   private final Runnable flush = this::flush;
   private final Map<Long, CompletableFuture<PeerReply>> calls = new HashMap<>();
   private @Nullable ByteBuf gathered;
@@ -149,8 +149,8 @@ final class Link {
     return unsentBytes;
   }
 
-  Pulse pulse() {
-    return pulse;
+  Suspicion suspicion() {
+    return suspicion;
   }
 
   synchronized void onTick() {
@@ -180,7 +180,7 @@ final class Link {
       ping();
     }
     sentThisBeat = false;
-    return peerIsBrisk && pulse.onBeat(missedBeats);
+    return peerIsBrisk && suspicion.onBeat(missedBeats);
   }
 
   private void ping() {

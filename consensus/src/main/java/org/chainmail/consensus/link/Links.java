@@ -75,7 +75,7 @@ public final class Links implements AutoCloseable {
   private final AtomicLong unsentToSelf = new AtomicLong();
   private final Map<Link, Integer> silentTicks = new HashMap<>();
   private final Map<String, Integer> ticksUnlinked = new HashMap<>();
-  private final Patience patience = new Patience(System.nanoTime());
+  private final SilenceLimit silenceLimit = new SilenceLimit(System.nanoTime());
   private final Set<String> dialling = new HashSet<>();
   private List<Link> beating = List.of();
   private boolean beatDue;
@@ -106,7 +106,7 @@ public final class Links implements AutoCloseable {
 
   public boolean isSuspected(String node) {
     Link link = up.get(node);
-    return link != null && link.pulse().isSuspected();
+    return link != null && link.suspicion().isSuspected();
   }
 
   /** The other nodes to which a link is up. */
@@ -227,7 +227,7 @@ public final class Links implements AutoCloseable {
 
   void onHeard(Link link) {
     silentTicks.replace(link, 0);
-    link.pulse().onHeard();
+    link.suspicion().onHeard();
   }
 
   void drop(Link link, String reason) {
@@ -242,8 +242,9 @@ public final class Links implements AutoCloseable {
 
   private void tick() {
     // Scheduled first, so that a receiver that throws cannot end the detection of failures.
-    var _ = loop.schedule(() -> execute(this::tick), Patience.TICK_MILLIS, TimeUnit.MILLISECONDS);
-    int allowedTicks = patience.onTick(System.nanoTime());
+    var _ =
+        loop.schedule(() -> execute(this::tick), SilenceLimit.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    int allowedTicks = silenceLimit.onTick(System.nanoTime());
     for (Link link : List.copyOf(up.values())) {
       if (silentTicks.merge(link, 1, Integer::sum) > allowedTicks) {
         drop(link, "it fell silent");
@@ -264,12 +265,13 @@ public final class Links implements AutoCloseable {
     beatDue = !beating.isEmpty();
     if (beatDue) {
       long startNanos = System.nanoTime();
-      var _ = loop.schedule(() -> beat(startNanos), Pulse.BEAT_MILLIS, TimeUnit.MILLISECONDS);
+      var _ = loop.schedule(() -> beat(startNanos), Suspicion.BEAT_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
   private void beat(long lastNanos) {
-    long beats = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastNanos) / Pulse.BEAT_MILLIS;
+    long beats =
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastNanos) / Suspicion.BEAT_MILLIS;
     scheduleBeat();
     for (Link link : beating) {
       if (link.onBeat((int) beats - 1) && isCurrent(link)) {
@@ -309,7 +311,7 @@ public final class Links implements AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        LinkHandler handler = new LinkHandler(Links.this, receiver, dialledNode);
+        LinkReader handler = new LinkReader(Links.this, receiver, dialledNode);
         channel.pipeline().addLast(tls.newHandler(channel.alloc()), handler);
         var _ =
             loop.schedule(

@@ -8,11 +8,11 @@ import org.chainmail.wire.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one thread that serves a node's links, to a {@link Rhythm}. While it rests, neither an
+ * The one thread that serves a node's links, to a {@link TurnTaking}. While it rests, neither an
  * arriving packet nor a new task wakes it, unless somebody calls {@link #hurry}.
  */
 final class NetworkLoop extends SingleThreadIoEventLoop {
-  private final Rhythm rhythm = new Rhythm(System.nanoTime());
+  private final TurnTaking turns = new TurnTaking(System.nanoTime());
   private volatile @Nullable Thread resting;
   private volatile boolean hurried;
 
@@ -40,7 +40,7 @@ final class NetworkLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    long restNanos = rhythm.restNanos(System.nanoTime());
+    long restNanos = turns.restNanos(System.nanoTime());
     if (restNanos > 0) {
       resting = Thread.currentThread();
       if (!hurried) {
@@ -51,7 +51,7 @@ final class NetworkLoop extends SingleThreadIoEventLoop {
     int tasks = pendingTasks();
     int reads = super.runIo();
     hurried = false; // The tasks run next.
-    rhythm.onTurn(System.nanoTime(), Math.max(1, reads + tasks)); // Something woke it.
+    turns.onTurn(System.nanoTime(), Math.max(1, reads + tasks)); // Something woke it.
     return reads;
   }
 }

@@ -50,7 +50,7 @@ public final class MapEdits {
     List<String> names = Groups.keepers(workable(map));
     map =
         map.toBuilder()
-            .putGroups(Groups.META, newGroup(map, new Spread(map).place(replicas, names)))
+            .putGroups(Groups.META, newGroup(map, new ReplicaSpread(map).place(replicas, names)))
             .build();
     int shards = init.getShards() == 0 ? DEFAULT_SHARDS_A_NODE * nodes : init.getShards();
     return withShards(map, shards, names).toBuilder().setVersion(1).build();
@@ -94,12 +94,12 @@ public final class MapEdits {
         "new shards need " + map.getReplicas() + " nodes that are up");
     require(total >= 0 && total <= most, "these nodes can carry at most " + most + " shards");
     require(total > current, "there are already " + current + " shards, and none can be removed");
-    Spread spread = new Spread(map);
+    ReplicaSpread spread = new ReplicaSpread(map);
     ClusterMap.Builder next = map.toBuilder();
     for (int shard = current; shard < total; shard++) {
       next.putGroups(shard, newGroup(map, spread.place(map.getReplicas(), usableNodes)));
     }
-    return Leaders.balance(next.build());
+    return LeaderBalance.balance(next.build());
   }
 
   public static ClusterMap draining(ClusterMap map, String name) {
@@ -107,7 +107,7 @@ public final class MapEdits {
     require(at >= 0, "there is no node " + name + " in the cluster");
     ClusterMap next =
         map.toBuilder().setNodes(at, map.getNodes(at).toBuilder().setDraining(true)).build();
-    return Leaders.balance(workable(next));
+    return LeaderBalance.balance(workable(next));
   }
 
   private static ClusterMap workable(ClusterMap map) {
@@ -124,7 +124,7 @@ public final class MapEdits {
   }
 
   /** The nodes that may be given a replica. */
-  public static List<String> usableNodes(ClusterMap map, Reports reports) {
+  public static List<String> usableNodes(ClusterMap map, NodeReports reports) {
     return Groups.keepers(map).stream().filter(reports::isUp).toList();
   }
 

@@ -34,14 +34,14 @@ public final class MetaMachine implements ShardMachine {
 
   private final Replica replica;
   private final Publisher publisher;
-  private final Reports reports;
+  private final NodeReports reports;
   private final Map<String, Long> downSinceNanos = new ConcurrentHashMap<>();
   private volatile ClusterMap committed = ClusterMap.getDefaultInstance();
   private volatile long leaderTerm;
   private long appliedPosition;
   private CompletableFuture<Void> lastEdit = CompletableFuture.completedFuture(null);
 
-  public MetaMachine(Replica replica, Publisher publisher, Reports reports) {
+  public MetaMachine(Replica replica, Publisher publisher, NodeReports reports) {
     this.replica = replica;
     this.publisher = publisher;
     this.reports = reports;

@@ -35,12 +35,12 @@ public final class Planner {
 
   private record Move(int group, List<String> target, Reason reason, int relief) {}
 
-  private final Reports reports;
+  private final NodeReports reports;
   private final Function<String, Duration> downFor;
   private final Set<String> keepers;
   private ClusterMap map;
 
-  private Planner(ClusterMap map, Reports reports, Function<String, Duration> downFor) {
+  private Planner(ClusterMap map, NodeReports reports, Function<String, Duration> downFor) {
     this.map = map;
     this.reports = reports;
     this.downFor = downFor;
@@ -49,7 +49,7 @@ public final class Planner {
 
   /** Gives an equal map if nothing should change. The caller raises the version. */
   public static ClusterMap next(
-      ClusterMap map, Reports reports, Function<String, Duration> downFor) {
+      ClusterMap map, NodeReports reports, Function<String, Duration> downFor) {
     Planner planner = new Planner(map, reports, downFor);
     planner.openShards();
     planner.weighShards();
@@ -58,7 +58,7 @@ public final class Planner {
     for (var move = planner.bestMove(); move.isPresent(); move = planner.bestMove()) {
       planner.start(move.get());
     }
-    return Leaders.balance(planner.map);
+    return LeaderBalance.balance(planner.map);
   }
 
   private void openShards() {
@@ -128,7 +128,7 @@ public final class Planner {
   }
 
   private Optional<Move> bestMove() {
-    Spread spread = new Spread(map);
+    ReplicaSpread spread = new ReplicaSpread(map);
     List<String> usable = MapEdits.usableNodes(map, reports);
     List<Move> moves = new ArrayList<>();
     for (int group = Groups.META; group < map.getOpenShards(); group++) {
@@ -143,7 +143,8 @@ public final class Planner {
         .min(Comparator.comparing(Move::reason).thenComparingInt(move -> -move.relief));
   }
 
-  private Optional<Move> moveFrom(int group, String from, Spread spread, List<String> usable) {
+  private Optional<Move> moveFrom(
+      int group, String from, ReplicaSpread spread, List<String> usable) {
     List<String> voters = map.getGroupsOrThrow(group).getVotersList();
     List<String> target = new ArrayList<>(voters);
     target.remove(from);

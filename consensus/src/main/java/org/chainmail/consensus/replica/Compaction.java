@@ -15,21 +15,22 @@ final class Compaction {
 
   private static final int STAGGER_STEPS = 11;
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final AtomicBoolean underWay = new AtomicBoolean();
   private long lastNanos = System.nanoTime();
 
-  Compaction(Seat seat) {
-    this.seat = seat;
+  Compaction(ReplicaContext context) {
+    this.context = context;
   }
 
   void tick(RaftNode node, boolean leads, long nowNanos) {
-    long snapshotIndex = seat.store().snapshotIndex();
+    long snapshotIndex = context.store().snapshotIndex();
     long applied = node.getLastAppliedLogIndex();
     boolean needed = leads && isNeededByAnother(snapshotIndex);
     boolean full =
         applied > snapshotIndex
-            && seat.store().log().bytesAfter(snapshotIndex) >= dueBytes() * (needed ? PATIENCE : 1);
+            && context.store().log().bytesAfter(snapshotIndex)
+                >= dueBytes() * (needed ? PATIENCE : 1);
     boolean old = applied > 0 && !needed && nowNanos - lastNanos >= MAX_INTERVAL_NANOS;
     if ((full || old) && underWay.compareAndSet(false, true)) {
       lastNanos = nowNanos;
@@ -42,15 +43,15 @@ final class Compaction {
    * replicas all flush at once.
    */
   private long dueBytes() {
-    long bytes = seat.host().snapshotEveryBytes().getAsLong();
-    int rank = seat.placement().getVotersList().indexOf(seat.self());
-    int step = Math.floorMod(seat.group() + 4 * rank, STAGGER_STEPS);
+    long bytes = context.services().snapshotEveryBytes().getAsLong();
+    int rank = context.placement().getVotersList().indexOf(context.self());
+    int step = Math.floorMod(context.group() + 4 * rank, STAGGER_STEPS);
     return bytes + bytes / 4 * step / STAGGER_STEPS;
   }
 
   private boolean isNeededByAnother(long snapshotIndex) {
-    return Groups.hosts(seat.placement()).stream()
-        .map(node -> seat.host().reports().of(node, seat.group()).getStatus())
+    return Groups.hosts(context.placement()).stream()
+        .map(node -> context.services().reports().of(node, context.group()).getStatus())
         .anyMatch(
             other ->
                 other.getState() != ReplicaStatus.State.DOWN

@@ -8,7 +8,7 @@ import org.chainmail.consensus.peer.Arrival;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.Voters;
 import org.chainmail.consensus.placement.Groups;
-import org.chainmail.consensus.placement.Reports;
+import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.storage.LogRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,17 +19,17 @@ final class LeaderDuties {
 
   private static final Logger log = LoggerFactory.getLogger(LeaderDuties.class);
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final RaftNode node;
-  private final Reports reports;
-  private @Nullable Succession succession;
+  private final NodeReports reports;
+  private @Nullable HandoverRule handover;
   private volatile boolean changingVoters;
   private volatile Arrival arrival = Arrival.getDefaultInstance();
 
-  LeaderDuties(Seat seat, RaftNode node) {
-    this.seat = seat;
+  LeaderDuties(ReplicaContext context, RaftNode node) {
+    this.context = context;
     this.node = node;
-    this.reports = seat.host().reports();
+    this.reports = context.services().reports();
   }
 
   boolean isChangingVoters() {
@@ -43,16 +43,16 @@ final class LeaderDuties {
   void tick(boolean leads, long nowNanos) {
     if (!leads) {
       arrival = Arrival.getDefaultInstance();
-      succession = null;
+      handover = null;
       return;
     }
-    Placement placement = seat.placement();
+    Placement placement = context.placement();
     Optional<String> successor =
-        succession(nowNanos)
+        handover(nowNanos)
             .review(
                 placement,
-                seat.store().last().getIndex(),
-                seat.load().recentBytesASecond(),
+                context.store().last().getIndex(),
+                context.load().recentBytesASecond(),
                 nowNanos);
     if (changingVoters) {
       return;
@@ -64,8 +64,8 @@ final class LeaderDuties {
 
   /** Starts a handover before this node stops, and says whether anybody could take over. */
   boolean handOver() {
-    return succession(System.nanoTime())
-        .heir(seat.placement())
+    return handover(System.nanoTime())
+        .heir(context.placement())
         .filter(this::handOverTo)
         .isPresent();
   }
@@ -74,16 +74,16 @@ final class LeaderDuties {
     return node.transferLeadershipTo(PeerIds.of(successor)).isOk();
   }
 
-  private Succession succession(long nowNanos) {
-    if (succession == null) {
-      succession = new Succession(seat.self(), seat.group(), reports, nowNanos);
+  private HandoverRule handover(long nowNanos) {
+    if (handover == null) {
+      handover = new HandoverRule(context.self(), context.group(), reports, nowNanos);
     }
-    return succession;
+    return handover;
   }
 
   private void moveTowards(Placement placement) {
-    List<LogRecord> configurations = seat.store().configurationsAfter(0);
-    if (configurations.isEmpty() || seat.store().last().getTerm() != seat.term()) {
+    List<LogRecord> configurations = context.store().configurationsAfter(0);
+    if (configurations.isEmpty() || context.store().last().getTerm() != context.term()) {
       return;
     }
     LogRecord latest = configurations.getLast();
@@ -103,12 +103,12 @@ final class LeaderDuties {
               .setIndex(latest.index())
               .build();
     } else if (Groups.isMoving(placement) && mayAdmit(wanted, voters)) {
-      log.info("{} is changing its voters from {} to {}", seat, voters.getNodesList(), wanted);
+      log.info("{} is changing its voters from {} to {}", context, voters.getNodesList(), wanted);
       changingVoters = true;
       node.changePeers(
           PeerIds.configuration(wanted),
           outcome -> {
-            log.info("{} ended its change of voters: {}", seat, outcome);
+            log.info("{} ended its change of voters: {}", context, outcome);
             changingVoters = false;
           });
     }
@@ -118,13 +118,14 @@ final class LeaderDuties {
    * Each newcomer must be ready for entries. A leader that is to go first hands over, if it can.
    */
   private boolean mayAdmit(List<String> wanted, Voters voters) {
-    return (wanted.contains(seat.self())
+    return (wanted.contains(context.self())
             || voters.getNodesList().stream().noneMatch(wanted::contains))
         && wanted.stream()
             .filter(other -> !voters.getNodesList().contains(other))
             .allMatch(
                 other ->
-                    reports.serves(other, seat.group())
-                        || reports.state(other, seat.group()) == ReplicaStatus.State.CATCHING_UP);
+                    reports.serves(other, context.group())
+                        || reports.state(other, context.group())
+                            == ReplicaStatus.State.CATCHING_UP);
   }
 }

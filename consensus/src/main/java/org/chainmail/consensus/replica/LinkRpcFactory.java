@@ -11,7 +11,7 @@ import com.alipay.sofa.jraft.util.SPI;
 public final class LinkRpcFactory implements RaftRpcFactory {
   @Override
   public RpcClient createRpcClient(ConfigHelper<RpcClient> unused) {
-    return new Outbound();
+    return new OutboundRaft();
   }
 
   @Override

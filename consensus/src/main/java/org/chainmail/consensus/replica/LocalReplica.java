@@ -23,7 +23,7 @@ import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaReport;
-import org.chainmail.consensus.replica.Standing.Legacy;
+import org.chainmail.consensus.replica.Readmission.Legacy;
 import org.chainmail.consensus.storage.DamageException;
 import org.chainmail.consensus.storage.Disk;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +39,10 @@ final class LocalReplica implements Replica {
   private static final Logger log = LoggerFactory.getLogger(LocalReplica.class);
 
   /** The parts that exist only once the replica is confirmed. */
-  private record Running(RaftNode node, Inbound inbound, LeaderDuties duties) {}
+  private record Running(RaftNode node, InboundRaft inbound, LeaderDuties duties) {}
 
-  private final Seat seat;
-  private final Standing standing;
+  private final ReplicaContext context;
+  private final Readmission readmission;
   private final LogAdapter logAdapter;
   private final SnapshotServer snapshotServer;
   private final ShardMachine machine;
@@ -53,32 +53,32 @@ final class LocalReplica implements Replica {
   private volatile @Nullable Running running;
   private volatile long appliedIndex;
 
-  LocalReplica(Seat seat, ShardMachine.Factory machines) throws IOException {
-    this.seat = seat;
-    this.standing = new Standing(seat, this::lastPosition);
-    this.logAdapter = new LogAdapter(seat);
-    this.snapshotServer = new SnapshotServer(seat);
-    this.compaction = new Compaction(seat);
-    this.scrubber = new Scrubber(seat);
+  LocalReplica(ReplicaContext context, ShardMachine.Factory machines) throws IOException {
+    this.context = context;
+    this.readmission = new Readmission(context, this::lastPosition);
+    this.logAdapter = new LogAdapter(context);
+    this.snapshotServer = new SnapshotServer(context);
+    this.compaction = new Compaction(context);
+    this.scrubber = new Scrubber(context);
     this.machine = openMachine(machines);
-    this.driver = new MachineDriver(seat, machine);
+    this.driver = new MachineDriver(context, machine);
   }
 
   /** The snapshot and log can rebuild a machine, so its damage need not cost the replica. */
   private ShardMachine openMachine(ShardMachine.Factory machines) throws IOException {
-    Path folder = seat.store().machineFolder();
+    Path folder = context.store().machineFolder();
     try {
-      return machines.open(seat.group(), folder, this);
+      return machines.open(context.group(), folder, this);
     } catch (IOException e) {
       Disk.checkWritable(Objects.requireNonNull(folder.getParent()));
-      log.warn("{} is rebuilding its state, which could not be opened: {}", seat, e.toString());
+      log.warn("{} is rebuilding its state, which could not be opened: {}", context, e.toString());
       Disk.delete(folder);
-      return machines.open(seat.group(), folder, this);
+      return machines.open(context.group(), folder, this);
     }
   }
 
-  Seat seat() {
-    return seat;
+  ReplicaContext context() {
+    return context;
   }
 
   ShardMachine machine() {
@@ -94,7 +94,7 @@ final class LocalReplica implements Replica {
 
   @Override
   public CompletableFuture<Void> readBarrier() {
-    long term = seat.term();
+    long term = context.term();
     // During a change of voters JRaft asks only the new ones, and the old could elect another.
     return readIndex()
         .thenCompose(
@@ -109,7 +109,7 @@ final class LocalReplica implements Replica {
     return parts != null
         && !parts.duties.isChangingVoters()
         && parts.node.isLeader(false)
-        && seat.term() == term;
+        && context.term() == term;
   }
 
   private CompletableFuture<Void> readIndex() {
@@ -119,7 +119,7 @@ final class LocalReplica implements Replica {
                 new byte[0],
                 new ReadIndexClosure(NO_TIMEOUT) {
                   @Override
-                  public void run(Status status, long index, byte[] context) {
+                  public void run(Status status, long index, byte[] unused) {
                     complete(done, status);
                   }
                 }));
@@ -127,14 +127,14 @@ final class LocalReplica implements Replica {
 
   private CompletableFuture<Void> asLeader(BiConsumer<RaftNode, CompletableFuture<Void>> action) {
     Running parts = running;
-    if (parts == null || !parts.node.isLeader(false) || seat.stopped()) {
-      return CompletableFuture.failedFuture(seat.refusal("does not lead"));
+    if (parts == null || !parts.node.isLeader(false) || context.stopped()) {
+      return CompletableFuture.failedFuture(context.refusal("does not lead"));
     }
     CompletableFuture<Void> done = new CompletableFuture<>();
     try {
       action.accept(parts.node, done);
     } catch (IllegalStateException _) {
-      done.completeExceptionally(seat.refusal("has stopped"));
+      done.completeExceptionally(context.refusal("has stopped"));
     }
     return done;
   }
@@ -143,29 +143,29 @@ final class LocalReplica implements Replica {
     if (status.isOk()) {
       done.complete(null);
     } else {
-      done.completeExceptionally(seat.refusal("refused: " + status.getErrorMsg()));
+      done.completeExceptionally(context.refusal("refused: " + status.getErrorMsg()));
     }
   }
 
   @Override
   public boolean mayHaveLostData() {
-    return seat.store().state().getMayHaveLostData();
+    return context.store().state().getMayHaveLostData();
   }
 
   @Override
   public void reportDamage(Throwable cause) {
-    seat.fail(new DamageException(cause));
+    context.fail(new DamageException(cause));
   }
 
   /** Network thread only. */
   CompletableFuture<PeerReply> onRequest(String node, PeerRequest request) {
-    if (seat.stopped()) {
-      throw seat.refusal("has stopped");
+    if (context.stopped()) {
+      throw context.refusal("has stopped");
     }
     Running parts = running;
     return switch (request.getRequestCase()) {
-      case PROBE -> CompletableFuture.supplyAsync(() -> answerProbe(node, request), seat.lane());
-      case PLEDGE -> CompletableFuture.supplyAsync(() -> holdPledge(node, request), seat.lane());
+      case PROBE -> CompletableFuture.supplyAsync(() -> answerProbe(node, request), context.lane());
+      case PLEDGE -> CompletableFuture.supplyAsync(() -> holdPledge(node, request), context.lane());
       case FETCH -> snapshotServer.fetch(request.getFetch());
       case VERIFY_SNAPSHOT -> {
         snapshotServer.verify(request.getVerifySnapshot());
@@ -173,16 +173,16 @@ final class LocalReplica implements Replica {
       }
       default ->
           parts == null
-              ? CompletableFuture.failedFuture(seat.refusal("is unconfirmed"))
+              ? CompletableFuture.failedFuture(context.refusal("is unconfirmed"))
               : onRaftRequest(node, request, parts.inbound);
     };
   }
 
   private PeerReply answerProbe(String node, PeerRequest request) {
     PeerReply.Builder reply = PeerReply.newBuilder();
-    if (seat.stopped()
-        || !seat.attempt(() -> reply.setProbe(standing.answer(node, request.getProbe())))) {
-      throw seat.refusal("has stopped");
+    if (context.stopped()
+        || !context.attempt(() -> reply.setProbe(readmission.answer(node, request.getProbe())))) {
+      throw context.refusal("has stopped");
     }
     // Checked last, so that the answer holds nothing of a placement that the prober has not seen.
     var _ = sharedPlacement(request);
@@ -191,24 +191,24 @@ final class LocalReplica implements Replica {
 
   private PeerReply holdPledge(String node, PeerRequest request) {
     Placement placement = sharedPlacement(request);
-    if (seat.stopped()
-        || !seat.attempt(() -> standing.hold(node, request.getPledge(), placement))) {
-      throw seat.refusal("has stopped");
+    if (context.stopped()
+        || !context.attempt(() -> readmission.hold(node, request.getPledge(), placement))) {
+      throw context.refusal("has stopped");
     }
     return PeerReply.getDefaultInstance();
   }
 
   private Placement sharedPlacement(PeerRequest request) {
-    Placement placement = seat.placement();
+    Placement placement = context.placement();
     if (request.getPlacementVersion() != placement.getVersion()) {
-      throw seat.refusal("has another version of the map");
+      throw context.refusal("has another version of the map");
     }
     return placement;
   }
 
   /** Checked on the way out too, since the sender may have been shunned while it waited. */
   private CompletableFuture<PeerReply> onRaftRequest(
-      String node, PeerRequest request, Inbound inbound) {
+      String node, PeerRequest request, InboundRaft inbound) {
     requireNotShunned(node);
     return inbound
         .onRequest(request)
@@ -220,16 +220,16 @@ final class LocalReplica implements Replica {
   }
 
   private void requireNotShunned(String node) {
-    if (seat.shuns(node)) {
-      throw seat.refusal("has pledged to shun " + node);
+    if (context.shuns(node)) {
+      throw context.refusal("has pledged to shun " + node);
     }
   }
 
   /** Carries on from a replica that failed in this process. Must come before the first tick. */
   void inherit(Legacy legacy) {
-    seat.inLane(
+    context.inLane(
         () -> {
-          standing.inherit(legacy);
+          readmission.inherit(legacy);
           startIfConfirmed();
         });
   }
@@ -241,34 +241,35 @@ final class LocalReplica implements Replica {
       return Optional.empty();
     }
     parts.node.onCommitShown(driver.lastOffered());
-    return standing.legacy(parts.node.promised());
+    return readmission.legacy(parts.node.promised());
   }
 
   /** Looks at the replica's surroundings. Called regularly, and whenever a link changes. */
   void tick() {
     if (tickQueued.compareAndSet(false, true)) {
-      seat.inLane(
+      context.inLane(
           () -> {
             tickQueued.set(false);
             long nowNanos = System.nanoTime();
             scrubber.tick(nowNanos);
-            standing.tick(nowNanos, this::startIfConfirmed);
+            readmission.tick(nowNanos, this::startIfConfirmed);
             Running parts = running;
             if (parts != null && parts.node.getNodeState().isActive()) {
               appliedIndex = parts.node.getLastAppliedLogIndex();
               parts.node.paceElections(nowNanos);
               parts.duties.tick(leads(), nowNanos);
               compaction.tick(parts.node, leads(), nowNanos);
-              seat.load().tick(leads(), logAdapter.appendedBytes(), nowNanos);
+              context.load().tick(leads(), logAdapter.appendedBytes(), nowNanos);
             }
           });
     }
   }
 
   private void startIfConfirmed() throws IOException {
-    if (running == null && standing.confirmed()) {
-      RaftNode node = new RaftNode(seat, standing, logAdapter);
-      Running parts = new Running(node, new Inbound(node, seat), new LeaderDuties(seat, node));
+    if (running == null && readmission.confirmed()) {
+      RaftNode node = new RaftNode(context, readmission, logAdapter);
+      Running parts =
+          new Running(node, new InboundRaft(node, context), new LeaderDuties(context, node));
       try {
         node.start(driver);
       } finally {
@@ -280,11 +281,11 @@ final class LocalReplica implements Replica {
 
   private Position lastPosition() {
     Running parts = running;
-    return parts == null ? seat.store().last() : parts.node.lastPosition();
+    return parts == null ? context.store().last() : parts.node.lastPosition();
   }
 
   boolean leads() {
-    return driver.leaderTerm() != 0 && !seat.stopped();
+    return driver.leaderTerm() != 0 && !context.stopped();
   }
 
   /** Never blocks. */
@@ -292,27 +293,27 @@ final class LocalReplica implements Replica {
     Running parts = running;
     long leaderTerm = driver.leaderTerm();
     ReplicaStatus.State state =
-        seat.stopped()
+        context.stopped()
             ? ReplicaStatus.State.DOWN
             : leaderTerm != 0
                 ? ReplicaStatus.State.LEADER
-                : standing.serving()
+                : readmission.serving()
                     ? ReplicaStatus.State.FOLLOWER
-                    : standing.confirmed()
+                    : readmission.confirmed()
                         ? ReplicaStatus.State.CATCHING_UP
                         : ReplicaStatus.State.UNCONFIRMED;
     ReplicaReport.Builder report = ReplicaReport.newBuilder();
-    seat.load().bytesASecond().ifPresent(report::setBytesASecond);
+    context.load().bytesASecond().ifPresent(report::setBytesASecond);
     return report
         .setStatus(
             ReplicaStatus.newBuilder()
-                .setNode(seat.self())
+                .setNode(context.self())
                 .setState(state)
-                .setTerm(leaderTerm != 0 ? leaderTerm : seat.term())
-                .setLastPosition(seat.store().last().getIndex())
+                .setTerm(leaderTerm != 0 ? leaderTerm : context.term())
+                .setLastPosition(context.store().last().getIndex())
                 .setAppliedPosition(appliedIndex))
         .setMayHaveLostData(mayHaveLostData())
-        .addAllShunned(seat.shunned())
+        .addAllShunned(context.shunned())
         .setSyncMicros(
             Math.clamp(
                 TimeUnit.NANOSECONDS.toMicros(logAdapter.syncNanos(System.nanoTime())),
@@ -329,13 +330,13 @@ final class LocalReplica implements Replica {
           Running parts = running;
           return parts != null && leads() && parts.duties.handOver();
         },
-        seat.lane());
+        context.lane());
   }
 
   /** Blocks until nothing more touches the folder. */
   void close() throws IOException {
-    seat.markClosed();
-    CompletableFuture.runAsync(() -> {}, seat.lane()).join(); // JRaft may be starting there.
+    context.markClosed();
+    CompletableFuture.runAsync(() -> {}, context.lane()).join(); // JRaft may be starting there.
     Running parts = running;
     if (parts != null) {
       Thread stopper =
@@ -343,11 +344,11 @@ final class LocalReplica implements Replica {
       Uninterruptibles.joinUninterruptibly(stopper, STOP_TIMEOUT);
       parts.inbound.refuseUnanswered();
       if (stopper.isAlive()) {
-        throw new IOException(seat + " did not stop within " + STOP_TIMEOUT.toSeconds() + " s");
+        throw new IOException(context + " did not stop within " + STOP_TIMEOUT.toSeconds() + " s");
       }
     }
     machine.close();
-    seat.store().close();
+    context.store().close();
   }
 
   private static void stop(RaftNode node) {

@@ -21,7 +21,7 @@ final class LogAdapter implements LogStorage {
   /** Without fresh evidence a disk is presumed well, so that an idle replica is not shunned. */
   private static final long FORGET_AFTER_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final SegmentLog log;
   private final Timer syncs;
   private volatile boolean syncing;
@@ -29,13 +29,13 @@ final class LogAdapter implements LogStorage {
   private volatile long meanSyncNanos;
   private final AtomicLong appendedBytes = new AtomicLong();
 
-  LogAdapter(Seat seat) {
-    this.seat = seat;
-    this.log = seat.store().log();
+  LogAdapter(ReplicaContext context) {
+    this.context = context;
+    this.log = context.store().log();
     this.syncs =
         Timer.builder("chainmail.log.sync")
             .description("Writing and syncing a batch of log entries")
-            .register(seat.host().meters());
+            .register(context.services().meters());
   }
 
   /** The recent mean, or the time that the sync in progress has taken if that is longer. */
@@ -52,7 +52,7 @@ final class LogAdapter implements LogStorage {
 
   @Override
   public boolean init(LogStorageOptions options) {
-    for (LogRecord record : log.configurationsAfter(seat.store().snapshotIndex())) {
+    for (LogRecord record : log.configurationsAfter(context.store().snapshotIndex())) {
       Voters voters = record.voters();
       options
           .getConfigurationManager()
@@ -81,7 +81,7 @@ final class LogAdapter implements LogStorage {
       LogRecord record = log.read(index);
       return record == null ? null : toEntry(record);
     } catch (IOException e) {
-      seat.fail(e);
+      context.fail(e);
       return null;
     }
   }
@@ -104,7 +104,7 @@ final class LogAdapter implements LogStorage {
     syncStartNanos = startNanos;
     syncing = true;
     boolean synced =
-        seat.attempt(() -> log.append(entries.stream().map(LogAdapter::toRecord).toList()));
+        context.attempt(() -> log.append(entries.stream().map(LogAdapter::toRecord).toList()));
     long tookNanos = System.nanoTime() - startNanos;
     meanSyncNanos = (7 * meanSyncNanos + tookNanos) / 8;
     syncing = false;
@@ -115,17 +115,17 @@ final class LogAdapter implements LogStorage {
 
   @Override
   public boolean truncatePrefix(long firstIndexKept) {
-    return seat.attempt(() -> log.dropBefore(firstIndexKept));
+    return context.attempt(() -> log.dropBefore(firstIndexKept));
   }
 
   @Override
   public boolean truncateSuffix(long lastIndexKept) {
-    return seat.attempt(() -> log.dropAfter(lastIndexKept));
+    return context.attempt(() -> log.dropAfter(lastIndexKept));
   }
 
   @Override
   public boolean reset(long nextLogIndex) {
-    return seat.attempt(() -> log.restartAt(nextLogIndex));
+    return context.attempt(() -> log.restartAt(nextLogIndex));
   }
 
   @Override

@@ -27,7 +27,7 @@ final class MachineDriver extends StateMachineAdapter {
       new Status(RaftError.ESTATEMACHINE, "the replica has stopped");
   private static final Logger log = LoggerFactory.getLogger(MachineDriver.class);
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final ShardMachine machine;
 
   /** The machine may be ahead of the log, after a restart or a snapshot taken while it ran. */
@@ -38,8 +38,8 @@ final class MachineDriver extends StateMachineAdapter {
   private volatile long lastOffered;
   private volatile long leaderTerm;
 
-  MachineDriver(Seat seat, ShardMachine machine) {
-    this.seat = seat;
+  MachineDriver(ReplicaContext context, ShardMachine machine) {
+    this.context = context;
     this.machine = machine;
     this.skipThrough = machine.appliedPosition();
   }
@@ -64,7 +64,7 @@ final class MachineDriver extends StateMachineAdapter {
     for (; entries.hasNext(); entries.next()) {
       long position = entries.getIndex();
       lastOffered = position;
-      if (seat.stopped() || !seat.attempt(() -> apply(position, entries.getData().slice()))) {
+      if (context.stopped() || !context.attempt(() -> apply(position, entries.getData().slice()))) {
         entries.setErrorAndRollback(1, STOPPED);
         return;
       }
@@ -89,21 +89,25 @@ final class MachineDriver extends StateMachineAdapter {
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
     Manifest manifest =
         ((SnapshotAdapter.Writer) writer).manifest().setLastCommand(lastCommand).build();
-    seat.host()
+    context
+        .services()
         .workers()
         .execute(
             () -> {
-              boolean saved = !seat.stopped() && seat.attempt(() -> save(manifest));
+              boolean saved = !context.stopped() && context.attempt(() -> save(manifest));
               done.run(saved ? Status.OK() : STOPPED.copy());
             });
   }
 
   private void save(Manifest manifest) throws IOException {
     Stopwatch took = Stopwatch.createStarted();
-    SnapshotStore snapshots = seat.store().snapshots();
+    SnapshotStore snapshots = context.store().snapshots();
     snapshots.save(manifest, machine::saveSnapshot);
     log.info(
-        "{} saved a snapshot of {} files in {}", seat, snapshots.manifest().getFilesCount(), took);
+        "{} saved a snapshot of {} files in {}",
+        context,
+        snapshots.manifest().getFilesCount(),
+        took);
   }
 
   @Override
@@ -111,7 +115,7 @@ final class MachineDriver extends StateMachineAdapter {
     try (var held = (SnapshotAdapter.Reader) reader) {
       Snapshot snapshot = held.snapshot();
       lastCommand = snapshot.manifest().getLastCommand();
-      return machine.appliedPosition() >= lastCommand || seat.attempt(() -> load(snapshot));
+      return machine.appliedPosition() >= lastCommand || context.attempt(() -> load(snapshot));
     }
   }
 
@@ -124,27 +128,27 @@ final class MachineDriver extends StateMachineAdapter {
   @Override
   public void onLeaderStart(long term) {
     started.join(); // A lone voter is elected before JRaft has finished starting.
-    if (!seat.stopped() && seat.attempt(() -> machine.onLeaderStart(term))) {
-      log.info("{} leads in term {}", seat, term);
-      seat.host().meters().counter("chainmail.elections.won").increment();
+    if (!context.stopped() && context.attempt(() -> machine.onLeaderStart(term))) {
+      log.info("{} leads in term {}", context, term);
+      context.services().meters().counter("chainmail.elections.won").increment();
       leaderTerm = term;
-      seat.host().onRoleChange().run();
+      context.services().onRoleChange().run();
     }
   }
 
   @Override
   public void onLeaderStop(Status reason) {
     if (leaderTerm != 0) {
-      log.info("{} no longer leads: {}", seat, reason.getErrorMsg());
+      log.info("{} no longer leads: {}", context, reason.getErrorMsg());
       leaderTerm = 0;
-      seat.attempt(machine::onLeaderStop);
-      seat.host().onRoleChange().run();
+      context.attempt(machine::onLeaderStop);
+      context.services().onRoleChange().run();
     }
   }
 
   @Override
   public void onError(RaftException error) {
-    seat.fail(error);
+    context.fail(error);
   }
 
   @Override

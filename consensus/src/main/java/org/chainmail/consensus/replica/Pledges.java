@@ -39,7 +39,7 @@ final class Pledges {
 
   private static final Logger log = LoggerFactory.getLogger(Pledges.class);
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
 
   /** Names no voter that is not shunned. One that it leaves out is being taken back. */
@@ -48,9 +48,9 @@ final class Pledges {
   private boolean telling;
   private long nextTellNanos = System.nanoTime();
 
-  Pledges(Seat seat) {
-    this.seat = seat;
-    this.pledge = Pledge.newBuilder().addAllShunned(seat.shunned()).build();
+  Pledges(ReplicaContext context) {
+    this.context = context;
+    this.pledge = Pledge.newBuilder().addAllShunned(context.shunned()).build();
   }
 
   ProbeReply.Builder describeTo(String prober) {
@@ -60,14 +60,14 @@ final class Pledges {
   }
 
   void hold(String maker, Pledge offered, Placement placement) throws IOException {
-    Set<String> held = SAFE.hold(heldFor(maker), offered, seat.term(), seat.store().last());
+    Set<String> held = SAFE.hold(heldFor(maker), offered, context.term(), context.store().last());
     store(maker, held, placement.getVotersIndex());
   }
 
   /** Puts right whatever an old disk says, from the replies that confirmed this replica. */
   void onConfirmed(Map<String, ProbeReply> replies, Collection<String> inherited)
       throws IOException {
-    for (var held : seat.store().state().getPledgesMap().entrySet()) {
+    for (var held : context.store().state().getPledgesMap().entrySet()) {
       ProbeReply maker = replies.getOrDefault(held.getKey(), ProbeReply.getDefaultInstance());
       store(
           held.getKey(),
@@ -84,14 +84,14 @@ final class Pledges {
 
   /** Once confirmed. The supplier gives how far anybody may rely on this replica's log. */
   void tick(long nowNanos, Supplier<Position> promised) throws IOException {
-    Placement placement = seat.placement();
+    Placement placement = context.placement();
     Set<String> wanted = wanted(placement.getVotersList(), nowNanos);
     if (telling || (wanted.isEmpty() && shunned().isEmpty())) {
       return;
     }
     if (!pledge.getShunnedList().containsAll(wanted)) {
       shun(Sets.union(shunned(), wanted)); // First, so that what is read next covers all it said.
-      pledge = Pledge.newBuilder().setPosition(promised.get()).setTerm(seat.term()).build();
+      pledge = Pledge.newBuilder().setPosition(promised.get()).setTerm(context.term()).build();
     }
     boolean changed = !wanted.equals(Set.copyOf(pledge.getShunnedList()));
     if (changed || nowNanos - nextTellNanos >= 0) {
@@ -105,8 +105,8 @@ final class Pledges {
   private Set<String> wanted(List<String> voters, long nowNanos) {
     Set<String> silent =
         voters.stream()
-            .filter(voter -> voters.contains(seat.self()) && !voter.equals(seat.self()))
-            .filter(voter -> !takesPart(seat.host().reports().state(voter, seat.group())))
+            .filter(voter -> voters.contains(context.self()) && !voter.equals(context.self()))
+            .filter(voter -> !takesPart(context.services().reports().state(voter, context.group())))
             .collect(toUnmodifiableSet());
     silentSinceNanos.keySet().retainAll(silent);
     silent.forEach(voter -> silentSinceNanos.putIfAbsent(voter, nowNanos));
@@ -114,7 +114,7 @@ final class Pledges {
     return silent.stream()
         .filter(
             voter ->
-                seat.shuns(voter)
+                context.shuns(voter)
                     || (mayAdd
                         && nowNanos - silentSinceNanos.getOrDefault(voter, nowNanos)
                             >= SHUN_AFTER_NANOS))
@@ -127,22 +127,23 @@ final class Pledges {
 
   private void tell(Placement placement) {
     PeerRequest request =
-        seat.newRequest().setPlacementVersion(placement.getVersion()).setPledge(pledge).build();
+        context.newRequest().setPlacementVersion(placement.getVersion()).setPledge(pledge).build();
     List<String> voters = placement.getVotersList();
     telling = true;
     var _ =
-        seat.host()
+        context
+            .services()
             .links()
             .callAll(voters, request)
-            .thenAccept(replies -> seat.inLane(() -> takeBack(voters, replies.keySet())));
+            .thenAccept(replies -> context.inLane(() -> takeBack(voters, replies.keySet())));
   }
 
   private void takeBack(List<String> voters, Set<String> told) throws IOException {
     telling = false;
     Set<String> untold =
         voters.stream()
-            .filter(voter -> !voter.equals(seat.self()) && !told.contains(voter))
-            .filter(voter -> !seat.host().reports().isAbandoned(voter))
+            .filter(voter -> !voter.equals(context.self()) && !told.contains(voter))
+            .filter(voter -> !context.services().reports().isAbandoned(voter))
             .collect(toUnmodifiableSet());
     shun(
         Sets.filter(
@@ -153,22 +154,22 @@ final class Pledges {
   }
 
   private Set<String> shunned() {
-    return Set.copyOf(seat.shunned());
+    return Set.copyOf(context.shunned());
   }
 
   private void shun(Set<String> voters) throws IOException {
     Set<String> sorted = ImmutableSortedSet.copyOf(voters);
     if (!sorted.equals(shunned())) {
-      log.info("{} now shuns {}, in place of {}", seat, sorted, seat.shunned());
-      seat.store().update(state -> state.clearShunned().addAllShunned(sorted));
-      seat.host().onRoleChange().run();
+      log.info("{} now shuns {}, in place of {}", context, sorted, context.shunned());
+      context.store().update(state -> state.clearShunned().addAllShunned(sorted));
+      context.services().onRoleChange().run();
     }
   }
 
   private List<String> heldFor(String maker) {
     HeldPledge held =
-        seat.store().state().getPledgesOrDefault(maker, HeldPledge.getDefaultInstance());
-    return held.getVotersIndex() == seat.placement().getVotersIndex()
+        context.store().state().getPledgesOrDefault(maker, HeldPledge.getDefaultInstance());
+    return held.getVotersIndex() == context.placement().getVotersIndex()
         ? held.getShunnedList()
         : List.of();
   }
@@ -179,7 +180,8 @@ final class Pledges {
             .setVotersIndex(votersIndex)
             .addAllShunned(ImmutableSortedSet.copyOf(shunned))
             .build();
-    seat.store()
+    context
+        .store()
         .update(
             state ->
                 shunned.isEmpty() ? state.removePledges(maker) : state.putPledges(maker, held));

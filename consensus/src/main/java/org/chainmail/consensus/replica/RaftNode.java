@@ -64,8 +64,8 @@ final class RaftNode extends NodeImpl {
   /** JRaft's registry of groups spans the process, which may hold several clusters. */
   private static final AtomicLong instances = new AtomicLong();
 
-  private final Seat seat;
-  private final Standing standing;
+  private final ReplicaContext context;
+  private final Readmission readmission;
   private final LogAdapter log;
   private final AtomicReference<Position> lastSent = new AtomicReference<>(Positions.START);
   private final AtomicLong commitShown = new AtomicLong();
@@ -74,30 +74,32 @@ final class RaftNode extends NodeImpl {
   private long awaitWinnerUntilNanos = System.nanoTime();
   private String lastLeader = "";
 
-  RaftNode(Seat seat, Standing standing, LogAdapter log) {
-    super(Groups.name(seat.group()) + "-" + instances.incrementAndGet(), PeerIds.of(seat.self()));
-    this.seat = seat;
-    this.standing = standing;
+  RaftNode(ReplicaContext context, Readmission readmission, LogAdapter log) {
+    super(
+        Groups.name(context.group()) + "-" + instances.incrementAndGet(),
+        PeerIds.of(context.self()));
+    this.context = context;
+    this.readmission = readmission;
     this.log = log;
   }
 
   void start(MachineDriver driver) throws IOException {
     NodeManager.getInstance().addAddress(getServerId().getEndpoint());
-    ThreadPoolsFactory.registerThreadPool(getGroupId(), new HandOffs(seat.host()));
+    ThreadPoolsFactory.registerThreadPool(getGroupId(), new RaftTaskRouter(context.services()));
     if (!init(options(driver))) {
-      throw new IOException(seat + " could not start");
+      throw new IOException(context + " could not start");
     }
     // Set only now, because JRaft also polls its pending reads at the interval that it starts with.
     getRaftOptions().setMaxElectionDelayMs(JITTER_MILLIS);
     paceElections(System.nanoTime());
   }
 
-  Seat seat() {
-    return seat;
+  ReplicaContext context() {
+    return context;
   }
 
-  Standing standing() {
-    return standing;
+  Readmission readmission() {
+    return readmission;
   }
 
   Lock lock() {
@@ -120,11 +122,11 @@ final class RaftNode extends NodeImpl {
    */
   Position promised() {
     Position sent = Objects.requireNonNull(lastSent.get());
-    List<LogRecord> configurations = seat.store().configurationsAfter(0);
-    if (sent.getTerm() != seat.term()
+    List<LogRecord> configurations = context.store().configurationsAfter(0);
+    if (sent.getTerm() != context.term()
         || configurations.isEmpty()
         || configurations.getLast().term() != sent.getTerm()) {
-      return Positions.max(seat.store().last(), sent);
+      return Positions.max(context.store().last(), sent);
     }
     return Positions.of(
         sent.getTerm(), Math.max(commitShown.get(), configurations.getLast().index()));
@@ -136,7 +138,7 @@ final class RaftNode extends NodeImpl {
     try {
       Position sent = Objects.requireNonNull(lastSent.get());
       boolean stillHeld = !getNodeState().isActive() || getLastLogIndex() >= sent.getIndex();
-      return Positions.max(seat.store().last(), stillHeld ? sent : Positions.START);
+      return Positions.max(context.store().last(), stillHeld ? sent : Positions.START);
     } finally {
       readLock.unlock();
     }
@@ -198,7 +200,7 @@ final class RaftNode extends NodeImpl {
       if (timeoutMillis == PATIENT_MILLIS) {
         return false;
       }
-      boolean canWin = Positions.reaches(rival, seat.store().last());
+      boolean canWin = Positions.reaches(rival, context.store().last());
       if (!canWin) {
         setTimeout(HURRIED_MILLIS);
       }
@@ -210,24 +212,24 @@ final class RaftNode extends NodeImpl {
 
   /** A leader that has restarted, failed or been deposed is as gone as one with no link. */
   private boolean isInPlace(String leader) {
-    ReplicaStatus status = seat.host().reports().of(leader, seat.group()).getStatus();
+    ReplicaStatus status = context.services().reports().of(leader, context.group()).getStatus();
     return status.getState() != ReplicaStatus.State.DOWN
         && status.getState() != ReplicaStatus.State.UNCONFIRMED
-        && status.getTerm() <= seat.term()
-        && !seat.host().links().isSuspected(leader);
+        && status.getTerm() <= context.term()
+        && !context.services().links().isSuspected(leader);
   }
 
   private int turn() {
-    Placement placement = seat.placement();
+    Placement placement = context.placement();
     List<String> rivals =
         Groups.hosts(placement).stream()
-            .filter(node -> !node.equals(lastLeader) || node.equals(seat.self()))
+            .filter(node -> !node.equals(lastLeader) || node.equals(context.self()))
             .toList();
-    List<String> order = Succession.inTurn(rivals, seat.group(), placement.getLeader());
+    List<String> order = HandoverRule.inTurn(rivals, context.group(), placement.getLeader());
     boolean farBehind =
         getNodeState().isActive()
-            && seat.store().last().getIndex() - getLastAppliedLogIndex() > FAR_BEHIND_ENTRIES;
-    return farBehind ? order.size() : Math.max(0, order.indexOf(seat.self()));
+            && context.store().last().getIndex() - getLastAppliedLogIndex() > FAR_BEHIND_ENTRIES;
+    return farBehind ? order.size() : Math.max(0, order.indexOf(context.self()));
   }
 
   private void setTimeout(int millis) {
@@ -243,7 +245,7 @@ final class RaftNode extends NodeImpl {
     options.setServiceFactory(new Storage());
     options.setSnapshotUri("unused, but JRaft takes no snapshots without one");
     options.setSnapshotIntervalSecs(0);
-    options.setInitialConf(PeerIds.configuration(seat.placement().getVotersList()));
+    options.setInitialConf(PeerIds.configuration(context.placement().getVotersList()));
     options.setElectionTimeoutMs(VOTE_TIMEOUT_MILLIS);
     options.setSharedTimerPool(true);
     options.setSharedElectionTimer(true);
@@ -261,7 +263,7 @@ final class RaftNode extends NodeImpl {
     return options;
   }
 
-  /** Leads {@link Outbound}, which JRaft creates, back to its node. */
+  /** Leads {@link OutboundRaft}, which JRaft creates, back to its node. */
   final class Options extends NodeOptions {
     RaftNode node() {
       return RaftNode.this;
@@ -276,12 +278,12 @@ final class RaftNode extends NodeImpl {
 
     @Override
     public SnapshotStorage createSnapshotStorage(NodeOptions options) {
-      return new SnapshotAdapter(seat);
+      return new SnapshotAdapter(context);
     }
 
     @Override
     public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
-      return new VoteAdapter(seat);
+      return new VoteAdapter(context);
     }
 
     @Override

@@ -24,8 +24,8 @@ import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.placement.Groups;
-import org.chainmail.consensus.placement.Reports;
-import org.chainmail.consensus.replica.Standing.Legacy;
+import org.chainmail.consensus.placement.NodeReports;
+import org.chainmail.consensus.replica.Readmission.Legacy;
 import org.chainmail.consensus.storage.DamageException;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.ReplicaStore;
@@ -46,16 +46,19 @@ public final class Replicas {
     JRaftSettings.apply();
   }
 
-  private final Host host;
+  private final NodeServices services;
   private final Path data;
   private final ShardMachine.Factory machines;
   private final Consumer<Throwable> onFatal;
-  private final Map<Integer, Slot> slots = new ConcurrentHashMap<>();
+  private final Map<Integer, GroupFolder> folders = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   public Replicas(
-      Host host, Path data, ShardMachine.Factory machines, Consumer<Throwable> onFatal) {
-    this.host = host;
+      NodeServices services,
+      Path data,
+      ShardMachine.Factory machines,
+      Consumer<Throwable> onFatal) {
+    this.services = services;
     this.data = data;
     this.machines = machines;
     this.onFatal = onFatal;
@@ -63,9 +66,9 @@ public final class Replicas {
 
   /** Opens and removes replicas in the background. */
   public void followMap() {
-    for (int group : host.map().get().getGroupsMap().keySet()) {
-      Slot slot = slots.computeIfAbsent(group, Slot::new);
-      slot.later(slot::followMap);
+    for (int group : services.map().get().getGroupsMap().keySet()) {
+      GroupFolder folder = folders.computeIfAbsent(group, GroupFolder::new);
+      folder.later(folder::followMap);
     }
   }
 
@@ -74,11 +77,11 @@ public final class Replicas {
   }
 
   public CompletableFuture<PeerReply> onRequest(String node, PeerRequest request) {
-    Slot slot = slots.get(request.getGroup());
-    LocalReplica replica = slot == null ? null : slot.replica;
+    GroupFolder folder = folders.get(request.getGroup());
+    LocalReplica replica = folder == null ? null : folder.replica;
     if (replica == null) {
       throw new RefusedException(
-          Groups.name(request.getGroup()) + " is not open on " + host.self());
+          Groups.name(request.getGroup()) + " is not open on " + services.self());
     }
     return replica.onRequest(node, request);
   }
@@ -94,7 +97,7 @@ public final class Replicas {
   /** Blocks while it copies each replica that serves. */
   public void backUp(Path destination) throws IOException {
     for (LocalReplica replica : open().values()) {
-      replica.seat().store().backUp(destination.resolve(Groups.name(replica.seat().group())));
+      replica.context().store().backUp(destination.resolve(Groups.name(replica.context().group())));
     }
   }
 
@@ -114,28 +117,29 @@ public final class Replicas {
 
   /** Also true if the others have stopped too, and nobody is left to take over. */
   private boolean isHandedOver(int group) {
-    Reports reports = host.reports();
-    return reports.leaderName(group).filter(leader -> !leader.equals(host.self())).isPresent()
-        || Groups.hosts(Groups.placement(host.map().get(), group)).stream()
-            .noneMatch(node -> !node.equals(host.self()) && reports.isUp(node));
+    NodeReports reports = services.reports();
+    return reports.leaderName(group).filter(leader -> !leader.equals(services.self())).isPresent()
+        || Groups.hosts(Groups.placement(services.map().get(), group)).stream()
+            .noneMatch(node -> !node.equals(services.self()) && reports.isUp(node));
   }
 
   /** Blocks until every replica has closed. */
   public void close() {
     closed = true;
-    slots.values().stream()
+    folders.values().stream()
         .map(
-            slot ->
-                CompletableFuture.runAsync(() -> slot.attempt(slot::closeReplica), slot.lifecycle))
+            folder ->
+                CompletableFuture.runAsync(
+                    () -> folder.attempt(folder::closeReplica), folder.lifecycle))
         .toList()
         .forEach(CompletableFuture::join);
   }
 
   private Map<Integer, LocalReplica> open() {
     Map<Integer, LocalReplica> open = new HashMap<>();
-    slots.forEach(
-        (group, slot) -> {
-          LocalReplica replica = slot.replica;
+    folders.forEach(
+        (group, folder) -> {
+          LocalReplica replica = folder.replica;
           if (replica != null) {
             open.put(group, replica);
           }
@@ -144,24 +148,24 @@ public final class Replicas {
   }
 
   /** One group's folder on this node, and the replica that has it open. */
-  private final class Slot {
+  private final class GroupFolder {
     private final int group;
-    private final Path folder;
+    private final Path path;
 
     /** A damaged replica's files are kept, since they may be the only copy of something. */
     private final Path quarantine;
 
-    private final Executor lifecycle = MoreExecutors.newSequentialExecutor(host.workers());
+    private final Executor lifecycle = MoreExecutors.newSequentialExecutor(services.workers());
     private volatile @Nullable LocalReplica replica;
     private Optional<Legacy> legacy = Optional.empty();
 
-    Slot(int group) {
+    GroupFolder(int group) {
       this.group = group;
-      this.folder = data.resolve(Groups.name(group));
+      this.path = data.resolve(Groups.name(group));
       this.quarantine = data.resolve(Groups.name(group) + ".damaged");
     }
 
-    void later(Seat.Task task) {
+    void later(ReplicaContext.Task task) {
       lifecycle.execute(
           () -> {
             if (!closed) {
@@ -170,7 +174,7 @@ public final class Replicas {
           });
     }
 
-    void attempt(Seat.Task task) {
+    void attempt(ReplicaContext.Task task) {
       try {
         task.run();
       } catch (IOException | RuntimeException | Error e) {
@@ -179,10 +183,10 @@ public final class Replicas {
     }
 
     void followMap() throws IOException {
-      ClusterMap map = host.map().get();
+      ClusterMap map = services.map().get();
       Placement placement = Groups.placement(map, group);
       try {
-        if (!Groups.hosts(placement).contains(host.self())) {
+        if (!Groups.hosts(placement).contains(services.self())) {
           legacy = Optional.empty();
           remove(placement);
         } else if (replica == null) {
@@ -202,24 +206,24 @@ public final class Replicas {
               .setRefilling(existed)
               .setPlacementVersion(placement.getVersion())
               .build();
-      Seat seat =
-          new Seat(
-              host,
+      ReplicaContext context =
+          new ReplicaContext(
+              services,
               group,
-              new ReplicaStore(folder, ifNew, segmentBytes(placement), host.workers()));
+              new ReplicaStore(path, ifNew, segmentBytes(placement), services.workers()));
       LocalReplica opened;
       try {
-        opened = new LocalReplica(seat, machines);
+        opened = new LocalReplica(context, machines);
       } catch (IOException e) {
-        seat.store().close();
+        context.store().close();
         throw e;
       }
       legacy.ifPresent(opened::inherit);
       legacy = Optional.empty();
       replica = opened;
-      var _ = seat.failure().thenAccept(cause -> onFailure(opened, cause));
+      var _ = context.failure().thenAccept(cause -> onFailure(opened, cause));
       opened.tick();
-      host.onRoleChange().run();
+      services.onRoleChange().run();
     }
 
     /**
@@ -227,12 +231,13 @@ public final class Replicas {
      * grow theirs at different entries, and the others can commit meanwhile.
      */
     private int segmentBytes(Placement placement) {
-      int most = Math.clamp(host.snapshotEveryBytes().getAsLong() / 4, 1, SegmentLog.SEGMENT_BYTES);
-      return most - most / 37 * Math.max(0, placement.getVotersList().indexOf(host.self()));
+      int most =
+          Math.clamp(services.snapshotEveryBytes().getAsLong() / 4, 1, SegmentLog.SEGMENT_BYTES);
+      return most - most / 37 * Math.max(0, placement.getVotersList().indexOf(services.self()));
     }
 
     private void onFailure(LocalReplica failed, Throwable cause) {
-      host.onRoleChange().run();
+      services.onRoleChange().run();
       if (!(cause instanceof DamageException || cause instanceof RaftException)) {
         onFatal.accept(cause);
         return;
@@ -245,7 +250,7 @@ public final class Replicas {
               if (cause instanceof DamageException damage) {
                 setAside(damage);
               } else {
-                log.warn("{} is restarting: {}", failed.seat(), cause.toString());
+                log.warn("{} is restarting: {}", failed.context(), cause.toString());
                 Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
               }
               later(this::followMap);
@@ -260,17 +265,17 @@ public final class Replicas {
           Groups.name(group),
           quarantine,
           damage.getMessage());
-      host.meters().counter("chainmail.replicas.damaged").increment();
+      services.meters().counter("chainmail.replicas.damaged").increment();
       Disk.delete(quarantine);
-      Disk.rename(folder, quarantine);
+      Disk.rename(path, quarantine);
     }
 
     private void remove(Placement placement) throws IOException {
       // A node that lost its map may first be given an old one, from before this replica came.
-      if (Files.exists(folder)
-          && placement.getVersion() > ReplicaStore.readState(folder).getPlacementVersion()) {
+      if (Files.exists(path)
+          && placement.getVersion() > ReplicaStore.readState(path).getPlacementVersion()) {
         closeReplica();
-        Disk.delete(folder);
+        Disk.delete(path);
         log.info("{} has moved to other nodes", Groups.name(group));
       }
     }
@@ -279,7 +284,7 @@ public final class Replicas {
       LocalReplica closing = replica;
       replica = null;
       if (closing != null) {
-        host.onRoleChange().run();
+        services.onRoleChange().run();
         closing.close();
       }
     }

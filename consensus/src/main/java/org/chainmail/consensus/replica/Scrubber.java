@@ -13,34 +13,34 @@ final class Scrubber {
   private static final long INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final long BYTES_A_SECOND = 8 << 20;
 
-  private final Seat seat;
-  private final Pacer pacer = new Pacer(() -> BYTES_A_SECOND);
+  private final ReplicaContext context;
+  private final TransferPacer pacer = new TransferPacer(() -> BYTES_A_SECOND);
   private final AtomicBoolean underWay = new AtomicBoolean();
   private long nextNanos = System.nanoTime();
 
-  Scrubber(Seat seat) {
-    this.seat = seat;
+  Scrubber(ReplicaContext context) {
+    this.context = context;
   }
 
   void tick(long nowNanos) {
     if (nowNanos - nextNanos >= 0 && underWay.compareAndSet(false, true)) {
       nextNanos = nowNanos + INTERVAL_NANOS;
-      checkNext(seat.store().snapshots().manifest().getFilesList().iterator());
+      checkNext(context.store().snapshots().manifest().getFilesList().iterator());
     }
   }
 
   private void checkNext(Iterator<SnapshotFile> files) {
-    if (!files.hasNext() || seat.stopped()) {
+    if (!files.hasNext() || context.stopped()) {
       underWay.set(false);
       return;
     }
     SnapshotFile file = files.next();
     pacer
-        .turnFor(file.getSize(), seat.host().workers())
+        .turnFor(file.getSize(), context.services().workers())
         .execute(
             () -> {
-              if (!seat.stopped()) {
-                seat.attempt(() -> seat.store().snapshots().verifyIfCurrent(file));
+              if (!context.stopped()) {
+                context.attempt(() -> context.store().snapshots().verifyIfCurrent(file));
               }
               checkNext(files);
             });

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Lets JRaft use a {@link SnapshotStore}. JRaft's own store checks nothing that it copies. Here it
  * only decides when to save and send, so its calls about single files are never made.
  */
-record SnapshotAdapter(Seat seat) implements SnapshotStorage {
+record SnapshotAdapter(ReplicaContext context) implements SnapshotStorage {
   @Override
   public SnapshotWriter create() {
     return new Writer();
@@ -28,8 +28,8 @@ record SnapshotAdapter(Seat seat) implements SnapshotStorage {
 
   @Override
   public @Nullable SnapshotReader open() {
-    Snapshot held = seat.store().snapshots().hold();
-    return held == null ? null : new Reader(seat, held);
+    Snapshot held = context.store().snapshots().hold();
+    return held == null ? null : new Reader(context, held);
   }
 
   @Override
@@ -37,7 +37,7 @@ record SnapshotAdapter(Seat seat) implements SnapshotStorage {
     int slash = uri.lastIndexOf('/');
     SnapshotCopier download =
         new SnapshotDownload(
-            seat, uri.substring(0, slash), Long.parseLong(uri.substring(slash + 1)));
+            context, uri.substring(0, slash), Long.parseLong(uri.substring(slash + 1)));
     download.start();
     return download;
   }
@@ -67,12 +67,12 @@ record SnapshotAdapter(Seat seat) implements SnapshotStorage {
 
   /** Holds a snapshot on the disk until it is closed. */
   static final class Reader extends SnapshotReader {
-    private final Seat seat;
+    private final ReplicaContext context;
     private final Snapshot snapshot;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    Reader(Seat seat, Snapshot snapshot) {
-      this.seat = seat;
+    Reader(ReplicaContext context, Snapshot snapshot) {
+      this.context = context;
       this.snapshot = snapshot;
     }
 
@@ -93,13 +93,13 @@ record SnapshotAdapter(Seat seat) implements SnapshotStorage {
 
     @Override
     public String generateURIForCopy() {
-      return seat.self() + "/" + snapshot.index();
+      return context.self() + "/" + snapshot.index();
     }
 
     @Override
     public void close() {
       if (!closed.getAndSet(true)) {
-        seat.store().snapshots().release(snapshot);
+        context.store().snapshots().release(snapshot);
       }
     }
 

@@ -22,39 +22,40 @@ import org.slf4j.LoggerFactory;
 final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Source {
   private static final Logger log = LoggerFactory.getLogger(SnapshotDownload.class);
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final String leader;
   private final long index;
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean cancelled;
   private volatile CompletableFuture<PeerReply> fetching = new CompletableFuture<>();
 
-  SnapshotDownload(Seat seat, String leader, long index) {
-    this.seat = seat;
+  SnapshotDownload(ReplicaContext context, String leader, long index) {
+    this.context = context;
     this.leader = leader;
     this.index = index;
   }
 
   @Override
   public void start() {
-    seat.host()
+    context
+        .services()
         .workers()
         .execute(
             () -> {
               setError(RaftError.EINTERNAL, "the download did not finish");
-              seat.attempt(this::download);
+              context.attempt(this::download);
               ended.countDown();
             });
   }
 
   private void download() throws IOException {
-    log.info("{} is fetching snapshot {} from {}", seat, index, leader);
+    log.info("{} is fetching snapshot {} from {}", context, index, leader);
     try {
-      seat.store().snapshots().download(Manifest.parseFrom(readChunk("", 0)), this);
-      seat.host().meters().counter("chainmail.snapshots.fetched").increment();
+      context.store().snapshots().download(Manifest.parseFrom(readChunk("", 0)), this);
+      context.services().meters().counter("chainmail.snapshots.fetched").increment();
       reset();
     } catch (CompletionException | CancellationException | RefusedException e) {
-      log.info("{} could not fetch snapshot {}: {}", seat, index, RefusedException.reason(e));
+      log.info("{} could not fetch snapshot {}: {}", context, index, RefusedException.reason(e));
     }
   }
 
@@ -62,7 +63,8 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
   public ByteString readChunk(String name, long offset) {
     FetchChunk.Builder chunk =
         FetchChunk.newBuilder().setSnapshot(index).setFile(name).setOffset(offset);
-    fetching = seat.host().links().call(leader, seat.newRequest().setFetch(chunk).build());
+    fetching =
+        context.services().links().call(leader, context.newRequest().setFetch(chunk).build());
     if (cancelled) {
       throw new CancellationException();
     }
@@ -71,7 +73,7 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
 
   @Override
   public RuntimeException onBadFile(String name) {
-    seat.host().links().tell(leader, seat.newRequest().setVerifySnapshot(index).build());
+    context.services().links().tell(leader, context.newRequest().setVerifySnapshot(index).build());
     return new RefusedException(name + " fails its checksum");
   }
 
@@ -88,7 +90,7 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
 
   @Override
   public @Nullable SnapshotReader getReader() {
-    return isOk() ? new SnapshotAdapter(seat).open() : null;
+    return isOk() ? new SnapshotAdapter(context).open() : null;
   }
 
   @Override

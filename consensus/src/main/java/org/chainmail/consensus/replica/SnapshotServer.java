@@ -10,30 +10,34 @@ import org.chainmail.consensus.storage.Snapshot;
 
 /** Serves this replica's snapshots to replicas that are too far behind for its log. */
 final class SnapshotServer {
-  private final Seat seat;
+  private final ReplicaContext context;
   private final AtomicBoolean verifying = new AtomicBoolean();
 
-  SnapshotServer(Seat seat) {
-    this.seat = seat;
+  SnapshotServer(ReplicaContext context) {
+    this.context = context;
   }
 
   CompletableFuture<PeerReply> fetch(FetchChunk chunk) {
     Executor paced =
-        seat.host().snapshotPacer().turnFor(Snapshot.CHUNK_BYTES, seat.host().workers());
+        context
+            .services()
+            .snapshotPacer()
+            .turnFor(Snapshot.CHUNK_BYTES, context.services().workers());
     return CompletableFuture.supplyAsync(() -> read(chunk), paced);
   }
 
   /** A bad copy may come from a bad original, which would otherwise be offered for ever. */
   void verify(long index) {
     if (verifying.compareAndSet(false, true)) {
-      seat.host()
+      context
+          .services()
           .workers()
           .execute(
               () -> {
-                Snapshot snapshot = seat.store().snapshots().hold(index);
+                Snapshot snapshot = context.store().snapshots().hold(index);
                 if (snapshot != null) {
-                  seat.attempt(snapshot::verify);
-                  seat.store().snapshots().release(snapshot);
+                  context.attempt(snapshot::verify);
+                  context.store().snapshots().release(snapshot);
                 }
                 verifying.set(false);
               });
@@ -41,19 +45,19 @@ final class SnapshotServer {
   }
 
   private PeerReply read(FetchChunk chunk) {
-    Snapshot snapshot = seat.store().snapshots().hold(chunk.getSnapshot());
+    Snapshot snapshot = context.store().snapshots().hold(chunk.getSnapshot());
     if (snapshot == null) {
-      throw seat.refusal("no longer has that snapshot");
+      throw context.refusal("no longer has that snapshot");
     }
     try {
       return PeerReply.newBuilder()
           .setData(snapshot.readChunk(chunk.getFile(), chunk.getOffset()))
           .build();
     } catch (IOException e) {
-      seat.fail(e);
-      throw seat.refusal("cannot read its snapshot");
+      context.fail(e);
+      throw context.refusal("cannot read its snapshot");
     } finally {
-      seat.store().snapshots().release(snapshot);
+      context.store().snapshots().release(snapshot);
     }
   }
 }

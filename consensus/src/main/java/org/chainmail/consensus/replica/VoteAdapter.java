@@ -5,7 +5,7 @@ import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 
 /** Lets JRaft keep its term and vote in the replica's checked state file. */
-record VoteAdapter(Seat seat) implements RaftMetaStorage {
+record VoteAdapter(ReplicaContext context) implements RaftMetaStorage {
   @Override
   public boolean init(RaftMetaStorageOptions options) {
     return true;
@@ -13,12 +13,12 @@ record VoteAdapter(Seat seat) implements RaftMetaStorage {
 
   @Override
   public long getTerm() {
-    return seat.term();
+    return context.term();
   }
 
   @Override
   public PeerId getVotedFor() {
-    String node = seat.store().state().getVotedFor();
+    String node = context.store().state().getVotedFor();
     return node.isEmpty() ? PeerId.emptyPeer() : PeerIds.of(node);
   }
 
@@ -35,7 +35,8 @@ record VoteAdapter(Seat seat) implements RaftMetaStorage {
   @Override
   public boolean setTermAndVotedFor(long term, PeerId candidate) {
     String node = candidate.isEmpty() ? "" : candidate.getIp();
-    return seat.attempt(() -> seat.store().update(state -> state.setTerm(term).setVotedFor(node)));
+    return context.attempt(
+        () -> context.store().update(state -> state.setTerm(term).setVotedFor(node)));
   }
 
   @Override

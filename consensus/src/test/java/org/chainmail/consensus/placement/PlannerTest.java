@@ -191,13 +191,13 @@ class PlannerTest {
     throw new AssertionError("the planner never stops");
   }
 
-  private ClusterMap next(Reports reports) {
+  private ClusterMap next(NodeReports reports) {
     ClusterMap next = Planner.next(map, reports, node -> down.getOrDefault(node, Duration.ZERO));
     return next.equals(map) ? map : next.toBuilder().setVersion(map.getVersion() + 1).build();
   }
 
-  private Reports reports(boolean movesEnd) {
-    Reports reports = new Reports();
+  private NodeReports reports(boolean movesEnd) {
+    NodeReports reports = new NodeReports();
     for (String node : Groups.nodeNames(map)) {
       NodeReport.Builder report = NodeReport.newBuilder();
       map.getGroupsMap()

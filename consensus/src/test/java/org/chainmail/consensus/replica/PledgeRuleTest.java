@@ -45,7 +45,8 @@ class PledgeRuleTest {
           3,      false, 2,     0,        2,     2,  5,  7,      7,          true
           3,      false, 3,     0,        1,     3,  7,  3,      7,          true
           3,      true,  2,     0,        1,     2,  5,  2,      15,         true
-          5,      false, 2,     0,        1,     2,  1,  2,      4,          false
+          5,      false, 2,     0,        1,     2,  1,  2,      4,          true
+          5,      false, 2,     0,        1,     1,  16, 1,      4,          false
           """)
   void norDoesAnyExecutionWithinLargerBounds(
       int voters,

@@ -659,7 +659,7 @@ final class RaftModel {
     }
   }
 
-  /** Mirrors {@link Standing}: the first floor sets the term, and later ones only lower it. */
+  /** Mirrors {@link Readmission}: the first floor sets the term, and later ones only lower it. */
   private void endRound(World world, int id) {
     Node node = world.nodes.get(id);
     if (node.floor == SERVING) {

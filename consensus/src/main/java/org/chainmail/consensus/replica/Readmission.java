@@ -29,12 +29,12 @@ import org.slf4j.LoggerFactory;
  * Takes a starting replica from unconfirmed, through catching up, to serving, by {@link
  * ReturnRule}. Any thread may read it, and the replica's lane changes it.
  */
-final class Standing {
+final class Readmission {
   /** Stands for a vote that may have been cast and forgotten. No node can have this name. */
   private static final String VOTE_SPENT = "Spent";
 
   private static final long REPROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final Logger log = LoggerFactory.getLogger(Standing.class);
+  private static final Logger log = LoggerFactory.getLogger(Readmission.class);
 
   /** What a node that has been given up for lost would say, if it were started empty. */
   private static final ProbeReply EMPTY_DISK =
@@ -43,7 +43,7 @@ final class Standing {
   /** What a replica that starts again in this process must assume. */
   record Legacy(Floor floor, List<String> shunned) {}
 
-  private final Seat seat;
+  private final ReplicaContext context;
   private final Pledges pledges;
   private final Supplier<Position> lastPosition;
   private volatile Position floor = Positions.UNKNOWN;
@@ -51,10 +51,10 @@ final class Standing {
   private boolean probing;
   private long nextProbeNanos = System.nanoTime();
 
-  Standing(Seat seat, Supplier<Position> lastPosition) {
-    this.seat = seat;
+  Readmission(ReplicaContext context, Supplier<Position> lastPosition) {
+    this.context = context;
     this.lastPosition = lastPosition;
-    this.pledges = new Pledges(seat);
+    this.pledges = new Pledges(context);
   }
 
   boolean confirmed() {
@@ -71,8 +71,9 @@ final class Standing {
 
   /** Given how far anybody may rely on this stopped replica's own log. Empty if unconfirmed. */
   Optional<Legacy> legacy(Position own) {
-    Floor owed = new Floor(seat.term(), promised(own), seat.store().state().getMayHaveLostData());
-    return confirmed() ? Optional.of(new Legacy(owed, seat.shunned())) : Optional.empty();
+    Floor owed =
+        new Floor(context.term(), promised(own), context.store().state().getMayHaveLostData());
+    return confirmed() ? Optional.of(new Legacy(owed, context.shunned())) : Optional.empty();
   }
 
   private Position promised(Position own) {
@@ -93,7 +94,8 @@ final class Standing {
       markLost();
     }
     Position last = lastPosition.get();
-    ReplicaState state = seat.store().state(); // Read second, so its term is not below the log's.
+    ReplicaState state =
+        context.store().state(); // Read second, so its term is not below the log's.
     ProbeReply.Builder reply =
         pledges
             .describeTo(prober)
@@ -101,7 +103,7 @@ final class Standing {
             .setLast(last)
             .setMayHaveLostData(state.getMayHaveLostData());
     for (LogRecord configuration :
-        seat.store().configurationsAfter(seat.placement().getVotersIndex())) {
+        context.store().configurationsAfter(context.placement().getVotersIndex())) {
       Voters voters = configuration.voters();
       reply.addAllRecentVoters(voters.getNodesList()).addAllRecentVoters(voters.getOldNodesList());
     }
@@ -113,7 +115,7 @@ final class Standing {
   }
 
   /** Probes again while below the floor, which may be an entry that will never commit. */
-  void tick(long nowNanos, Seat.Task afterRound) throws IOException {
+  void tick(long nowNanos, ReplicaContext.Task afterRound) throws IOException {
     checkCaughtUp();
     if (!serving && !probing && (!confirmed() || nowNanos - nextProbeNanos >= 0)) {
       nextProbeNanos = nowNanos + REPROBE_NANOS;
@@ -124,34 +126,38 @@ final class Standing {
     }
   }
 
-  private void probe(Seat.Task afterRound) {
-    Placement placement = seat.placement();
+  private void probe(ReplicaContext.Task afterRound) {
+    Placement placement = context.placement();
     Probe probe =
-        Probe.newBuilder().setMayHaveLostData(seat.store().state().getMayHaveLostData()).build();
+        Probe.newBuilder().setMayHaveLostData(context.store().state().getMayHaveLostData()).build();
     PeerRequest request =
-        seat.newRequest().setPlacementVersion(placement.getVersion()).setProbe(probe).build();
+        context.newRequest().setPlacementVersion(placement.getVersion()).setProbe(probe).build();
     probing = true;
     var _ =
-        seat.host()
+        context
+            .services()
             .links()
             .callAll(Groups.hosts(placement), request)
             .thenApply(replies -> Maps.transformValues(replies, PeerReply::getProbe))
             .thenAccept(
-                replies -> seat.inLane(() -> endRound(placement, probe, replies, afterRound)));
+                replies -> context.inLane(() -> endRound(placement, probe, replies, afterRound)));
   }
 
   private void endRound(
-      Placement placement, Probe probe, Map<String, ProbeReply> replies, Seat.Task afterRound)
+      Placement placement,
+      Probe probe,
+      Map<String, ProbeReply> replies,
+      ReplicaContext.Task afterRound)
       throws IOException {
     probing = false;
-    ProbeReply own = answer(seat.self(), probe);
+    ProbeReply own = answer(context.self(), probe);
     Optional<Floor> found =
-        ReturnRule.floor(new Answers(seat.self(), placement, own, replies))
+        ReturnRule.floor(new Answers(context.self(), placement, own, replies))
             .or(
                 () ->
                     ReturnRule.floor(
                         new Answers(
-                            seat.self(), placement, own, withAbandoned(placement, replies))));
+                            context.self(), placement, own, withAbandoned(placement, replies))));
     if (found.isEmpty() || serving) {
       return;
     }
@@ -171,35 +177,35 @@ final class Standing {
       Placement placement, Map<String, ProbeReply> replies) {
     Map<String, ProbeReply> all = new HashMap<>(replies);
     Groups.hosts(placement).stream()
-        .filter(seat.host().reports()::isAbandoned)
+        .filter(context.services().reports()::isAbandoned)
         .forEach(node -> all.putIfAbsent(node, EMPTY_DISK));
     return all;
   }
 
   private void adopt(Floor found) throws IOException {
     if (!confirmed()) {
-      seat.store().update(state -> state.setTerm(found.term()).setVotedFor(VOTE_SPENT));
+      context.store().update(state -> state.setTerm(found.term()).setVotedFor(VOTE_SPENT));
     }
     floor = Positions.min(floor, found.position());
     checkCaughtUp();
-    seat.host().onRoleChange().run();
+    context.services().onRoleChange().run();
   }
 
   private void checkCaughtUp() throws IOException {
-    if (!serving && Positions.reaches(seat.store().last(), floor)) {
-      seat.store().update(state -> state.setRefilling(false));
+    if (!serving && Positions.reaches(context.store().last(), floor)) {
+      context.store().update(state -> state.setRefilling(false));
       serving = true;
-      log.info("{} serves, from term {} and index {}", seat, floor.getTerm(), floor.getIndex());
-      seat.host().onRoleChange().run();
+      log.info("{} serves, from term {} and index {}", context, floor.getTerm(), floor.getIndex());
+      context.services().onRoleChange().run();
     }
   }
 
   private void markLost() throws IOException {
-    if (!seat.store().state().getMayHaveLostData()) {
+    if (!context.store().state().getMayHaveLostData()) {
       log.error(
-          "{} may lack saved entries, because a majority of its replicas lost their data", seat);
-      seat.store().update(state -> state.setMayHaveLostData(true));
-      seat.host().onRoleChange().run();
+          "{} may lack saved entries, because a majority of its replicas lost their data", context);
+      context.store().update(state -> state.setMayHaveLostData(true));
+      context.services().onRoleChange().run();
     }
   }
 }

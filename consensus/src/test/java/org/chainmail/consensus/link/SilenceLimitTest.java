@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class PatienceTest {
-  private final Patience patience = new Patience(0);
+class SilenceLimitTest {
+  private final SilenceLimit silenceLimit = new SilenceLimit(0);
   private long nowNanos;
 
   @Test
@@ -23,6 +23,6 @@ class PatienceTest {
 
   private int tickAfter(long millis) {
     nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);
-    return patience.onTick(nowNanos);
+    return silenceLimit.onTick(nowNanos);
   }
 }

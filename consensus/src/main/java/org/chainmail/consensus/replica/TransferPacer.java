@@ -6,11 +6,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Spaces out transfers to a rate, without blocking a thread. Thread-safe. */
-public final class Pacer {
+public final class TransferPacer {
   private final LongSupplier bytesASecond;
   private long freeAtNanos = System.nanoTime();
 
-  public Pacer(LongSupplier bytesASecond) {
+  public TransferPacer(LongSupplier bytesASecond) {
     this.bytesASecond = bytesASecond;
   }
 

@@ -4,27 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class PulseTest {
-  private static final int HALF_A_MINUTE = 30_000 / Pulse.BEAT_MILLIS;
+class SuspicionTest {
+  private static final int HALF_A_MINUTE = 30_000 / Suspicion.BEAT_MILLIS;
 
-  private final Pulse pulse = new Pulse();
+  private final Suspicion suspicion = new Suspicion();
 
   @Test
   void aSteadyPeerIsSuspectedSoonAndClearedWhenHeard() {
     keepSteady();
     assertThat(beatsUntilSuspected()).isEqualTo(5);
-    assertThat(pulse.onBeat(0)).as("a suspicion begins once").isFalse();
-    pulse.onHeard();
-    assertThat(pulse.isSuspected()).isFalse();
+    assertThat(suspicion.onBeat(0)).as("a suspicion begins once").isFalse();
+    suspicion.onHeard();
+    assertThat(suspicion.isSuspected()).isFalse();
   }
 
   @Test
   void aPeerThatHasLatelyPausedMayPauseForTwiceAsLongUntilThatIsForgotten() {
     keepSteady();
     int pause = beatsUntilSuspected();
-    pulse.onHeard();
+    suspicion.onHeard();
     assertThat(beatsUntilSuspected()).isEqualTo(2 * pause + 1);
-    pulse.onHeard();
+    suspicion.onHeard();
     keepSteady();
     assertThat(beatsUntilSuspected()).isEqualTo(pause);
   }
@@ -32,23 +32,23 @@ class PulseTest {
   @Test
   void thisNodesOwnPauseIsNotThePeersSilenceAndMakesItMorePatient() {
     keepSteady();
-    assertThat(pulse.onBeat(15)).isFalse();
-    pulse.onHeard();
+    assertThat(suspicion.onBeat(15)).isFalse();
+    suspicion.onHeard();
     assertThat(beatsUntilSuspected()).isEqualTo(31);
   }
 
   private void keepSteady() {
     for (int beat = 0; beat < HALF_A_MINUTE; beat++) {
-      assertThat(pulse.onBeat(0)).isFalse();
+      assertThat(suspicion.onBeat(0)).isFalse();
       if (beat % 2 == 1) {
-        pulse.onHeard();
+        suspicion.onHeard();
       }
     }
   }
 
   private int beatsUntilSuspected() {
     int beats = 1;
-    while (!pulse.onBeat(0)) {
+    while (!suspicion.onBeat(0)) {
       beats++;
     }
     return beats;

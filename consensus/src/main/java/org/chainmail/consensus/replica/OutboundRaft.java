@@ -26,21 +26,22 @@ import org.chainmail.consensus.storage.Positions;
  * Carries one replica's Raft requests. JRaft's timeouts are ignored, because the link fails every
  * call when its peer falls silent, and a call that timed out on a busy peer would only be repeated.
  */
-final class Outbound implements RpcClient {
+final class OutboundRaft implements RpcClient {
   /** A replica that lags is sent this, plus twice what its shard logs. */
   private static final long CATCH_UP_BYTES_A_SECOND = 6 << 20;
 
   private RaftNode node;
-  private Seat seat;
-  private Pacer catchUp;
+  private ReplicaContext context;
+  private TransferPacer catchUp;
 
   @Override
   @Initializer
   public boolean init(RpcOptions options) {
     node = ((RaftNode.Options) options).node();
-    seat = node.seat();
+    context = node.context();
     // A faster transfer would crowd out the live traffic on this node's network.
-    catchUp = new Pacer(() -> CATCH_UP_BYTES_A_SECOND + 2 * seat.load().recentBytesASecond());
+    catchUp =
+        new TransferPacer(() -> CATCH_UP_BYTES_A_SECOND + 2 * context.load().recentBytesASecond());
     return true;
   }
 
@@ -49,12 +50,12 @@ final class Outbound implements RpcClient {
   public void invokeAsync(
       Endpoint endpoint,
       Object request,
-      InvokeContext context,
+      InvokeContext unused,
       InvokeCallback callback,
       long timeoutMillis)
       throws RemotingException {
     String peer = endpoint.getIp();
-    PeerRequest.Builder call = seat.newRequest();
+    PeerRequest.Builder call = context.newRequest();
     switch (request) {
       case AppendEntriesRequest append -> append(peer, append, callback);
       case RequestVoteRequest vote -> {
@@ -82,7 +83,7 @@ final class Outbound implements RpcClient {
     var _ =
         send(peer, request, parser)
             .whenCompleteAsync(
-                (response, failure) -> callback.complete(response, failure), seat.lane());
+                (response, failure) -> callback.complete(response, failure), context.lane());
   }
 
   private void append(String peer, AppendEntriesRequest request, InvokeCallback callback) {
@@ -96,7 +97,7 @@ final class Outbound implements RpcClient {
     var _ =
         send(
                 peer,
-                seat.newRequest().setAppend(request.toByteString()),
+                context.newRequest().setAppend(request.toByteString()),
                 AppendEntriesResponse.parser())
             .whenComplete(
                 (response, failure) -> {
@@ -104,42 +105,45 @@ final class Outbound implements RpcClient {
                   boolean accepted =
                       failure == null && response.getSuccess() && response.getTerm() == term;
                   if (accepted
-                      && seat.store().log().isRecent(lastIndex)
-                      && seat.host().links().onNetworkThread()) {
+                      && context.store().log().isRecent(lastIndex)
+                      && context.services().links().onNetworkThread()) {
                     answer.run(); // It touches no disk, so the usual case saves a thread's wake-up.
                   } else if (accepted && bytes > 0 && othersCanCommitWithout(peer)) {
                     // Holding back the answer holds back the next request, and keeps all in order.
-                    catchUp.turnFor(bytes, seat.lane()).execute(answer);
+                    catchUp.turnFor(bytes, context.lane()).execute(answer);
                   } else {
-                    seat.lane().execute(answer);
+                    context.lane().execute(answer);
                   }
                 });
   }
 
   private <T> CompletableFuture<T> send(
       String peer, PeerRequest.Builder request, Parser<T> parser) {
-    if (seat.failure().isDone() && !request.hasTimeoutNow()) {
-      return CompletableFuture.failedFuture(seat.refusal("has failed"));
+    if (context.failure().isDone() && !request.hasTimeoutNow()) {
+      return CompletableFuture.failedFuture(context.refusal("has failed"));
     }
-    if (seat.shuns(peer)) {
-      return CompletableFuture.failedFuture(seat.refusal("has pledged to shun " + peer));
+    if (context.shuns(peer)) {
+      return CompletableFuture.failedFuture(context.refusal("has pledged to shun " + peer));
     }
-    if (request.hasVote() && !node.standing().serving()) {
+    if (request.hasVote() && !node.readmission().serving()) {
       return CompletableFuture.failedFuture(
-          seat.refusal("may not campaign until it has caught up"));
+          context.refusal("may not campaign until it has caught up"));
     }
-    return seat.host()
+    return context
+        .services()
         .links()
         .call(peer, request.build())
-        .thenApply(reply -> Inbound.parse(parser, reply.getData()));
+        .thenApply(reply -> InboundRaft.parse(parser, reply.getData()));
   }
 
   private boolean othersCanCommitWithout(String peer) {
-    return seat.placement().getVotersList().stream()
+    return context.placement().getVotersList().stream()
             .filter(
-                voter -> !voter.equals(peer) && seat.host().reports().serves(voter, seat.group()))
+                voter ->
+                    !voter.equals(peer)
+                        && context.services().reports().serves(voter, context.group()))
             .count()
-        >= Groups.majority(seat.placement().getVotersCount());
+        >= Groups.majority(context.placement().getVotersCount());
   }
 
   /** Always true, so that JRaft never pings a dead peer while it holds the replica's lock. */
@@ -155,7 +159,7 @@ final class Outbound implements RpcClient {
 
   @Override
   public Object invokeSync(
-      Endpoint endpoint, Object request, InvokeContext context, long timeoutMillis)
+      Endpoint endpoint, Object request, InvokeContext unused, long timeoutMillis)
       throws RemotingException {
     throw new RemotingException("no call may block");
   }

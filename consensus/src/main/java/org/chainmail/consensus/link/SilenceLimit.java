@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * pause is never blamed on a peer. After such a pause it also allows more for a while, because what
  * starves this node often starves the others, and elections would only add to the load.
  */
-final class Patience {
+final class SilenceLimit {
   static final long TICK_MILLIS = 100;
 
   private static final int USUAL_TICKS = 8;
@@ -20,7 +20,7 @@ final class Patience {
   private long lastTickNanos;
   private long credit;
 
-  Patience(long nowNanos) {
+  SilenceLimit(long nowNanos) {
     this.lastTickNanos = nowNanos;
   }
 

@@ -5,7 +5,7 @@ package org.chainmail.consensus.link;
  * frames come thick it takes turns at fixed intervals and serves several in each. While they are
  * few, a rest would gather nothing and only delay them. It reads no clock.
  */
-final class Rhythm {
+final class TurnTaking {
   static final long TURN_NANOS = 1_000_000;
 
   private static final int WINDOW_TURNS = 50;
@@ -16,7 +16,7 @@ final class Rhythm {
   private long events;
   private boolean busy;
 
-  Rhythm(long nowNanos) {
+  TurnTaking(long nowNanos) {
     turnStartNanos = nowNanos;
     windowStartNanos = nowNanos;
   }

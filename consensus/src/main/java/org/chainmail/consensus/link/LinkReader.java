@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The receiving half of one connection to another node. */
-final class LinkHandler extends LengthFieldBasedFrameDecoder {
-  private static final Logger log = LoggerFactory.getLogger(LinkHandler.class);
+final class LinkReader extends LengthFieldBasedFrameDecoder {
+  private static final Logger log = LoggerFactory.getLogger(LinkReader.class);
 
   private final Links links;
   private final Links.Receiver receiver;
@@ -29,7 +29,7 @@ final class LinkHandler extends LengthFieldBasedFrameDecoder {
   private @Nullable Link link;
   private boolean greeted;
 
-  LinkHandler(Links links, Links.Receiver receiver, @Nullable String dialledNode) {
+  LinkReader(Links links, Links.Receiver receiver, @Nullable String dialledNode) {
     super(Link.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
     this.links = links;
     this.receiver = receiver;

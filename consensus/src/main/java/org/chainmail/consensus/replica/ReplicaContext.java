@@ -12,12 +12,12 @@ import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.storage.ReplicaStore;
 
 /** What the parts of one replica share: its group and store, a lane for work, and a way to fail. */
-final class Seat {
+final class ReplicaContext {
   interface Task {
     void run() throws IOException;
   }
 
-  private final Host host;
+  private final NodeServices services;
   private final int group;
   private final ReplicaStore store;
   private final Executor lane;
@@ -25,19 +25,19 @@ final class Seat {
   private final LoadMeter load = new LoadMeter(System.nanoTime());
   private volatile boolean closed;
 
-  Seat(Host host, int group, ReplicaStore store) {
-    this.host = host;
+  ReplicaContext(NodeServices services, int group, ReplicaStore store) {
+    this.services = services;
     this.group = group;
     this.store = store;
-    this.lane = MoreExecutors.newSequentialExecutor(host.workers());
+    this.lane = MoreExecutors.newSequentialExecutor(services.workers());
   }
 
-  Host host() {
-    return host;
+  NodeServices services() {
+    return services;
   }
 
   String self() {
-    return host.self();
+    return services.self();
   }
 
   int group() {
@@ -49,7 +49,7 @@ final class Seat {
   }
 
   Placement placement() {
-    return Groups.placement(host.map().get(), group);
+    return Groups.placement(services.map().get(), group);
   }
 
   LoadMeter load() {
@@ -124,6 +124,6 @@ final class Seat {
 
   @Override
   public String toString() {
-    return Groups.name(group) + " on " + host.self();
+    return Groups.name(group) + " on " + services.self();
   }
 }

@@ -13,10 +13,10 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.placement.Groups;
-import org.chainmail.consensus.placement.Reports;
+import org.chainmail.consensus.placement.NodeReports;
 
 /** Tells one term's leader when another replica should lead instead. It reads no clock. */
-final class Succession {
+final class HandoverRule {
   /** A replica that has just returned keeps up for this long before it is given the lead. */
   private static final long PROVE_WELL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -35,14 +35,14 @@ final class Succession {
 
   private final String self;
   private final int group;
-  private final Reports reports;
+  private final NodeReports reports;
   private final Map<String, Long> wellSinceNanos = new HashMap<>();
   private final Deque<Long> recentEnds = new ArrayDeque<>();
   private long lastWellNanos;
   private long ledByPreferred;
   private long ledSinceNanos;
 
-  Succession(String self, int group, Reports reports, long nowNanos) {
+  HandoverRule(String self, int group, NodeReports reports, long nowNanos) {
     this.self = self;
     this.group = group;
     this.reports = reports;

@@ -10,7 +10,7 @@ import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.ReplicaReport;
 
 /** The latest report of this node and of each linked one. Thread-safe. */
-public final class Reports {
+public final class NodeReports {
   private final Map<String, NodeReport> byNode = new ConcurrentHashMap<>();
   private final Set<String> abandoned = ConcurrentHashMap.newKeySet();
 

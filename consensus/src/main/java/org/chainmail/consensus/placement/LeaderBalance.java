@@ -13,19 +13,19 @@ import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.Placement;
 
 /** Gives each shard a preferred leader, as evenly as its replicas allow and with few changes. */
-final class Leaders {
+final class LeaderBalance {
   private final Map<Integer, List<String>> eligible = new TreeMap<>();
   private final Map<Integer, String> leaders = new TreeMap<>();
   private final SetMultimap<String, Integer> led = LinkedHashMultimap.create();
 
   private final ClusterMap map;
 
-  private Leaders(ClusterMap map) {
+  private LeaderBalance(ClusterMap map) {
     this.map = map;
   }
 
   static ClusterMap balance(ClusterMap map) {
-    Leaders plan = new Leaders(map);
+    LeaderBalance plan = new LeaderBalance(map);
     for (int shard = 0; shard < Groups.shardCount(map); shard++) {
       Placement placement = Groups.placement(map, shard);
       List<String> nodes = eligible(map, placement);

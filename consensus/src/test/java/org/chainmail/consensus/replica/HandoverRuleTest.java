@@ -11,18 +11,18 @@ import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.ReplicaReport;
-import org.chainmail.consensus.placement.Reports;
+import org.chainmail.consensus.placement.NodeReports;
 import org.junit.jupiter.api.Test;
 
-class SuccessionTest {
+class HandoverRuleTest {
   private static final int SHARD = 0;
   private static final long LAST_INDEX = 100;
   private static final long BUSY = 2 << 20;
   private static final int FAST = 500;
   private static final int SLOW = 300_000;
 
-  private final Reports reports = new Reports();
-  private final Succession succession = new Succession("a", SHARD, reports, 0);
+  private final NodeReports reports = new NodeReports();
+  private final HandoverRule handover = new HandoverRule("a", SHARD, reports, 0);
   private final Placement.Builder placement =
       Placement.newBuilder().addAllVoters(List.of("a", "b", "c")).setLeader("a");
   private long bytesASecond;
@@ -50,7 +50,7 @@ class SuccessionTest {
     assertThat(after(Duration.ofMinutes(1))).isEmpty();
     report("b", FAST, LAST_INDEX - 1);
     assertThat(after(Duration.ofMinutes(1))).isEmpty();
-    assertThat(succession.heir(placement.build())).contains("c");
+    assertThat(handover.heir(placement.build())).contains("c");
 
     report("b", FAST, LAST_INDEX);
     assertThat(after(Duration.ofSeconds(2))).isEmpty();
@@ -94,7 +94,7 @@ class SuccessionTest {
     Optional<String> named = Optional.empty();
     for (long tick = 0; tick < time.toMillis() / Replicas.TICK_MILLIS && named.isEmpty(); tick++) {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(Replicas.TICK_MILLIS);
-      named = succession.review(placement.build(), LAST_INDEX, bytesASecond, nowNanos);
+      named = handover.review(placement.build(), LAST_INDEX, bytesASecond, nowNanos);
     }
     return named;
   }

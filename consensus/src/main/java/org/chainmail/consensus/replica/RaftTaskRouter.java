@@ -14,16 +14,16 @@ import org.chainmail.consensus.link.Links;
  * Stands in for JRaft's thread pool, which would wake one thread for each follower to have it send
  * a new entry. The network thread must wake to write that entry anyway, so it does that too.
  */
-final class HandOffs extends ThreadPoolExecutor {
+final class RaftTaskRouter extends ThreadPoolExecutor {
   private final Executor workers;
 
   /** JRaft never forgets a pool, which must not keep a stopped node in memory. */
   private final WeakReference<Links> links;
 
-  HandOffs(Host host) {
+  RaftTaskRouter(NodeServices services) {
     super(0, 1, 0, TimeUnit.SECONDS, new SynchronousQueue<>());
-    this.workers = host.workers();
-    this.links = new WeakReference<>(host.links());
+    this.workers = services.workers();
+    this.links = new WeakReference<>(services.links());
   }
 
   @Override

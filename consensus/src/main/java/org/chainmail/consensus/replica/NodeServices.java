@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.chainmail.consensus.link.Links;
 import org.chainmail.consensus.peer.ClusterMap;
-import org.chainmail.consensus.placement.Reports;
+import org.chainmail.consensus.placement.NodeReports;
 
 /**
  * What the replicas of one node share.
@@ -17,13 +17,13 @@ import org.chainmail.consensus.placement.Reports;
  * @param snapshotEveryBytes how much log one replica may gather before it takes a snapshot
  * @param onRoleChange asks for this node's report to be sent at once
  */
-public record Host(
+public record NodeServices(
     String self,
     Links links,
-    Reports reports,
+    NodeReports reports,
     Supplier<ClusterMap> map,
     Executor workers,
-    Pacer snapshotPacer,
+    TransferPacer snapshotPacer,
     LongSupplier snapshotEveryBytes,
     Runnable onRoleChange,
     MeterRegistry meters) {}

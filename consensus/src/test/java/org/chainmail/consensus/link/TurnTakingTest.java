@@ -1,25 +1,25 @@
 package org.chainmail.consensus.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.chainmail.consensus.link.Rhythm.TURN_NANOS;
+import static org.chainmail.consensus.link.TurnTaking.TURN_NANOS;
 
 import org.junit.jupiter.api.Test;
 
-class RhythmTest {
-  private final Rhythm rhythm = new Rhythm(0);
+class TurnTakingTest {
+  private final TurnTaking turnTaking = new TurnTaking(0);
   private long nowNanos;
 
   @Test
   void fewFramesAreNeverHeldBack() {
     takeTurns(1_000, 1);
-    assertThat(rhythm.restNanos(nowNanos)).isZero();
+    assertThat(turnTaking.restNanos(nowNanos)).isZero();
   }
 
   @Test
   void busyThreadRestsForWhatIsLeftOfItsTurn() {
     takeTurns(100, 5);
-    assertThat(rhythm.restNanos(nowNanos + 300)).isEqualTo(TURN_NANOS - 300);
-    assertThat(rhythm.restNanos(nowNanos + 2 * TURN_NANOS)).isZero();
+    assertThat(turnTaking.restNanos(nowNanos + 300)).isEqualTo(TURN_NANOS - 300);
+    assertThat(turnTaking.restNanos(nowNanos + 2 * TURN_NANOS)).isZero();
   }
 
   @Test
@@ -27,13 +27,13 @@ class RhythmTest {
     takeTurns(100, 5);
     nowNanos += 1_000 * TURN_NANOS;
     takeTurns(1, 1);
-    assertThat(rhythm.restNanos(nowNanos)).isZero();
+    assertThat(turnTaking.restNanos(nowNanos)).isZero();
   }
 
   private void takeTurns(int turns, int framesEach) {
     for (int i = 0; i < turns; i++) {
       nowNanos += TURN_NANOS;
-      rhythm.onTurn(nowNanos, framesEach);
+      turnTaking.onTurn(nowNanos, framesEach);
     }
   }
 }

@@ -6,7 +6,7 @@ package org.chainmail.consensus.link;
  * cheap. It is still rare, since the silence allowed follows the longest that this link has lately
  * shown.
  */
-final class Pulse {
+final class Suspicion {
   static final int BEAT_MILLIS = 20;
 
   private static final int FEWEST_SILENT_BEATS = 4;

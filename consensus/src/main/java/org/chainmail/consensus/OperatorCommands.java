@@ -24,23 +24,24 @@ import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.MapEdits;
 import org.chainmail.consensus.placement.MetaMachine;
-import org.chainmail.consensus.replica.Host;
+import org.chainmail.consensus.replica.NodeServices;
 import org.chainmail.consensus.replica.Replicas;
 import org.chainmail.consensus.storage.Disk;
 
 /** Carries out an operator's commands, on threads that may block. */
-final class Commands {
+final class OperatorCommands {
   private static final Duration MEET_NODES_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration META_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration POLL = Duration.ofMillis(20);
 
-  private final Host host;
+  private final NodeServices services;
   private final MapFile maps;
   private final Replicas replicas;
   private final Consumer<ClusterMap> dialNodesOf;
 
-  Commands(Host host, MapFile maps, Replicas replicas, Consumer<ClusterMap> dialNodesOf) {
-    this.host = host;
+  OperatorCommands(
+      NodeServices services, MapFile maps, Replicas replicas, Consumer<ClusterMap> dialNodesOf) {
+    this.services = services;
     this.maps = maps;
     this.replicas = replicas;
     this.dialNodesOf = dialNodesOf;
@@ -52,7 +53,7 @@ final class Commands {
    * @param forwarded whether another node has already passed it on, as it may only once
    */
   CompletableFuture<ClusterReply> run(ClusterCommand command, boolean forwarded) {
-    return CompletableFuture.supplyAsync(() -> carryOut(command, forwarded), host.workers())
+    return CompletableFuture.supplyAsync(() -> carryOut(command, forwarded), services.workers())
         .exceptionally(
             failure ->
                 ClusterReply.newBuilder().setError(RefusedException.reason(failure)).build());
@@ -74,14 +75,16 @@ final class Commands {
               forwarded,
               map ->
                   MapEdits.withShards(
-                      map, command.getGrowToShards(), MapEdits.usableNodes(map, host.reports())));
+                      map,
+                      command.getGrowToShards(),
+                      MapEdits.usableNodes(map, services.reports())));
       case COMMAND_NOT_SET -> throw new RefusedException("this node does not know that command");
     };
   }
 
   private ClusterReply status() {
     return ClusterReply.newBuilder()
-        .setStatus(StatusView.of(host.self(), maps.newest(), host.reports()))
+        .setStatus(StatusView.of(services.self(), maps.newest(), services.reports()))
         .build();
   }
 
@@ -91,10 +94,11 @@ final class Commands {
   private ClusterReply wholeStatus() {
     Set<String> hubs = Groups.hubs(maps.newest());
     Optional<String> hub =
-        host.reports()
+        services
+            .reports()
             .leaderName(Groups.META)
-            .or(() -> hubs.stream().filter(host.reports()::isUp).sorted().findFirst());
-    if (hubs.contains(host.self()) || hub.isEmpty()) {
+            .or(() -> hubs.stream().filter(services.reports()::isUp).sorted().findFirst());
+    if (hubs.contains(services.self()) || hub.isEmpty()) {
       return status();
     }
     return ask(
@@ -102,7 +106,7 @@ final class Commands {
   }
 
   private ClusterReply ask(String node, ClusterCommand command) {
-    return inTime(host.links().call(node, PeerRequest.newBuilder().setCommand(command).build()))
+    return inTime(services.links().call(node, PeerRequest.newBuilder().setCommand(command).build()))
         .getCommand();
   }
 
@@ -110,9 +114,9 @@ final class Commands {
   private synchronized ClusterReply init(ClusterMap first) {
     List<String> nodes = Groups.nodeNames(first);
     if (maps.newest().getVersion() == 0) {
-      if (!nodes.contains(host.self())) {
+      if (!nodes.contains(services.self())) {
         throw new RefusedException(
-            "this is node " + host.self() + ", which is not among those named");
+            "this is node " + services.self() + ", which is not among those named");
       }
       dialNodesOf.accept(first);
       await(
@@ -141,13 +145,13 @@ final class Commands {
   }
 
   private boolean isUpAndEmpty(String node) {
-    return host.reports().isUp(node) && host.reports().of(node).getMapVersion() == 0;
+    return services.reports().isUp(node) && services.reports().of(node).getMapVersion() == 0;
   }
 
   private ClusterReply edit(
       ClusterCommand command, boolean forwarded, UnaryOperator<ClusterMap> change) {
     requireCreated();
-    await(META_TIMEOUT, () -> host.reports().leader(Groups.META).isPresent());
+    await(META_TIMEOUT, () -> services.reports().leader(Groups.META).isPresent());
     Optional<MetaMachine> meta =
         replicas.machine(Groups.META).map(MetaMachine.class::cast).filter(MetaMachine::leads);
     if (meta.isPresent()) {
@@ -155,7 +159,8 @@ final class Commands {
       return status();
     }
     String leader =
-        host.reports()
+        services
+            .reports()
             .leaderName(Groups.META)
             .filter(_ -> !forwarded)
             .orElseThrow(
@@ -174,9 +179,9 @@ final class Commands {
     if (!forwarded) {
       requireAwaited(node);
       PeerRequest request = PeerRequest.newBuilder().setCommand(command).build();
-      var _ = host.links().callAll(host.links().linked(), request);
+      var _ = services.links().callAll(services.links().linked(), request);
     }
-    host.reports().abandon(node);
+    services.reports().abandon(node);
     return status();
   }
 
@@ -184,8 +189,8 @@ final class Commands {
     if (!status().getStatus().getAwaitedList().contains(node)) {
       throw new RefusedException("no shard is waiting for node " + node + " to come back");
     }
-    for (String other : host.links().linked()) {
-      NodeReport report = host.reports().of(other);
+    for (String other : services.links().linked()) {
+      NodeReport report = services.reports().of(other);
       if (Groups.peersOf(other, maps.newest()).contains(node)
           && report.getMapVersion() > 0
           && !report.getUnreachableList().contains(node)) {
@@ -222,7 +227,7 @@ final class Commands {
 
   private void requireCreated() {
     if (maps.newest().getVersion() == 0) {
-      throw new RefusedException("node " + host.self() + " is in no cluster yet");
+      throw new RefusedException("node " + services.self() + " is in no cluster yet");
     }
   }
 

@@ -17,14 +17,14 @@ import org.chainmail.consensus.peer.MapNode;
 import org.chainmail.consensus.peer.Placement;
 
 /** Chooses nodes for replicas: in different zones first of all, and then evenly. */
-final class Spread {
+final class ReplicaSpread {
   private final Map<String, String> zones = new HashMap<>();
   private final Multiset<String> load = HashMultiset.create();
 
   /** How many shards each pair of nodes shares. Few is good: a dead node's work then spreads. */
   private final Multiset<Set<String>> pairs = HashMultiset.create();
 
-  Spread(ClusterMap map) {
+  ReplicaSpread(ClusterMap map) {
     for (MapNode node : map.getNodesList()) {
       NodeSpec spec = node.getSpec();
       zones.put(

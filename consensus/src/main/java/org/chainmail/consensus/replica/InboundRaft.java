@@ -29,20 +29,20 @@ import org.chainmail.consensus.storage.Positions;
 import org.jspecify.annotations.Nullable;
 
 /** Hands other replicas' Raft requests to JRaft, as far as this replica's standing allows. */
-final class Inbound {
+final class InboundRaft {
   private static final long APPLY_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final RaftNode node;
-  private final Seat seat;
+  private final ReplicaContext context;
   private final AtomicInteger appendsInLane = new AtomicInteger();
   private final Set<Answer> unanswered = ConcurrentHashMap.newKeySet();
   private CompletableFuture<PeerReply> installing =
       CompletableFuture.completedFuture(PeerReply.getDefaultInstance());
   private volatile long commitPassedNanos = System.nanoTime();
 
-  Inbound(RaftNode node, Seat seat) {
+  InboundRaft(RaftNode node, ReplicaContext context) {
     this.node = node;
-    this.seat = seat;
+    this.context = context;
   }
 
   /** Network thread only. */
@@ -52,8 +52,8 @@ final class Inbound {
       case VOTE -> onVote(request, parse(RequestVoteRequest.parser(), request.getVote()));
       case TIMEOUT_NOW -> {
         TimeoutNowRequest now = parse(TimeoutNowRequest.parser(), request.getTimeoutNow());
-        require(node.standing().serving(), "may not campaign until it has caught up");
-        yield handle(seat.lane(), answer -> node.handleTimeoutNowRequest(now, answer));
+        require(node.readmission().serving(), "may not campaign until it has caught up");
+        yield handle(context.lane(), answer -> node.handleTimeoutNowRequest(now, answer));
       }
       case INSTALL -> {
         InstallSnapshotRequest install =
@@ -64,14 +64,14 @@ final class Inbound {
         // This blocks until the download ends, so it must keep out of the lane.
         installing =
             handle(
-                seat.host().workers(),
+                context.services().workers(),
                 answer -> {
                   onLeaderHeard(install.getTerm());
                   return node.handleInstallSnapshot(install, answer);
                 });
         yield installing;
       }
-      default -> throw seat.refusal("does not know that request");
+      default -> throw context.refusal("does not know that request");
     };
   }
 
@@ -82,8 +82,8 @@ final class Inbound {
     // The usual append touches no disk on this thread, so it saves another thread's wake-up.
     boolean routine =
         appendsInLane.get() == 0
-            && append.getTerm() == seat.term()
-            && seat.store().log().isRecent(append.getPrevLogIndex());
+            && append.getTerm() == context.term()
+            && context.store().log().isRecent(append.getPrevLogIndex());
     if (routine && node.lock().tryLock()) {
       try {
         return handle(Runnable::run, answer -> accept(append, answer));
@@ -93,7 +93,7 @@ final class Inbound {
     }
     appendsInLane.incrementAndGet();
     return handle(
-        seat.lane(),
+        context.lane(),
         answer -> {
           try {
             return accept(append, answer);
@@ -119,7 +119,7 @@ final class Inbound {
   }
 
   private void onLeaderHeard(long term) {
-    if (term >= seat.term()) {
+    if (term >= context.term()) {
       node.calmDown();
     }
   }
@@ -127,9 +127,10 @@ final class Inbound {
   private CompletableFuture<PeerReply> onVote(PeerRequest request, RequestVoteRequest vote) {
     requireSendersMap(request);
     require(
-        node.standing().mayVoteFor(endOf(vote)), "may have had entries that the candidate lacks");
+        node.readmission().mayVoteFor(endOf(vote)),
+        "may have had entries that the candidate lacks");
     return handle(
-        seat.lane(),
+        context.lane(),
         _ -> {
           if (vote.getPreVote()) {
             return onPreVote(vote);
@@ -152,9 +153,11 @@ final class Inbound {
     return response instanceof RequestVoteResponse ballot
             && !ballot.getGranted()
             && vote.getTerm() >= ballot.getTerm()
-            && Groups.hosts(seat.placement())
+            && Groups.hosts(context.placement())
                 .containsAll(PeerIds.decode(List.of(vote.getServerId())))
-            && (node.standing().serving() ? node.yieldsTo(endOf(vote)) : node.getLeaderId() == null)
+            && (node.readmission().serving()
+                ? node.yieldsTo(endOf(vote))
+                : node.getLeaderId() == null)
         ? ballot.toBuilder().setGranted(true).build()
         : response;
   }
@@ -165,12 +168,12 @@ final class Inbound {
 
   /** A replica's map must list every voter that it deals with, for that is whom it will probe. */
   private void requireSendersMap(PeerRequest request) {
-    require(seat.placement().getVersion() >= request.getPlacementVersion(), "has an older map");
+    require(context.placement().getVersion() >= request.getPlacementVersion(), "has an older map");
   }
 
   private void require(boolean condition, String otherwise) {
     if (!condition) {
-      throw seat.refusal(otherwise);
+      throw context.refusal(otherwise);
     }
   }
 
@@ -182,13 +185,13 @@ final class Inbound {
     executor.execute(
         () -> {
           try {
-            require(!seat.stopped(), "has stopped");
+            require(!context.stopped(), "has stopped");
             Message response = handler.apply(answer);
             if (response != null) {
               answer.sendResponse(response);
             }
           } catch (RuntimeException e) {
-            seat.fail(e);
+            context.fail(e);
             answer.refuse(e.toString());
           }
         });
@@ -219,7 +222,7 @@ final class Inbound {
     public void sendResponse(Message response) {
       if (response instanceof ErrorResponse error) {
         refuse(error.getErrorMsg());
-      } else if (seat.failure().isDone()) {
+      } else if (context.failure().isDone()) {
         refuse("it has failed"); // JRaft carries on after it fails to store a term.
       } else {
         unanswered.remove(this);
@@ -234,7 +237,7 @@ final class Inbound {
 
     void refuse(String reason) {
       unanswered.remove(this);
-      reply.completeExceptionally(seat.refusal("refused: " + reason));
+      reply.completeExceptionally(context.refusal("refused: " + reason));
     }
   }
 }

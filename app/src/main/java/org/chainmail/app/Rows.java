@@ -18,6 +18,7 @@ import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.content.Legible;
 import org.chainmail.client.content.Pages;
 import org.chainmail.client.content.Transcript;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 
 /** Turns one stretch of a conversation into the rows of the timeline. */
@@ -154,7 +155,10 @@ final class Rows {
         unseen.subList(Math.max(0, unseen.size() - CROSSED_QUOTED), unseen.size()).stream()
             .flatMap(index -> quotable(index).stream())
             .toList();
-    return new View.Crossing(unseen.size(), latest.stream().map(excerpts::of).toList());
+    long listedFrom =
+        unseen.isEmpty() ? 0 : Math.max(source.oldest, unseen.getLast() - Limits.BASE_REACH + 1);
+    boolean atLeast = message.letter().filter(it -> it.firstUnseen() < listedFrom).isPresent();
+    return new View.Crossing(unseen.size(), atLeast, latest.stream().map(excerpts::of).toList());
   }
 
   private Optional<Message> quotable(long index) {

@@ -75,7 +75,7 @@ final class View {
 
   record Citation(String kind, long index, @Nullable Excerpt original) {}
 
-  record Crossing(int count, List<Excerpt> latest) {}
+  record Crossing(int count, boolean atLeast, List<Excerpt> latest) {}
 
   record Timing(String kind, long writtenAt) {}
 

@@ -97,7 +97,10 @@ public interface Conversation {
   /** Gives every message from an index on, stored ones first, as {@link DeviceListener} would. */
   Subscription follow(long index, Consumer<Message> reader);
 
-  /** The indexes of others' messages before this one that its author had not seen. */
+  /**
+   * The indexes of others' messages before this one that its author had not seen, as far as the
+   * device holds them, and from the last 4,096 entries of those.
+   */
   CompletableFuture<List<Long>> crossedBy(Message message);
 
   /** Ends the broken-link state once the chain has been mended. The alarms stay on record. */

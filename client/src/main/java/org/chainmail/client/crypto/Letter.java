@@ -19,6 +19,10 @@ public record Letter(SendId id, long writtenAtMillis, long seen, Spans skipped, 
     this(id, writtenAtMillis, seen, Spans.NONE, payload);
   }
 
+  public long firstUnseen() {
+    return skipped.isEmpty() ? seen + 1 : skipped.list().getFirst().from();
+  }
+
   /** Whether its author reads nothing here. Only such a one has skipped even the founding. */
   public boolean isFromFeed() {
     return skipped.contains(0);

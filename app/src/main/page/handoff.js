@@ -4,7 +4,7 @@
 import * as api from "./api.js";
 import { draftFor } from "./draft.js";
 import { alertAboutUnsent } from "./notifications.js";
-import { explain, redraw } from "./state.js";
+import { explain, redraw, state } from "./state.js";
 
 /** Of every conversation, oldest first. @type {Set<Handoff>} */
 export const handoffs = new Set();
@@ -54,7 +54,7 @@ export class Handoff {
     let offered = false;
     try {
       const upload = files[0] && (await device.stage(files[0]));
-      offered = true;
+      offered = state.link === "up";
       await device.send({
         id: this.id,
         text: withoutBlankEnds(text),

@@ -14,8 +14,7 @@ const LOAD_MS = 100;
 
 /** @param {Update} update */
 function apply(update) {
-  const first = state.me.user === "";
-  const { me, online, whyOffline = "", trouble, clockError, notices } = update;
+  const { me, online, whyOffline = "", trouble, clockError, notices, unlisted } = update;
   if (online && (!state.online || state.link !== "up")) {
     void state.open?.catchUp();
     state.open?.downloads.retryPhotos();
@@ -26,17 +25,18 @@ function apply(update) {
     whyOffline,
     trouble,
     clockError,
-
     notices,
+    unlisted,
     link: "up",
   });
-  for (const summary of update.conversations) {
+  const summaries = [...update.conversations, ...update.listed];
+  for (const summary of summaries) {
     const before = state.conversations.get(summary.id);
     state.conversations.set(summary.id, summary);
-    if (!first) alertAbout(summary, before);
+    if (before || update.conversations.includes(summary)) alertAbout(summary, before);
+    if (!before && summary.id === history.state) followHistory();
   }
-  if (first) followHistory();
-  if (update.conversations.some(({ id }) => id === state.open?.id)) {
+  if (summaries.some(({ id }) => id === state.open?.id)) {
     state.open?.refresh();
     // That load ends in a draw, and a frame drawn before it would only hold it up.
     redrawWithin(LOAD_MS);

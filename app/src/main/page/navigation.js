@@ -31,10 +31,9 @@ export async function goWhenListed(id) {
   go(id);
 }
 
-export function followHistory() {
-  addEventListener("popstate", () => {
-    closeDialog();
-    show(history.state ?? undefined);
-  });
-  show(history.state ?? undefined);
-}
+export const followHistory = () => show(history.state ?? undefined);
+
+addEventListener("popstate", () => {
+  closeDialog();
+  followHistory();
+});

@@ -67,7 +67,12 @@ export function alertAbout(summary, before) {
     notify(summary, "Your message was sent after all", "went");
   if (urgent) {
     notify(summary, `Urgent message from ${urgent.sender.name}`, `urgent ${urgent.index}`);
-  } else if (last && !isMe(last.sender) && last.index > (before?.last?.index ?? -1)) {
+  } else if (
+    summary.unread > 0 &&
+    last &&
+    !isMe(last.sender) &&
+    last.index > (before?.last?.index ?? -1)
+  ) {
     notify(summary, `Message from ${last.sender.name}`, ROUTINE);
     if (state.open?.id === summary.id) state.announcement = `${last.sender.name}: ${last.text}`;
   }

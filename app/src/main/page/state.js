@@ -18,6 +18,8 @@ export const state = {
   notices: [],
   /** @type {Map<string, Summary>} */
   conversations: new Map(),
+  /** How many are still to be listed. */
+  unlisted: 0,
   /** @type {OpenConversation | undefined} */
   open: undefined,
   /** @type {Dialog | undefined} */

@@ -142,13 +142,15 @@ interface Row {
   file?: FileLabel;
   cites?: Citation;
   /** How many messages its author had not seen (0 if not known), and the last few of them. */
-  crossed?: { count: number; latest: Excerpt[] };
+  crossed?: { count: number; atLeast?: boolean; latest: Excerpt[] };
   /** Its one current version, if it has been corrected. */
   current?: Excerpt;
   acknowledgements: Excerpt[];
   outstanding: Person[];
   /** It came from a revoked device after its cut-off, or from someone whom only such a device let in. */
   disowned: boolean;
+  /** It came from a program that reads nothing. */
+  feed: boolean;
   /** Whether I have yet to acknowledge it. */
   owed: boolean;
   /** If its sender's clock disagrees with its arrival, which is then what `at` gives. */
@@ -186,7 +188,11 @@ interface Update {
   notices: Notice[];
   /** How far this device's clock is ahead of the hospital's. */
   clockError: number;
+  /** Those that have changed. */
   conversations: Summary[];
+  /** More of the list, which is no news, and how much of it is still to come. */
+  listed: Summary[];
+  unlisted: number;
 }
 
 interface NewMessage extends Seen {

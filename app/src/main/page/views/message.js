@@ -100,7 +100,7 @@ function untimely({ sender, timing, stopped }) {
 }
 
 /** @param {OpenConversation} open @param {Person} sender @param {NonNullable<Row["crossed"]>} crossing @param {Look} look */
-function crossed(open, sender, { count, latest }, { crossedAlike }) {
+function crossed(open, sender, { count, atLeast, latest }, { crossedAlike }) {
   if (count === 0)
     return html`<div class="crossed" role="note">
       <p>${icon("crossed")}Written without seeing some earlier messages</p>
@@ -109,7 +109,7 @@ function crossed(open, sender, { count, latest }, { crossedAlike }) {
     return html`<div class="crossed" role="note">
       <p>
         ${icon("crossed")}Also written before seeing
-        ${count === 1 ? "that message" : `those ${count} messages`}
+        ${count === 1 ? "that message" : atLeast ? "those messages" : `those ${count} messages`}
       </p>
     </div>`;
   const unlisted = count - latest.length;
@@ -119,7 +119,7 @@ function crossed(open, sender, { count, latest }, { crossedAlike }) {
         ${icon("crossed")}<b>${isMe(sender) ? "You" : nameOf(sender)} wrote this before seeing:</b>
       </p>
       ${latest.map((each) => quotation(open, each.index, `${isMe(each.sender) ? "You" : nameOf(each.sender)} · #${each.index}`, quoted(each)))}
-      ${unlisted > 0 ? html`<p>and ${counted(unlisted, "earlier message")}</p>` : nothing}
+      ${unlisted > 0 ? html`<p>and ${atLeast ? "at least " : ""}${counted(unlisted, "earlier message")}</p>` : nothing}
     </div>
   `;
 }
@@ -169,7 +169,10 @@ function footer(open, row, { disputed }) {
   const when = row.at > 0 ? `${time(row.at)} · ` : "";
   if (disputed)
     return html`<footer>${when}#${row.index} · <b>Others may not have seen this</b></footer>`;
-  if (!isMe(row.sender)) return html`<footer>${when}#${row.index}</footer>`;
+  if (!isMe(row.sender))
+    return html`<footer>
+      ${row.feed ? "From a feed that reads no replies · " : ""}${when}#${row.index}
+    </footer>`;
   const readers = open.readers.of(row);
   const who = readers.length === 1 ? names(readers) : readers.length;
   const read = readers.length > 0 ? html` · <span class="readers">Read by ${who}</span>` : nothing;

@@ -59,7 +59,8 @@ export function sidebar() {
           )}
         </ul>
         ${wanted ? searchResults() : nothing}
-        ${!wanted && listed.length === 0 ? html`<p class="hint">No conversations yet.</p>` : nothing}
+        ${state.unlisted > 0 ? html`<p class="hint" role="status">Listing ${state.unlisted} more…</p>` : nothing}
+        ${!wanted && listed.length + state.unlisted === 0 ? html`<p class="hint">No conversations yet.</p>` : nothing}
       </div>
       ${canAskToNotify ? offerToNotify() : nothing}
       <button class="me" title="Your devices and passphrase" @click=${thisDevice}>

@@ -1,7 +1,7 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { offerTabStops } from "../keyboard.js";
 import { guard, html, nothing, ref, repeat } from "../lit.js";
-import { attempt, isMe } from "../state.js";
+import { attempt, isMe, state } from "../state.js";
 import { day, sameDay } from "../words.js";
 import { message } from "./message.js";
 import { icon } from "./parts.js";
@@ -63,7 +63,7 @@ export function timeline(open) {
         ${open.following && agreedAtMost !== Infinity && (rows.at(-1)?.index ?? 0) <= agreedAtMost ? agreedMark() : nothing}
       </div>
       ${viewport.missed ? missed(open) : nothing}
-      ${open.slow ? html`<p class="trouble" role="status">Loading messages…</p>` : open.trouble ? trouble(open) : nothing}
+      ${open.slow ? html`<p class="trouble" role="status">Loading messages…</p>` : open.trouble && state.link === "up" ? trouble(open) : nothing}
       ${
         viewport.atBottom
           ? nothing

@@ -37,6 +37,8 @@ final class Updates implements DeviceListener {
   /** Few, so that a change to hundreds does not hold up the conversation on screen. */
   private static final int SUMMARIES_PER_LINE = 8;
 
+  private static final int LISTED_PER_LINE = 100;
+
   private final Device device;
   private final People people;
   private final OnScreen onScreen;
@@ -50,22 +52,24 @@ final class Updates implements DeviceListener {
     this.device = device;
   }
 
-  /** Sends every conversation, and then changes until the page goes away. */
+  /**
+   * Lists the conversations, the most recent first, and sends changes from the start until the page
+   * goes away. So a user with thousands can work before all are listed.
+   */
   void stream(Call call, Presenter presenter) throws IOException, InterruptedException {
     Backlog<ConversationId> changed = new Backlog<>();
     pages.add(changed);
     try {
-      unlessStopped(device.conversations(), List.<Summary>of()).stream()
-          .map(Summary::id)
-          .forEach(changed::add);
+      List<ConversationId> unlisted = unlessStopped(device.conversationIds(), List.of());
       changed.wake();
       OutputStream out = call.stream();
-      for (int most = Integer.MAX_VALUE; !closed; most = SUMMARIES_PER_LINE) {
-        List<ConversationId> ids = changed.takeUpTo(most, HEARTBEAT);
-        listed.addAll(ids);
-        List<View.Summary> summaries =
-            ids.stream().flatMap(id -> summarize(presenter, id).stream()).toList();
-        out.write(Call.toJson(update(summaries)));
+      while (!closed) {
+        List<ConversationId> news =
+            changed.takeUpTo(SUMMARIES_PER_LINE, unlisted.isEmpty() ? HEARTBEAT : Duration.ZERO);
+        List<ConversationId> next = unlisted.subList(0, Math.min(LISTED_PER_LINE, unlisted.size()));
+        unlisted = unlisted.subList(next.size(), unlisted.size());
+        out.write(
+            Call.toJson(update(summarize(presenter, news), summarize(presenter, next), unlisted.size())));
         out.write('\n');
         out.flush();
       }
@@ -74,7 +78,12 @@ final class Updates implements DeviceListener {
     }
   }
 
-  private View.Update update(List<View.Summary> summaries) {
+  private List<View.Summary> summarize(Presenter presenter, List<ConversationId> ids) {
+    listed.addAll(ids);
+    return ids.stream().flatMap(id -> summarize(presenter, id).stream()).toList();
+  }
+
+  private View.Update update(List<View.Summary> news, List<View.Summary> next, int unlisted) {
     Optional<Trouble> trouble = device.trouble();
     return new View.Update(
         people.of(device.certificate()),
@@ -92,7 +101,9 @@ final class Updates implements DeviceListener {
             .map(it -> new View.Notice(it.id(), View.word(it.kind()), it.text(), it.atMillis()))
             .toList(),
         unlessStopped(device.time().thenApply(DeviceTime::errorMillis), 0L),
-        summaries);
+        news,
+        next,
+        unlisted);
   }
 
   /** A device that has stopped answers nothing, and the page must still be told why. */

@@ -118,7 +118,9 @@ final class View {
       @Nullable String whyOffline,
       List<Notice> notices,
       long clockError,
-      List<Summary> conversations) {}
+      List<Summary> conversations,
+      List<Summary> listed,
+      int unlisted) {}
 
   record Hit(String conversation, Excerpt excerpt, List<Search.Match> marks) {}
 

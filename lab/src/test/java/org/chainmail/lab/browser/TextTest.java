@@ -31,6 +31,7 @@ class TextTest extends WardTest {
   void aDoseKeepsItsOrderBesideRightToLeftText() {
     oscar.say(ward, "Bed 4 مريض 5 mg now");
     oscar.say(ward, "أعط 7 mg morphine الآن");
+    oscar.say(ward, "اتصل " + Character.toString(0x200e) + "+44 20 7946 الآن");
     oscar.say(ward, "مريض السرير ٤\n5 mg morphine now, max 20");
     assertThat(tab.line("Triage")).containsText("max 20");
     tab.open("Triage").actOn("max 20", "Reply");
@@ -41,7 +42,8 @@ class TextTest extends WardTest {
 
     assertThat(asDrawn(tab.texts().nth(0))).isEqualTo("Bed 4 مريض 5 mg now");
     assertThat(asDrawn(tab.texts().nth(1))).isEqualTo("الآن 7 mg morphine أعط");
-    assertThat(asDrawn(tab.texts().nth(2))).isEqualTo("٤ السرير مريض 5 mg morphine now max 20");
+    assertThat(asDrawn(tab.texts().nth(2))).isEqualTo("الآن 44 20 7946 اتصل");
+    assertThat(asDrawn(tab.texts().nth(3))).isEqualTo("٤ السرير مريض 5 mg morphine now max 20");
     assertThat(asDrawn(tab.saved("Given").locator(".quoted"))).contains("5 mg morphine now max 20");
     tab.screenshot("directions");
   }

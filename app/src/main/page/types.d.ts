@@ -3,10 +3,9 @@
 
 interface Person {
   user: string;
-  /** Already marked if they have left, or share it with someone. */
+  /** Already marked if they have left, have no device, or share it with someone. */
   name: string;
   department?: string;
-  reach?: "device" | "no-device" | "left";
 }
 
 interface Member {

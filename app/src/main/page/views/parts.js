@@ -80,15 +80,10 @@ export const fullName = (person) =>
   >`;
 
 /** With what helps to pick the right one. @param {Person} person */
-export function introduction(person) {
-  const notes = [
-    person.department,
-    person.reach === "no-device" && "No device: cannot read anything yet",
-  ];
-  return html`<span class="introduction"
-    >${fullName(person)}<small><bdi>${notes.filter(Boolean).join(" · ")}</bdi></small></span
+export const introduction = (person) =>
+  html`<span class="introduction"
+    >${fullName(person)}<small><bdi>${person.department}</bdi></small></span
   >`;
-}
 
 /** @param {Person} person @param {unknown} [extra] */
 export const personLine = (person, extra = nothing) =>

@@ -17,7 +17,6 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
-import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
 import org.chainmail.client.content.Legible;
 import org.chainmail.protocol.ConversationId;
@@ -69,7 +68,8 @@ final class Updates implements DeviceListener {
         List<ConversationId> next = unlisted.subList(0, Math.min(LISTED_PER_LINE, unlisted.size()));
         unlisted = unlisted.subList(next.size(), unlisted.size());
         out.write(
-            Call.toJson(update(summarize(presenter, news), summarize(presenter, next), unlisted.size())));
+            Call.toJson(
+                update(summarize(presenter, news), summarize(presenter, next), unlisted.size())));
         out.write('\n');
         out.flush();
       }

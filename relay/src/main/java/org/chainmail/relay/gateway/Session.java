@@ -48,7 +48,10 @@ final class Session implements FrameHandler {
   private long[] askedAtNanos = {};
   private CompletableFuture<Void> inOrder = CompletableFuture.completedFuture(null);
   private @Nullable Set<ByteString> offered;
-  private boolean unflushed;
+
+  /** The newest frame, held back until it is known whether another follows before the flush. */
+  private @Nullable ServerFrame last;
+
   private boolean skipped;
   private boolean throttled;
 
@@ -126,15 +129,20 @@ final class Session implements FrameHandler {
     if (!push) {
       charge(0, frame.length() / 4); // Serving bytes is cheaper than saving them.
     }
-    connection.write(frame);
-    boolean first = !unflushed;
-    unflushed = true;
-    return first;
+    ServerFrame before = last;
+    last = frame;
+    if (before != null) {
+      connection.write(before);
+    }
+    return before == null;
   }
 
   void flush() {
-    unflushed = false;
-    connection.flush();
+    ServerFrame frame = last;
+    last = null;
+    if (frame != null) {
+      connection.send(frame);
+    }
   }
 
   void send(RelayFrame frame) {

@@ -45,6 +45,7 @@ public final class Connection {
   /** Set by the upgrade. What is written here goes straight to TLS. */
   private volatile @Nullable ChannelHandlerContext encoder;
 
+  private @Nullable Shortcut shortcut;
   private boolean admissionOwed;
   private volatile boolean closed;
 
@@ -84,14 +85,23 @@ public final class Connection {
     write(frame.toByteArray());
   }
 
-  /**
-   * For a server, on the event loop. A connection's handlers are cold when a delivery comes, so
-   * each one that is passed by saves a cache miss.
-   */
+  /** For a server, on the event loop. It leaves with the next flush. */
   public void write(ServerFrame frame) {
     if (!closed) {
       confirmAdmission();
       Objects.requireNonNull(encoder).write(frame.buffer(), encoder.voidPromise());
+    }
+  }
+
+  /** As a write and a flush, and cheaper. */
+  public void send(ServerFrame frame) {
+    if (closed) {
+      return;
+    }
+    confirmAdmission();
+    if (shortcut == null || frame.length() > Shortcut.MOST_BYTES || !shortcut.send(frame)) {
+      write(frame);
+      flush();
     }
   }
 
@@ -154,6 +164,7 @@ public final class Connection {
   /** A gate may write or refuse, so the frame that admits waits until it is known to be true. */
   void oweAdmission() {
     admissionOwed = true;
+    shortcut = Shortcut.of(channel);
   }
 
   void confirmAdmission() {

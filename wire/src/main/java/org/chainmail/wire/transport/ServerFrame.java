@@ -37,6 +37,10 @@ public final class ServerFrame {
     return length;
   }
 
+  ByteBuffer copyTo(ByteBuffer out) {
+    return out.put(bytes, 0, length);
+  }
+
   ByteBuf buffer() {
     return Unpooled.wrappedBuffer(bytes, 0, length);
   }

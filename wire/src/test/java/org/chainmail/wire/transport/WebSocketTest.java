@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Role;
@@ -35,6 +38,7 @@ class WebSocketTest {
   private final Signer operator = issuer.newIdentity(Role.OPERATOR, "olga").signer();
   private final EventLoopGroup group = Transport.newGroup("test", 2);
   private final Inbox inbox = new Inbox();
+  private final CompletableFuture<Connection> admitted = new CompletableFuture<>();
   private WebSocketServer server;
 
   private static class Inbox implements FrameHandler {
@@ -64,6 +68,7 @@ class WebSocketTest {
       throw new Disconnect(Reason.WRONG_ROLE, "operators only");
     }
     connection.write(peer.encode());
+    admitted.complete(connection);
     return new Inbox() {
       @Override
       public void onFrame(ByteBuf frame) {
@@ -88,6 +93,37 @@ class WebSocketTest {
     connect(operator).send(largest);
     assertThat(inbox.frames.poll(30, SECONDS)).isEqualTo(operator.certificate().encode());
     assertThat(Arrays.equals(inbox.frames.poll(30, SECONDS), largest)).isTrue();
+  }
+
+  @Test
+  void serverFramesKeepTheirOrderWhileTheSocketFillsAndDrains() throws Exception {
+    Connection client = connect(operator);
+    assertThat(inbox.frames.poll(30, SECONDS)).isNotNull();
+    Connection served = admitted.join();
+    int count = 4000;
+    for (int first = 0; first < 2 * count; first += count) {
+      int from = first;
+      client.channel().config().setAutoRead(false);
+      Runnable burst = () -> IntStream.range(from, from + count).forEach(i -> serve(served, i));
+      served.channel().eventLoop().submit(burst).get();
+      client.channel().config().setAutoRead(true);
+      for (int i = from; i < from + count; i++) {
+        assertThat(inbox.frames.poll(30, SECONDS)).isEqualTo(numbered(i));
+      }
+    }
+  }
+
+  private static void serve(Connection connection, int number) {
+    ServerFrame frame = new ServerFrame(ByteString.copyFrom(numbered(number)));
+    if (number % 1000 == 10) {
+      connection.write(frame);
+    } else {
+      connection.send(frame);
+    }
+  }
+
+  private static byte[] numbered(int number) {
+    return ByteBuffer.allocate(number % 500 == 7 ? 20_000 : 5000).putInt(number).array();
   }
 
   @Test

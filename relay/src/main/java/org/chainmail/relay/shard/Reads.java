@@ -18,6 +18,7 @@ import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.store.ChainStore;
+import org.chainmail.relay.store.StoredEntries;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Checkpoint;
 import org.chainmail.wire.relay.Chunk;
@@ -47,7 +48,7 @@ final class Reads {
   private static final int LINEAGE_STEPS = PROOF_BYTES / 400;
 
   /** A conversation, and the last index of it that the caller may read. */
-  private record View(ChainState state, long through) {
+  private record View(ChainState state, long through, StoredEntries entries) {
     ConversationId id() {
       return state.conversation();
     }
@@ -77,9 +78,10 @@ final class Reads {
     ConversationId id = state.conversation();
     long from = Math.min(index, through + 1);
     long last = Math.min(through, from + Math.clamp(limit, 1, READ_ENTRIES) - 1);
-    List<ByteString> entries = store.served(state, from, last, READ_BYTES);
+    StoredEntries stored = store.entries(id);
+    List<ByteString> entries = stored.served(state, from, last, READ_BYTES);
     Receipt receipt = Receipt.sign(store.statement(state, from + entries.size() - 1), signer);
-    Head previous = new Head(from - 1, store.hashBefore(id, from));
+    Head previous = new Head(from - 1, stored.hashBefore(from));
     return delivery(previous, entries, receipt, through);
   }
 
@@ -127,7 +129,7 @@ final class Reads {
           store
               .lastSeating(view.id(), seated, before)
               .orElseThrow(() -> notFound("that user had not been admitted")));
-      seated = store.entry(view.id(), indexes.getLast()).entry(view.id()).sender().subject();
+      seated = view.entries.entry(indexes.getLast()).sender().subject();
     }
     return proofs(view, through, indexes);
   }
@@ -151,19 +153,19 @@ final class Reads {
     return RelayFrame.newBuilder().setProofs(proofs).build();
   }
 
-  private ProvenEntry.Builder placed(View view, long index) {
+  private static ProvenEntry.Builder placed(View view, long index) {
     return ProvenEntry.newBuilder()
         .setIndex(index)
-        .setPrevious(Protos.bytes(store.hashBefore(view.id(), index)))
-        .setEntry(store.served(view.state, index));
+        .setPrevious(Protos.bytes(view.entries.hashBefore(index)))
+        .setEntry(view.entries.served(view.state, index));
   }
 
-  private RelayFrame proofs(View view, long through, List<Long> indexes) {
-    Merkle.Subtrees tree = store.tree(view.id());
+  private static RelayFrame proofs(View view, long through, List<Long> indexes) {
+
     Proofs.Builder proofs = Proofs.newBuilder();
     long bytes = 0;
     for (long index : indexes) {
-      List<Hash> path = Merkle.path(tree, within(through, index), through + 1);
+      List<Hash> path = Merkle.path(view.entries, within(through, index), through + 1);
       ProvenEntry proven =
           placed(view, index).addAllPath(Lists.transform(path, Protos::bytes)).build();
       bytes += proven.getSerializedSize();
@@ -215,7 +217,7 @@ final class Reads {
     if (through < 0) {
       throw RequestRefused.noSuchConversation();
     }
-    return new View(state, through);
+    return new View(state, through, store.entries(state.conversation()));
   }
 
   private static long within(long through, long index) {

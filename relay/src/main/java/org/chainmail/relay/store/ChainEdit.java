@@ -40,6 +40,7 @@ final class ChainEdit {
   private final List<Landed> landed;
   private final Predicate<Hash> isRevoked;
   private ChainState state;
+  private Addresses latest;
   private Head pushedThrough;
   private long unpushedBytes;
   private boolean frozen;
@@ -58,6 +59,7 @@ final class ChainEdit {
     this.landed = landed;
     before = store.chain(conversation);
     state = before.state();
+    latest = before.latest();
     pushedThrough = state.head();
     frozen = before.frozen();
   }
@@ -129,8 +131,7 @@ final class ChainEdit {
     long index = state.head().index();
     newHashes.add(step.link().hash());
     store.remember(conversation, state.head());
-    byte[] record = new CommittedEntry(step.link(), encoded).encode();
-    changes.put(Table.ENTRY, Table.ENTRY.key(conversation, index), record);
+    latest = store.writer().append(step, entry, encoded, latest, changes);
     if (state.isCheckpoint()) {
       changes.put(Table.CHECKPOINT, Table.CHECKPOINT.key(conversation, index), state.snapshot());
     }
@@ -233,7 +234,7 @@ final class ChainEdit {
   CommittedChain finish() {
     endDelivery(List.of());
     boolean keysWanted = wishers == null ? before.keysWanted() : !wishers.isEmpty();
-    CommittedChain after = new CommittedChain(state, frozen, keysWanted);
+    CommittedChain after = new CommittedChain(state, frozen, keysWanted, latest);
     if (!after.isSmall() && (before.isSmall() || period(before.state()) != period(state))) {
       changes.put(Table.LARGE_STATE, Table.LARGE_STATE.key(conversation).toBytes(), state.encode());
     }

@@ -16,10 +16,9 @@ import org.chainmail.storage.Database;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each conversation's {@link Table#SUMMARY} record, kept in memory as far as the node's budget
- * goes. Most messages and every sync meet a conversation that nobody has touched for minutes.
- * Records stay encoded and are overwritten in place, so that a million of them give the collector
- * no work.
+ * Each conversation's {@link ChainRecord}, kept in memory as far as the node's budget goes. Most
+ * messages and every sync meet a conversation that nobody has touched for minutes. Records stay
+ * encoded and are overwritten in place, so that a million of them give the collector no work.
  *
  * <p>Any thread may read, and one at a time writes.
  */
@@ -31,7 +30,7 @@ final class ChainRecords implements AutoCloseable {
   private static final int SLACK_BYTES = 72;
 
   private static final int WARMED_AT_A_TIME = 200_000;
-  private static final byte[] ALL = Table.SUMMARY.key().toBytes();
+  private static final byte[] ALL = Table.CHAIN.key().toBytes();
 
   /** Shared equally by the replicas of a node. */
   static final class Memory {
@@ -87,8 +86,8 @@ final class ChainRecords implements AutoCloseable {
     }
   }
 
-  private byte @Nullable [] stored(ConversationId conversation) {
-    return database.get(Table.SUMMARY, Table.SUMMARY.key(conversation).toBytes());
+  byte @Nullable [] stored(ConversationId conversation) {
+    return database.get(Table.CHAIN, Table.CHAIN.key(conversation).toBytes());
   }
 
   /** Follows the record's write to the database. */
@@ -124,7 +123,7 @@ final class ChainRecords implements AutoCloseable {
     warmFrom = null;
     int enough = held.size() + WARMED_AT_A_TIME;
     database.scan(
-        Table.SUMMARY,
+        Table.CHAIN,
         ALL,
         from,
         (key, record) -> {

@@ -1,13 +1,10 @@
 package org.chainmail.relay.store;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -20,7 +17,6 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.History;
-import org.chainmail.protocol.Link;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Statement;
@@ -32,7 +28,7 @@ import org.chainmail.storage.StorageException;
 
 /** The committed conversations of one replica. Any thread may read; {@link Transaction} writes. */
 public final class ChainStore implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String DATABASE = "db";
   private static final byte[] META_KEY = Table.META.key().toBytes();
 
@@ -44,7 +40,10 @@ public final class ChainStore implements AutoCloseable {
   private final ChainRecords records;
   private final DecodedChains decoded;
   private final RecentHashes recentHashes = new RecentHashes();
+  private final EntryWriter writer;
   private volatile long appliedPosition;
+
+  private record Meta(int version, long position, long nextAddress) {}
 
   /** A conversation that a user belongs or belonged to, and the last index that they may read. */
   public record Membership(ConversationId conversation, long through) {}
@@ -56,10 +55,20 @@ public final class ChainStore implements AutoCloseable {
     records = new ChainRecords(database, tuning.recordMemory);
     decoded = new DecodedChains(tuning.largeStateBytes);
     try {
-      byte[] meta = database.get(Table.META, META_KEY);
-      appliedPosition = meta == null ? 0 : Decoder.whole(meta, "shard", ChainStore::readMeta);
+      byte[] stored = database.get(Table.META, META_KEY);
+      Meta meta =
+          stored == null
+              ? new Meta(FORMAT_VERSION, 0, 0)
+              : Decoder.whole(stored, "shard", ChainStore::readMeta);
+      appliedPosition = meta.position;
+      writer = new EntryWriter(meta.nextAddress);
+      if (meta.version < FORMAT_VERSION) {
+        Upgrade.run(database);
+        commit(appliedPosition, new Changes(), List.of());
+      }
     } catch (RuntimeException e) {
-      close();
+      records.close();
+      database.close();
       if (e instanceof StorageException) {
         throw new IOException(e);
       }
@@ -67,12 +76,13 @@ public final class ChainStore implements AutoCloseable {
     }
   }
 
-  private static long readMeta(Decoder in) {
+  private static Meta readMeta(Decoder in) {
     int version = in.u8();
-    if (version != FORMAT_VERSION) {
-      throw in.malformed("has disk format " + version + "; this release reads " + FORMAT_VERSION);
+    if (version < 1 || version > FORMAT_VERSION) {
+      throw in.malformed(
+          "has disk format " + version + "; this release reads 1 to " + FORMAT_VERSION);
     }
-    return in.u64();
+    return new Meta(version, in.u64(), version == 1 ? 0 : in.u64());
   }
 
   /** Replaces the closed store in a folder with a snapshot. */
@@ -89,23 +99,30 @@ public final class ChainStore implements AutoCloseable {
   }
 
   public CommittedChain chain(ConversationId conversation) {
-    byte[] record = records.get(conversation, Integer.MAX_VALUE);
-    ChainSummary summary = record == null ? ChainSummary.NONE : ChainSummary.of(record);
+    ChainRecord record = ChainRecord.decode(records.get(conversation, Integer.MAX_VALUE));
+    ChainSummary summary = record.summary();
     long length = summary.length();
     ChainState state;
-    if (record == null || length == 0) {
+    if (length == 0) {
       state = ChainState.empty(conversation);
-    } else if (record.length > ChainSummary.BYTES) {
-      state =
-          decoded.small(
-              conversation,
-              length,
-              () ->
-                  ChainState.decode(Arrays.copyOfRange(record, ChainSummary.BYTES, record.length)));
+    } else if (record.smallState().length > 0) {
+      state = decoded.small(conversation, length, () -> ChainState.decode(record.smallState()));
     } else {
       state = decoded.large(conversation, length, () -> replayLargeState(conversation, length));
     }
-    return new CommittedChain(state, summary.frozen(), summary.keysWanted());
+    return new CommittedChain(state, summary.frozen(), summary.keysWanted(), record.latest());
+  }
+
+  /** A reader may hold a state that is in the database, and a moment ahead of the memory. */
+  ChainRecord recordThrough(ConversationId conversation, long index) {
+    ChainRecord record = ChainRecord.decode(records.get(conversation, Integer.MAX_VALUE));
+    if (index >= record.summary().length()) {
+      record = ChainRecord.decode(records.stored(conversation));
+    }
+    if (index >= record.summary().length()) {
+      throw damage("entry " + index + " of " + conversation + " is missing");
+    }
+    return record;
   }
 
   /** Decodes no state, and seldom reads the disk. Its length is 0 if there is no conversation. */
@@ -122,11 +139,12 @@ public final class ChainStore implements AutoCloseable {
   private ChainState replayLargeState(ConversationId conversation, long length) {
     byte[] key = Table.LARGE_STATE.key(conversation).toBytes();
     ChainState state = ChainState.decode(require(Table.LARGE_STATE, key));
+    StoredEntries entries = entries(conversation);
     History history =
         new History() {
           @Override
           public Hash hashAt(long index) {
-            return ChainStore.this.hashAt(conversation, index);
+            return entries.hashAt(index);
           }
 
           @Override
@@ -135,7 +153,7 @@ public final class ChainStore implements AutoCloseable {
           }
         };
     for (long index = state.head().index() + 1; index < length; index++) {
-      Entry entry = entry(conversation, index).entry(conversation);
+      Entry entry = entries.entry(index);
       if (!(ChainRules.extendUnsigned(state, entry, history) instanceof Verdict.Extends next)) {
         throw damage("entry " + index + " of " + conversation + " does not extend its chain");
       }
@@ -144,46 +162,14 @@ public final class ChainStore implements AutoCloseable {
     return state;
   }
 
-  /** The index must be committed. */
-  public CommittedEntry entry(ConversationId conversation, long index) {
-    return CommittedEntry.decode(require(Table.ENTRY, Table.ENTRY.key(conversation, index)));
-  }
-
-  /** An entry as devices get it: an order to erase holds from the moment that it is committed. */
-  public ByteString served(ChainState state, long index) {
-    CommittedEntry stored = entry(state.conversation(), index);
-    return index < state.access().erasedBefore()
-        ? stored.withBodyErased(state.conversation()).encoded()
-        : stored.encoded();
-  }
-
-  /** Committed entries from one index through another: one at least, then until about maxBytes. */
-  public List<ByteString> served(ChainState state, long from, long through, int maxBytes) {
-    List<ByteString> entries = new ArrayList<>();
-    long bytes = 0;
-    for (long index = from; index <= through && bytes < maxBytes; index++) {
-      entries.add(served(state, index));
-      bytes += entries.getLast().size();
-    }
-    return entries;
+  public StoredEntries entries(ConversationId conversation) {
+    return new StoredEntries(this, conversation);
   }
 
   /** The index must be committed. */
   public Hash hashAt(ConversationId conversation, long index) {
     Hash recent = recentHashes.get(conversation, index);
-    return recent != null ? recent : entry(conversation, index).link().hash();
-  }
-
-  /** The hash that the entry at an index extends. */
-  public Hash hashBefore(ConversationId conversation, long index) {
-    return index == 0 ? Hash.ZERO : hashAt(conversation, index - 1);
-  }
-
-  /** Remembers the links that it reads, so keep it for one request only. */
-  public Merkle.Subtrees tree(ConversationId conversation) {
-    Map<Long, Link> links = new HashMap<>();
-    return Merkle.Subtrees.of(
-        index -> links.computeIfAbsent(index, _ -> entry(conversation, index).link()));
+    return recent != null ? recent : entries(conversation).hashAt(index);
   }
 
   /** What a receipt for any index through a state's head says. */
@@ -192,11 +178,11 @@ public final class ChainStore implements AutoCloseable {
       return state.statement();
     }
     ConversationId conversation = state.conversation();
-    Head head = new Head(index, hashAt(conversation, index));
+    StoredEntries entries = entries(conversation);
+    Head head = new Head(index, entries.hashAt(index));
     Hash checkpoint =
         checkpoint(conversation, index).map(Purpose.CHECKPOINT::hash).orElse(Hash.ZERO);
-    return new Statement(
-        conversation, head, Merkle.root(tree(conversation), index + 1), checkpoint);
+    return new Statement(conversation, head, Merkle.root(entries, index + 1), checkpoint);
   }
 
   /** The snapshot of the newest checkpoint at or before a committed index. */
@@ -267,6 +253,10 @@ public final class ChainStore implements AutoCloseable {
     return new StoredChunks(database);
   }
 
+  EntryWriter writer() {
+    return writer;
+  }
+
   Database database() {
     return database;
   }
@@ -281,13 +271,17 @@ public final class ChainStore implements AutoCloseable {
 
   /** Writes the changes and the position at once, and only then shows the chains to readers. */
   void commit(long position, Changes changes, List<CommittedChain> changed) {
-    List<byte[]> encoded = changed.stream().map(CommittedChain::record).toList();
+    List<byte[]> encoded = changed.stream().map(chain -> chain.record().encode()).toList();
     for (int i = 0; i < changed.size(); i++) {
-      byte[] key = Table.SUMMARY.key(changed.get(i).state().conversation()).toBytes();
-      changes.put(Table.SUMMARY, key, encoded.get(i));
+      byte[] key = Table.CHAIN.key(changed.get(i).state().conversation()).toBytes();
+      changes.put(Table.CHAIN, key, encoded.get(i));
     }
-    changes.put(Table.META, META_KEY, new Encoder(9).u8(FORMAT_VERSION).u64(position).toBytes());
+    changes.put(
+        Table.META,
+        META_KEY,
+        new Encoder(17).u8(FORMAT_VERSION).u64(position).u64(writer.nextAddress()).toBytes());
     database.write(changes);
+    writer.onCommitted();
     for (int i = 0; i < changed.size(); i++) {
       decoded.put(changed.get(i));
       records.onStored(changed.get(i).state().conversation(), encoded.get(i));
@@ -308,7 +302,7 @@ public final class ChainStore implements AutoCloseable {
     return new Encoder(8).u64(value).toBytes();
   }
 
-  private byte[] require(Table table, byte[] key) {
+  byte[] require(Table table, byte[] key) {
     byte[] value = database.get(table, key);
     if (value == null) {
       throw damage("a record is missing from table " + table);

@@ -19,11 +19,12 @@ public record ChainSummary(long length, boolean frozen, boolean keysWanted) {
     return out.u64(length).bool(frozen).bool(keysWanted);
   }
 
-  /** Reads the start of a summary record. */
+  static ChainSummary read(Decoder in) {
+    return new ChainSummary(in.u64(), in.bool(), in.bool());
+  }
+
+  /** Reads the start of a {@link ChainRecord}. */
   static ChainSummary of(byte[] record) {
-    return Decoder.whole(
-        Arrays.copyOf(record, BYTES),
-        "summary",
-        in -> new ChainSummary(in.u64(), in.bool(), in.bool()));
+    return Decoder.whole(Arrays.copyOf(record, BYTES), "summary", ChainSummary::read);
   }
 }

@@ -2,10 +2,11 @@ package org.chainmail.relay.store;
 
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
-import org.chainmail.protocol.Encoder;
+import org.chainmail.storage.Changes;
 
 /** A conversation as committed. Its state is empty if it does not exist. */
-public record CommittedChain(ChainState state, boolean frozen, boolean keysWanted) {
+public record CommittedChain(
+    ChainState state, boolean frozen, boolean keysWanted, Addresses latest) {
   /** Past this many members and devices, encoding the state costs more than an entry does. */
   private static final int SMALL_STATE_ITEMS = 32;
 
@@ -13,10 +14,9 @@ public record CommittedChain(ChainState state, boolean frozen, boolean keysWante
     return new ChainSummary(state.head().index() + 1, frozen, keysWanted);
   }
 
-  /** Its {@link Table#SUMMARY} record. */
-  byte[] record() {
-    Encoder record = summary().write(new Encoder());
-    return isSmall() && !state.isEmpty() ? record.raw(state.encode()).toBytes() : record.toBytes();
+  ChainRecord record() {
+    boolean inline = isSmall() && !state.isEmpty();
+    return new ChainRecord(summary(), latest, inline ? state.encode() : Changes.NOTHING);
   }
 
   boolean isSmall() {

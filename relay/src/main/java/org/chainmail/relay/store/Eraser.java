@@ -13,8 +13,8 @@ import org.chainmail.storage.Database;
 
 /**
  * Carries out admins' orders to erase old bodies and attachments. An order may cover millions of
- * entries, so each replica does this in the background; {@link ChainStore#served} hides the bodies
- * meanwhile.
+ * entries, so each replica does this in the background; {@link StoredEntries#served} hides the
+ * bodies meanwhile.
  */
 final class Eraser {
   private static final int STEP_ENTRIES = 1024;
@@ -68,12 +68,9 @@ final class Eraser {
       ChainStore store, ConversationId conversation, long from, long before) {
     for (long start = from; start < before; start += STEP_ENTRIES) {
       Changes changes = new Changes();
+      StoredEntries entries = store.entries(conversation);
       for (long index = start; index < Math.min(start + STEP_ENTRIES, before); index++) {
-        CommittedEntry stored = store.entry(conversation, index);
-        CommittedEntry erased = stored.withBodyErased(conversation);
-        if (!erased.equals(stored)) {
-          changes.put(Table.ENTRY, Table.ENTRY.key(conversation, index), erased.encode());
-        }
+        entries.eraseBody(index, changes);
       }
       store.database().write(changes);
     }

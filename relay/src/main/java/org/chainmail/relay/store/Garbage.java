@@ -1,6 +1,7 @@
 package org.chainmail.relay.store;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.chainmail.storage.Changes;
 import org.chainmail.storage.Database;
 
@@ -28,13 +29,13 @@ enum Garbage {
         || database.get(Table.UNRECLAIMED, underWayKey()) != null
         || (this == PAYLOADS
             && new StoredChunks(database).discardedBytes()
-                > database.familyBytes(Table.CHUNK) / DISCARDED_SHARE);
+                > payloadBytes(database) / DISCARDED_SHARE);
   }
 
   /** The free space that {@link #clear} needs. */
   long bytesToCopy(Database database) {
     return this == PAYLOADS
-        ? database.familyBytes(Table.CHUNK)
+        ? payloadBytes(database)
         : database.bytesOf(Table.WRAP, Table.WRAP.key().toBytes());
   }
 
@@ -48,12 +49,16 @@ enum Garbage {
     }
     database.write(begun);
     switch (this) {
-      case PAYLOADS -> database.rewriteFamily(Table.CHUNK);
+      case PAYLOADS -> List.of(Table.CHUNK, Table.ENTRY).forEach(database::rewriteFamily);
       case WRAPS -> database.rewrite(Table.WRAP, Table.WRAP.key().toBytes());
     }
     Changes done = new Changes();
     done.delete(Table.UNRECLAIMED, underWayKey());
     database.write(done);
+  }
+
+  private static long payloadBytes(Database database) {
+    return database.familyBytes(Table.CHUNK) + database.familyBytes(Table.ENTRY);
   }
 
   private byte[] dueKey() {

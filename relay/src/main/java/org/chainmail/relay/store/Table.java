@@ -14,59 +14,76 @@ import org.chainmail.storage.KeySpace;
 import org.chainmail.wire.Protos;
 
 /** The kinds of record in a shard's database. Each one's letter starts its keys. */
+@SuppressWarnings("EnumOrdinal")
 enum Table implements KeySpace {
-  /** No key: the format version and the applied position. */
-  META('A', false),
-  /** Conversation: its {@link ChainSummary}, and its state if that is small. */
-  SUMMARY('s', false),
+  /** No key: the format version, the applied position and the next entry's address. */
+  META('A', Family.FACTS),
+  /** Conversation: its {@link ChainRecord}. */
+  CHAIN('h', Family.CHAINS),
+  /** Conversation: in format 1, its summary and small state. {@link Upgrade} empties it. */
+  OLD_SUMMARY('s', Family.FACTS),
   /** Conversation: a recent state that is too large to write with every entry. */
-  LARGE_STATE('S', false),
-  /** Conversation, index: the link and the entry. */
-  ENTRY('e', true),
+  LARGE_STATE('S', Family.FACTS),
+  /** Address: a {@link PackedEntry}. Addresses rise, so these files are written only once. */
+  ENTRY('E', Family.ENTRIES),
+  /** Conversation, index of the last of a full group of entries: their {@link Addresses}. */
+  ADDRESSES('i', Family.FACTS),
+  /** The start of a certificate's id: the certificate, which packed entries leave out. */
+  CERTIFICATE('C', Family.FACTS),
+  /** Conversation, index: the link and the entry, if it was stored in format 1. */
+  OLD_ENTRY('e', Family.PAYLOADS),
   /** Conversation, index: a checkpoint's snapshot. */
-  CHECKPOINT('c', true),
+  CHECKPOINT('c', Family.PAYLOADS),
   /** User, conversation: the last index that the user may read. */
-  READER('u', false),
+  READER('u', Family.FACTS),
   /** Conversation, user, index of an entry that seats the user: nothing. */
-  SEAT('a', false),
+  SEAT('a', Family.FACTS),
   /** Conversation, index of a linked entry: for the first, the roster before it. */
-  ROSTER_LINK('r', false),
+  ROSTER_LINK('r', Family.FACTS),
   /** Conversation, device, epoch, granter: a wrapped key. */
-  WRAP('w', false),
+  WRAP('w', Family.FACTS),
   /** Conversation, device: its wish for keys. */
-  WISH('q', false),
+  WISH('q', Family.FACTS),
   /** Conversation, digest: part of an attachment. */
-  CHUNK('b', true),
+  CHUNK('b', Family.PAYLOADS),
   /** Conversation, index, digest of a chunk that the entry cites: nothing. */
-  CITED_CHUNK('B', false),
+  CITED_CHUNK('B', Family.FACTS),
   /**
    * User, conversation, digest of a chunk that the user has yet to cite: see {@link StoredChunks}.
    */
-  UPLOAD('p', false),
+  UPLOAD('p', Family.FACTS),
   /** Conversation, digest of a draft chunk that was discarded: nothing. */
-  DISCARDED_CHUNK('d', false),
+  DISCARDED_CHUNK('d', Family.FACTS),
   /** No key: the size of the discarded chunks that the files still hold. */
-  DISCARDED_BYTES('D', false),
+  DISCARDED_BYTES('D', Family.FACTS),
   /** Conversation, user: a read mark. */
-  MARK('m', false),
+  MARK('m', Family.FACTS),
   /** Conversation: the index from which ordered erasure has yet to be carried out. */
-  ERASURE('x', false),
+  ERASURE('x', Family.FACTS),
   /** A {@link Garbage} and its stage: present while the files still hold what was erased. */
-  UNRECLAIMED('X', false),
+  UNRECLAIMED('X', Family.FACTS),
   /** No key: how many of the authority's revocations {@link WrapPurge} has carried out. */
-  PURGED_REVOCATIONS('R', false);
+  PURGED_REVOCATIONS('R', Family.FACTS);
+
+  /** RocksDB's column families, in the order in which {@link Tuning} lists them. */
+  enum Family {
+    FACTS,
+    PAYLOADS,
+    ENTRIES,
+    CHAINS
+  }
 
   private final char letter;
-  private final boolean payload;
+  private final Family family;
 
-  Table(char letter, boolean payload) {
+  Table(char letter, Family family) {
     this.letter = letter;
-    this.payload = payload;
+    this.family = family;
   }
 
   @Override
   public int family() {
-    return payload ? 1 : 0;
+    return family.ordinal();
   }
 
   Encoder key() {

@@ -43,6 +43,7 @@ public final class Transaction {
   private Transaction(ChainStore store, Predicate<Hash> isRevoked) {
     this.isRevoked = isRevoked;
     this.store = store;
+    store.writer().begin();
     uploads = store.chunks();
   }
 

@@ -57,19 +57,33 @@ public final class Tuning {
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02);
     // Ciphertext never changes, so it is written once, to files that compaction leaves alone.
-    // Their indexes grow with history, so they are read in parts, through the cache.
-    BlockBasedTableConfig partitioned =
-        tables(cache)
-            .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setPartitionFilters(true)
-            .setCacheIndexAndFilterBlocks(true);
-    ColumnFamilyOptions payloads = family(partitioned).setEnableBlobFiles(true).setMinBlobSize(128);
+    ColumnFamilyOptions payloads =
+        family(partitioned(tables(cache))).setEnableBlobFiles(true).setMinBlobSize(128);
+    // An address that is looked for exists, and lies in the range of one file: no filter helps.
+    ColumnFamilyOptions entries =
+        family(partitioned(new BlockBasedTableConfig().setBlockCache(cache)));
+    // Rewritten with every message, so apart from the facts, which compaction would drag along.
+    ColumnFamilyOptions chains = family(tables(cache));
     List<ColumnFamilyDescriptor> families =
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, facts),
-            new ColumnFamilyDescriptor("payloads".getBytes(StandardCharsets.US_ASCII), payloads));
+            named("payloads", payloads),
+            named("entries", entries),
+            named("chains", chains));
     // The shard's replicated log is the write-ahead log.
     layout = new Database.Layout(database, families, false, 0);
+  }
+
+  private static ColumnFamilyDescriptor named(String name, ColumnFamilyOptions options) {
+    return new ColumnFamilyDescriptor(name.getBytes(StandardCharsets.US_ASCII), options);
+  }
+
+  /** For indexes that grow with history, and so are read in parts, through the cache. */
+  private static BlockBasedTableConfig partitioned(BlockBasedTableConfig tables) {
+    return tables
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
+        .setCacheIndexAndFilterBlocks(true);
   }
 
   private static BlockBasedTableConfig tables(Cache cache) {

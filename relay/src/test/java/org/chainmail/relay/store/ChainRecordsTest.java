@@ -34,7 +34,7 @@ class ChainRecordsTest {
                   byte[] record =
                       Arrays.copyOf(ChainStore.number(version), 8 + (int) (version / 97));
                   Changes changes = new Changes();
-                  changes.put(Table.SUMMARY, Table.SUMMARY.key(id(which)).toBytes(), record);
+                  changes.put(Table.CHAIN, Table.CHAIN.key(id(which)).toBytes(), record);
                   database.write(changes);
                   records.onStored(id(which), record);
                   written.set(which, version);
@@ -60,7 +60,7 @@ class ChainRecordsTest {
   void aWarmedStoreAnswersWithoutItsDatabase(@TempDir Path folder) throws IOException {
     Database database = new Database(folder, new Tuning(16 << 20).layout);
     Changes changes = new Changes();
-    changes.put(Table.SUMMARY, Table.SUMMARY.key(id(7)).toBytes(), ChainStore.number(7));
+    changes.put(Table.CHAIN, Table.CHAIN.key(id(7)).toBytes(), ChainStore.number(7));
     database.write(changes);
     ChainRecords records = new ChainRecords(database, new ChainRecords.Memory(1 << 20));
 

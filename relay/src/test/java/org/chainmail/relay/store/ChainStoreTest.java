@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,20 +17,25 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ChainRules;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.History;
+import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Verdict;
 import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.directory.Roster;
+import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Grant;
 import org.chainmail.wire.relay.KeysWanted;
 import org.chainmail.wire.relay.PutChunk;
@@ -128,6 +136,91 @@ class ChainStoreTest {
   }
 
   @Test
+  void everyEntryIsServedAsItWasSentAndIsProved() throws IOException {
+    List<String> users = List.of("alice", "bob", "carol");
+    found(users);
+    List<ChainState> states = new ArrayList<>(List.of(state()));
+    List<ByteString> sent = new ArrayList<>();
+    for (int i = 0; i < 1100; i++) {
+      ChainState base = states.get(Math.max(0, i - i % 3));
+      String user = users.get(i % 3);
+      Entry entry =
+          i % 300 == 0
+              ? staff.control(
+                  user, base, new Control.Members(List.of(), List.of(new Control.Seat(BOB, true))))
+              : staff.message(user, base, "x".repeat(i));
+      Append run = staff.run(state().head(), entry).build();
+      assertThat(apply(op().setAppend(run)).missed()).isEmpty();
+      sent.add(run.getEntries(0));
+      states.add(state());
+    }
+    reopen();
+
+    assertThat(store.entries(id).served(state(), 1, 1100, Integer.MAX_VALUE)).isEqualTo(sent);
+    for (ChainState earlier : states) {
+      List<Hash> path = Merkle.path(store.entries(id), earlier.head().index(), states.size());
+      assertThat(state().statement().includes(earlier.head(), path)).isTrue();
+    }
+  }
+
+  @Test
+  void aStoreOfTheFirstReleaseIsReadExtendedAndErased(@TempDir Path snapshot) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/fixtures/format-1.zip"));
+        Stream<Path> files = Files.list(zip.getPath("/"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, snapshot.resolve(file.getFileName().toString()));
+      }
+    }
+    store.close();
+    ChainStore.restore(snapshot, folder);
+    open();
+    var memberships = store.conversationsOf(new UserId("nurse1"), Hash.ZERO, 9);
+    assertThat(memberships).hasSize(2);
+    assertThat(store.appliedPosition()).isEqualTo(74);
+
+    for (ChainStore.Membership membership : memberships) {
+      id = membership.conversation();
+      assertThat(state().head().index()).isEqualTo(36);
+      for (int i = 0; i < 30; i++) {
+        append(staff.message("nurse1", state(), i < 20 ? "old result" : "new result"));
+        assertThat(replayed().statement()).isEqualTo(state().statement());
+      }
+      append(staff.control("nurse1", state(), new Control.Erase(57)));
+    }
+    assertThat(onDisk()).contains("old result");
+    upkeep.step(store);
+    rewriter.step(store);
+
+    assertThat(onDisk()).contains("new result").doesNotContain("old result");
+    assertThat(replayed().statement()).isEqualTo(state().statement());
+  }
+
+  /** The state that a device reaches from the served entries, each checked against its proof. */
+  private ChainState replayed() {
+    StoredEntries entries = store.entries(id);
+    History history =
+        new History() {
+          @Override
+          public Hash hashAt(long index) {
+            return entries.hashAt(index);
+          }
+
+          @Override
+          public long erasedBefore() {
+            return state().access().erasedBefore();
+          }
+        };
+    ChainState state = ChainState.empty(id);
+    for (long index = 0; index <= state().head().index(); index++) {
+      state =
+          ((Verdict.Extends) ChainRules.extendUnsigned(state, entries.entry(index), history))
+              .state();
+      assertThat(Merkle.root(entries, index + 1)).isEqualTo(state.frontier().root());
+    }
+    return state;
+  }
+
+  @Test
   void aSnapshotRestoresExactlyWhatItHeld(@TempDir Path elsewhere) throws IOException {
     found(List.of("alice"));
     append(staff.message("alice", state(), "kept"));
@@ -195,9 +288,9 @@ class ChainStoreTest {
     rewriter.step(store);
     assertThat(onDisk()).contains("new result").doesNotContain("old result", "old photo");
     assertThat(store.chunks().chunk(id, digest)).isEmpty();
-    Entry erased = store.entry(id, 1).entry(id);
+    Entry erased = store.entries(id).entry(1);
     assertThat(erased.isErased()).isTrue();
-    Head produced = erased.headAfter(new Head(0, store.hashBefore(id, 1)));
+    Head produced = erased.headAfter(new Head(0, store.entries(id).hashBefore(1)));
     assertThat(erased.isAuthentic(produced, staff.trust())).isTrue();
   }
 
@@ -223,7 +316,7 @@ class ChainStoreTest {
     append(staff.message("alice", state(), "new result"));
     append(staff.control("alice", state(), new Control.Erase(2)));
 
-    assertThat(Protos.entries(id, store.served(state(), 0, 3, 1 << 20)))
+    assertThat(Protos.entries(id, store.entries(id).served(state(), 0, 3, 1 << 20)))
         .extracting(Entry::isErased)
         .containsExactly(false, true, false, false);
   }
@@ -261,7 +354,7 @@ class ChainStoreTest {
     apply(op().setReturned(staff.run(founded.head(), rival).addEntries(signed)));
     assertThat(state().head().index()).isOne();
     apply(op().setReturned(staff.run(founded.head(), kept).addEntries(signed)));
-    assertThat(store.served(state(), 2)).isEqualTo(signed);
+    assertThat(store.entries(id).served(state(), 2)).isEqualTo(signed);
     assertThat(append(staff.message("alice", state(), "new")).missed()).containsExactly(id);
   }
 
@@ -271,7 +364,7 @@ class ChainStoreTest {
     append(staff.control("alice", state(), new Control.Erase(index + 1)));
     upkeep.step(store);
     rewriter.step(store);
-    assertThat(store.entry(id, index).entry(id).isErased()).isTrue();
+    assertThat(store.entries(id).entry(index).isErased()).isTrue();
     return Garbage.PAYLOADS.isIn(store.database());
   }
 
@@ -284,7 +377,7 @@ class ChainStoreTest {
     append(staff.message("alice", state(), "stop dose"));
     store.close();
     try (Stream<Path> files = Files.walk(folder)) {
-      for (Path blob : files.filter(file -> file.toString().endsWith(".blob")).toList()) {
+      for (Path blob : files.filter(ChainStoreTest::holdsTheMessage).toList()) {
         String bytes = Files.readString(blob, StandardCharsets.ISO_8859_1);
         Files.writeString(
             blob, bytes.replace("stop dose", "stop dosd"), StandardCharsets.ISO_8859_1);
@@ -299,12 +392,13 @@ class ChainStoreTest {
   }
 
   @Test
-  void aMissingFileOfMessagesIsDamageAndNotAFailingDisk() throws IOException {
+  void aMissingFileOfAttachmentsIsDamageAndNotAFailingDisk() throws IOException {
     found(List.of("alice"));
-    append(staff.message("alice", state(), "stop dose"));
+    ByteString photo = ByteString.copyFromUtf8("stop dose ".repeat(50));
+    apply(op().setChunk(PutChunk.newBuilder().setConversation(Protos.bytes(id)).setData(photo)));
     store.close();
     try (Stream<Path> files = Files.walk(folder)) {
-      for (Path blob : files.filter(file -> file.toString().endsWith(".blob")).toList()) {
+      for (Path blob : files.filter(ChainStoreTest::holdsTheMessage).toList()) {
         Files.delete(blob);
       }
     }
@@ -313,6 +407,15 @@ class ChainStoreTest {
         .isInstanceOfSatisfying(
             StorageException.class,
             e -> assertThat(e.kind()).isEqualTo(StorageException.Cause.DAMAGE));
+  }
+
+  private static boolean holdsTheMessage(Path file) {
+    try {
+      return Files.isRegularFile(file)
+          && Files.readString(file, StandardCharsets.ISO_8859_1).contains("stop dose");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Closes the store meanwhile, because an open one deletes files in the background. */

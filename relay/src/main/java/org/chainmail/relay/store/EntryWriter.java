@@ -1,0 +1,63 @@
+package org.chainmail.relay.store;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Verdict;
+import org.chainmail.storage.Changes;
+
+/** Appends a replica's entries to {@link Table#ENTRY}. For the one thread that applies commands. */
+final class EntryWriter {
+  /** Forgetting a certificate costs only one more write of it. */
+  private static final int MOST_KNOWN = 500_000;
+
+  private final Set<Hash> storedCertificates = new HashSet<>();
+  private final Set<Hash> newCertificates = new HashSet<>();
+  private long nextAddress;
+
+  EntryWriter(long nextAddress) {
+    this.nextAddress = nextAddress;
+  }
+
+  static byte[] key(long address) {
+    return new Encoder(1 + 8).raw(Table.ENTRY.key().toBytes()).u64(address).toBytes();
+  }
+
+  long nextAddress() {
+    return nextAddress;
+  }
+
+  /** Starts a transaction. An earlier one that failed leaves only a gap in the addresses. */
+  void begin() {
+    newCertificates.clear();
+  }
+
+  /** Gives the conversation's latest addresses after this entry. */
+  Addresses append(
+      Verdict.Extends step, Entry entry, ByteString encoded, Addresses latest, Changes changes) {
+    Hash device = entry.header().device();
+    if (!storedCertificates.contains(device) && newCertificates.add(device)) {
+      changes.put(Table.CERTIFICATE, PackedEntry.certificateKey(device), entry.sender().encode());
+    }
+    long index = step.state().head().index();
+    changes.put(
+        Table.ENTRY, key(nextAddress), PackedEntry.pack(index, step.link(), entry, encoded));
+    Addresses group = latest.plus(nextAddress++);
+    if (index < Addresses.groupEnd(index)) {
+      return group;
+    }
+    byte[] key = Table.ADDRESSES.key(step.state().conversation(), index);
+    changes.put(Table.ADDRESSES, key, group.write(new Encoder()).toBytes());
+    return Addresses.NONE;
+  }
+
+  void onCommitted() {
+    if (storedCertificates.size() > MOST_KNOWN) {
+      storedCertificates.clear();
+    }
+    storedCertificates.addAll(newCertificates);
+  }
+}

@@ -28,6 +28,7 @@ final class Rekeyer {
   private static final Duration EPOCH_AGE = Duration.ofDays(7);
   private static final long EPOCH_ENTRIES = 1_000_000;
   private static final long SHORTEST_EPOCH_MILLIS = 500;
+  private static final long NEVER = Long.MAX_VALUE;
   private static final int SMALL_MEMBERS = 32;
   private static final long DEVICES_FRESH_MILLIS = 2000;
 
@@ -41,6 +42,7 @@ final class Rekeyer {
   private boolean lookingUp;
   private boolean lacksRevocations;
   private boolean rotating;
+  private long closeAtMillis = NEVER;
 
   Rekeyer(Room room) {
     this.room = room;
@@ -67,14 +69,19 @@ final class Rekeyer {
    */
   boolean mayClose() {
     View view = room.view();
-    long age = room.engine.wallMillis() - view.keyring().newestSinceMillis();
-    if (isSmall(view.access())
-        || view.access().openEpochs().isEmpty()
-        || age < 0
-        || age >= SHORTEST_EPOCH_MILLIS) {
+    long now = Steps.nowMillis();
+    if (!view.access().openEpochs().isEmpty()) {
+      long age = room.engine.wallMillis() - view.keyring().newestSinceMillis();
+      closeAtMillis = age < 0 ? now : now + SHORTEST_EPOCH_MILLIS - age;
+    } else if (closeAtMillis == NEVER) {
+      // It missed the last closing, and would now void the epoch that someone is wrapping.
+      closeAtMillis = owesEpoch() ? now : now + SHORTEST_EPOCH_MILLIS;
+    }
+    if (isSmall(view.access()) || now >= closeAtMillis) {
+      closeAtMillis = NEVER;
       return true;
     }
-    room.wakeup().in(SHORTEST_EPOCH_MILLIS - age);
+    room.wakeup().at(closeAtMillis);
     return false;
   }
 

@@ -55,11 +55,11 @@ final class Rekeyer {
     return rotating || (owesEpoch() && !lacksRevocations) || RosterUpkeep.isUrgent(room);
   }
 
-  /** Whoever changed the roster last opens the next epoch, so that one device does, and at once. */
+  /** Those who closed the epochs open the next at once, and the fastest of them wins. */
   private boolean owesEpoch() {
     View view = room.view();
     return view.access().openEpochs().isEmpty()
-        && view.roster().wasLastChangedBy(room.engine.device())
+        && view.roster().wasJustChangedBy(room.engine.device())
         && room.isMember();
   }
 

@@ -97,8 +97,15 @@ public final class RosterLog {
     return Optional.of(start.hash());
   }
 
-  public boolean wasLastChangedBy(Hash device) {
-    return !steps.isEmpty() && steps.getLast().device().equals(device);
+  /** Whether a device wrote the last step, or one of those that lead up to it without a gap. */
+  public boolean wasJustChangedBy(Hash device) {
+    int last = steps.size() - 1;
+    for (int i = last; i >= 0 && steps.getLast().index() - steps.get(i).index() == last - i; i--) {
+      if (steps.get(i).device().equals(device)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasAdminStepAfter(long index) {

@@ -1,6 +1,5 @@
 package org.chainmail.client.engine;
 
-import org.chainmail.protocol.Access;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +16,7 @@ import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.roster.Cutoffs;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.View;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;

@@ -96,7 +96,7 @@ public final class AppServer implements AutoCloseable {
 
   /** Opens the device and owns it, so that it can open it again after a full disk or damage. */
   public static AppServer start(DeviceBuilder device, Path home, int port) throws IOException {
-    Reopener reopener = new Reopener(device);
+    Reopener reopener = new Reopener(device, home);
     try {
       AppServer app = new AppServer(reopener.device(), home, port, reopener);
       reopener.watch(app::onReopened);

@@ -1,6 +1,7 @@
 package org.chainmail.app;
 
 import com.google.common.base.Throwables;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -25,13 +26,15 @@ final class Reopener implements AutoCloseable {
   private static final int PROBE_BYTES = 256 * 1024;
 
   private final DeviceBuilder builder;
+  private final Path home;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("reopener").daemon().factory());
   private Device device;
   private String lastFailure = "";
 
-  Reopener(DeviceBuilder builder) {
+  Reopener(DeviceBuilder builder, Path home) {
+    this.home = home;
     this.builder = builder;
     this.device = builder.open();
   }
@@ -64,7 +67,8 @@ final class Reopener implements AutoCloseable {
   }
 
   private synchronized Optional<Device> reopenIfStopped() {
-    if (device.trouble().filter(Trouble::hasStopped).isEmpty()) {
+    if (device.trouble().filter(Trouble::hasStopped).isEmpty()
+        || home.toFile().getUsableSpace() < 2 * PROBE_BYTES) {
       return Optional.empty();
     }
     Device fresh = builder.open();

@@ -176,8 +176,7 @@ public final class Authority implements AutoCloseable {
    *
    * @param addresses where the device will look for the authority
    */
-  synchronized Optional<Invitation> approve(Order order, List<HostAndPort> addresses)
-      throws Refusal {
+  Optional<Invitation> approve(Order order, List<HostAndPort> addresses) throws Refusal {
     registrar.check(order);
     if (!order.hasInvitationMs() || order.getLeaves()) {
       return Optional.empty();
@@ -192,6 +191,10 @@ public final class Authority implements AutoCloseable {
             log.end().offset()));
   }
 
+  Registrar.Approved sign(Order order, Optional<Invitation> invitation) {
+    return registrar.sign(order, invitation.map(Invitations::record), log.end().offset());
+  }
+
   /** All or none, even through a crash. Each is judged again, since others may have acted. */
   synchronized void carryOut(List<Registrar.Approved> orders) throws IOException {
     Set<String> users = new HashSet<>();
@@ -204,7 +207,7 @@ public final class Authority implements AutoCloseable {
     long serial = log.end().offset();
     commit(
         Lists.partition(orders, ORDERS_PER_RECORD).stream()
-            .map(part -> registrar.change(part, serial))
+            .map(part -> registrar.merge(part, serial))
             .toList());
   }
 
@@ -272,7 +275,7 @@ public final class Authority implements AutoCloseable {
   public synchronized List<Certificate> revokeLeaver(UserId user) throws IOException {
     List<Certificate> held = registrar.personalCertificates(user);
     Order order = Order.newBuilder().setUser(user.name()).setLeaves(true).build();
-    carryOut(List.of(new Registrar.Approved(order, Optional.empty())));
+    carryOut(List.of(sign(order, Optional.empty())));
     held.forEach(certificate -> LOG.info("Revoked {}", certificate));
     return held;
   }

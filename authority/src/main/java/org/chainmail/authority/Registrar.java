@@ -24,8 +24,16 @@ import org.chainmail.wire.identity.ServerRole;
  * whoever is given a login reads all that was ever sent to it: one login is one person, for good.
  */
 final class Registrar {
-  /** An order that passed, with the invitation that it asked for, if any. */
-  record Approved(Order order, Optional<Invite> invited) {}
+  /**
+   * An order that passed. It is signed ahead, because applying a list holds up every revocation.
+   *
+   * @param known the person as they were when the change was made
+   */
+  record Approved(
+      Order order,
+      Optional<Invite> invited,
+      Optional<Staff.Member> known,
+      DirectoryChange change) {}
 
   private final Roster roster;
   private final SigningKey key;
@@ -76,18 +84,19 @@ final class Registrar {
         : order.getName();
   }
 
-  /** Signs on all cores. */
-  DirectoryChange.Builder change(List<Approved> orders, long serial) {
+  /** Signs again only what no longer fits. A leaver may have gained an operator's certificate. */
+  DirectoryChange.Builder merge(List<Approved> orders, long serial) {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
-    orders.parallelStream()
-        .map(approved -> change(approved, serial))
-        .toList()
-        .forEach(change::mergeFrom);
+    for (Approved approved : orders) {
+      Order order = approved.order;
+      boolean fits =
+          !order.getLeaves() && roster.staff().find(order.getUser()).equals(approved.known);
+      change.mergeFrom((fits ? approved : sign(order, approved.invited, serial)).change);
+    }
     return change;
   }
 
-  private DirectoryChange change(Approved approved, long serial) {
-    Order order = approved.order;
+  Approved sign(Order order, Optional<Invite> invited, long serial) {
     UserId user = new UserId(order.getUser());
     Optional<Staff.Member> known = roster.staff().find(user.name());
     String name = nameAfter(order);
@@ -111,8 +120,8 @@ final class Registrar {
     if (order.getLeaves() || known.filter(it -> !Names.same(it.name(), name)).isPresent()) {
       change.addUninvited(user.name());
     }
-    approved.invited.ifPresent(change::addInvited);
-    return change.build();
+    invited.ifPresent(change::addInvited);
+    return new Approved(order, invited, known, change.build());
   }
 
   /** Devices and operators' certificates, but not those of a server with the same name. */

@@ -31,6 +31,8 @@ final class StaffDesk {
 
   private record DraftId(Connection connection, int number) {}
 
+  private record Judged(Ruling ruling, Optional<Registrar.Approved> approved) {}
+
   private static final class Held {
     final List<Registrar.Approved> approved = new ArrayList<>();
     @Nullable String objection;
@@ -53,7 +55,11 @@ final class StaffDesk {
     }
     Rulings.Builder rulings = Rulings.newBuilder();
     synchronized (draft) {
-      orders.getOrdersList().forEach(order -> rulings.addRulings(rule(order, draft)));
+      for (Judged judged : orders.getOrdersList().parallelStream().map(this::judge).toList()) {
+        rulings.addRulings(judged.ruling);
+        judged.approved.ifPresentOrElse(
+            draft.approved::add, () -> draft.objection = judged.ruling.getObjection());
+      }
       if (orders.getApply()) {
         if (draft.objection != null) {
           throw new Refusal(draft.objection);
@@ -65,16 +71,15 @@ final class StaffDesk {
     return rulings.build();
   }
 
-  private Ruling rule(Order order, Held draft) {
+  private Judged judge(Order order) {
+    Ruling.Builder ruling = Ruling.newBuilder();
     try {
       Optional<Invitation> invitation = authority.approve(order, advertised.get());
-      draft.approved.add(new Registrar.Approved(order, invitation.map(Invitations::record)));
-      return Ruling.newBuilder()
-          .setInvitation(invitation.map(Invitation::toText).orElse(""))
-          .build();
+      invitation.map(Invitation::toText).ifPresent(ruling::setInvitation);
+      return new Judged(ruling.build(), Optional.of(authority.sign(order, invitation)));
     } catch (Refusal | MalformedException e) {
-      draft.objection = String.valueOf(e.getMessage());
-      return Ruling.newBuilder().setObjection(draft.objection).build();
+      return new Judged(
+          ruling.setObjection(String.valueOf(e.getMessage())).build(), Optional.empty());
     }
   }
 

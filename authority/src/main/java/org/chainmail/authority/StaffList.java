@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -36,6 +37,8 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
   private static final int MOST_ROWS = 2_000_000;
   private static final int TITLE_ROWS = 100;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+  private static final Pattern TOTAL =
+      Pattern.compile("(?i)((grand |sub)?totals?|sum|summe|gesamt)\\b[\\d :]*");
   private static final int MISTAKES_SHOWN = 10;
 
   /** The department is absent if the list has no such column. */
@@ -119,7 +122,7 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
       if (row.cells.isEmpty()) {
         mistakes.add("line " + row.line + ": a quote is never closed");
       }
-      if (row.cells.equals(headings.cells) || row.cells.stream().allMatch(String::isEmpty)) {
+      if (row.cells.equals(headings.cells) || namesNobody(row)) {
         continue;
       }
       try {
@@ -140,6 +143,17 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
       throw new IOException(file + " has headings, but no people");
     }
     return List.copyOf(people.values());
+  }
+
+  /** So that neither an empty row nor a spreadsheet's row of totals is taken for a person. */
+  private static boolean namesNobody(Row row) {
+    List<String> filled = row.cells.stream().filter(cell -> !cell.isEmpty()).toList();
+    return filled.isEmpty()
+        || (TOTAL.matcher(filled.getFirst()).matches()
+            && filled.stream()
+                .skip(1)
+                .flatMapToInt(String::codePoints)
+                .noneMatch(Character::isLetter));
   }
 
   private static Person person(Row row, StaffColumns columns) throws Refusal {

@@ -16,6 +16,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.DeviceRecord;
+import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.directory.DirectoryMirror;
@@ -23,6 +24,7 @@ import org.chainmail.wire.directory.Draft;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.relay.Card;
+import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.Search;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +87,25 @@ class RegisterTest {
 
     assertThatThrownBy(draft::apply).hasMessageContaining("Bob Ray");
     assertThat(hospital.operator().people()).extracting(PersonRecord::getUser).containsOnly("bob");
+  }
+
+  @Test
+  void aDraftKeepsWhatWasChangedAfterItWasMade() throws IOException {
+    Draft draft = hospital.operator().draft(List.of(inviting("bob", "Bob").build()));
+    hospital.operator().draft(List.of(inviting("bob", "Bob").setDepartment("ICU").build())).apply();
+
+    draft.apply();
+
+    assertThat(hospital.operator().person(BOB).orElseThrow().getDepartment()).isEqualTo("ICU");
+  }
+
+  @Test
+  void aLeaverFromBeforeListingsIsStillOne() {
+    Roster roster = new Roster();
+    roster.apply(DirectoryChange.newBuilder().addUninvited("bob").setLeft(true).build());
+
+    assertThat(roster.lookup(Lookup.newBuilder().addUsers("bob").build()).getCards(0).getLeft())
+        .isTrue();
   }
 
   @Test

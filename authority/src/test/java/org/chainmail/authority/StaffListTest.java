@@ -32,6 +32,7 @@ class StaffListTest {
         "Login;Name;First name\nzoe;O'Neil;Zoë\nbob;Ray, RN;Bob\n",
         "Login;Name;Surname\nzoe;Zoë;O'Neil\nbob;Bob;Ray, RN\n",
         "Login;Name;First name\nzoe;Zoe\u0308 O'Neil;Zoë\nbob\u200B;Bob Ray, RN;Bob\n",
+        PLAIN + "Total,2\n",
         PLAIN + PLAIN
       })
   void readsWhatASpreadsheetSaves(String text) throws IOException {

@@ -52,7 +52,7 @@ abstract class DeviceAction extends Action {
       Consumer<Notice> once =
           notice -> {
             if (told.add(notice.id())) {
-              tell("NOTICE: " + notice.text() + " See 'chainmail devices', and its --dismiss.");
+              show(notice);
             }
           };
       device.listen(
@@ -65,6 +65,11 @@ abstract class DeviceAction extends Action {
       device.notices().get().forEach(once);
       return run(device);
     }
+  }
+
+  /** On the device's thread. */
+  void show(Notice notice) {
+    tell("NOTICE: " + notice.text() + " 'chainmail devices --dismiss' ends this notice.");
   }
 
   /** Whether the work ended in time. If it failed, so does this. */
@@ -105,7 +110,9 @@ abstract class DeviceAction extends Action {
 
   final void tellPending() {
     if (lastingTrouble().isPresent()) {
-      tell(noAnswer() + " There is no receipt, so do not count on it having been saved.");
+      tell(
+          noAnswer()
+              + " With no receipt, it may or may not be saved. See 'chainmail outbox' before typing it again.");
       return;
     }
     tell(
@@ -171,13 +178,20 @@ abstract class DeviceAction extends Action {
 
   /** Says who will not get what is written there. What was saved is saved whatever this finds. */
   final void tellOfAudience(Conversation conversation) {
-    stored(conversation)
+    cautionsAbout(conversation).forEach(this::tell);
+  }
+
+  final List<String> cautionsAbout(Conversation conversation) {
+    return stored(conversation)
         .filter(_ -> device.isOnline())
         .map(device.colleagues()::audience)
         .map(asked -> asked.thenApply(Audience::cautions).exceptionally(_ -> List.of()))
         .map(
-            asked -> asked.completeOnTimeout(List.of(), patience.toMillis(), TimeUnit.MILLISECONDS))
-        .ifPresent(cautions -> cautions.join().forEach(this::tell));
+            asked ->
+                asked
+                    .completeOnTimeout(List.of(), patience.toMillis(), TimeUnit.MILLISECONDS)
+                    .join())
+        .orElse(List.of());
   }
 
   /** As {@link #conclude}, for a command whose output is wrong if messages are missing. */

@@ -23,9 +23,9 @@ final class DevicesCommand extends DeviceAction {
   int run(Device device) throws Exception {
     if (dismiss) {
       for (Notice notice : device.notices().get()) {
-        tell("Dismissed: " + notice.text());
         device.dismissNotice(notice.id()).get();
       }
+      tell("Dismissed.");
       if (revoked == null) {
         return Exit.DONE;
       }

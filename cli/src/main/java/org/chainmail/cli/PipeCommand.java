@@ -6,19 +6,23 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
+import org.chainmail.client.Notice;
 import org.chainmail.client.Overruled;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
@@ -44,6 +48,8 @@ final class PipeCommand extends DeviceAction {
   /** Past this many unanswered sends, the input is read only as they settle. */
   private static final int WINDOW = 1024;
 
+  private static final Duration AUDIENCE_LIFE = Duration.ofSeconds(10);
+
   private static final ObjectMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -67,6 +73,7 @@ final class PipeCommand extends DeviceAction {
       long from) {}
 
   private final Map<ConversationId, Shown> shown = new HashMap<>();
+  private final Map<ConversationId, Supplier<List<String>>> audiences = new HashMap<>();
   private final Semaphore window = new Semaphore(WINDOW);
 
   /** In order, and off the device's thread, which must never wait for the program. */
@@ -92,6 +99,17 @@ final class PipeCommand extends DeviceAction {
     return window.tryAcquire(WINDOW, patience.toMillis(), TimeUnit.MILLISECONDS)
         ? Exit.DONE
         : Exit.PENDING;
+  }
+
+  @Override
+  void show(Notice notice) {
+    answers.execute(
+        () ->
+            emit(
+                new JsonObject()
+                    .put("event", "notice")
+                    .put("kind", Wording.name(notice.kind()))
+                    .put("text", notice.text())));
   }
 
   private void handle(Device device, Request request)
@@ -155,6 +173,10 @@ final class PipeCommand extends DeviceAction {
                       answer.put("despite", Wording.name(went.stop()));
                     }
                   }
+                  List<String> cautions = cautions(send.conversation());
+                  if (!cautions.isEmpty()) {
+                    answer.put("cautions", cautions);
+                  }
                   emit(answer.put("event", "outcome").put("ref", request.ref));
                 },
                 answers)
@@ -166,6 +188,15 @@ final class PipeCommand extends DeviceAction {
                   window.release();
                 },
                 answers);
+  }
+
+  /** A feed sends thousands a second, so the relay is asked only now and then. */
+  private List<String> cautions(Conversation conversation) {
+    return audiences
+        .computeIfAbsent(
+            conversation.id(),
+            _ -> Suppliers.memoizeWithExpiration(() -> cautionsAbout(conversation), AUDIENCE_LIFE))
+        .get();
   }
 
   private void follow(Device device, Conversation conversation, Shown given, Request request) {

@@ -99,6 +99,9 @@ final class Playback implements DeviceListener {
     List<String> warned = List.of();
     int disowning = conversation.summary().join().disowning();
     while (true) {
+      if (action.lastingTrouble().isPresent()) {
+        throw new CommandFailure(action.noAnswer());
+      }
       Summary summary = conversation.summary().join();
       if (summary.disowning() != disowning) {
         disowning = summary.disowning();
@@ -148,5 +151,15 @@ final class Playback implements DeviceListener {
   @Override
   public void onMessage(Message message) {
     onChanged(message.conversation());
+  }
+
+  @Override
+  public void onConnection(boolean online) {
+    changes.release();
+  }
+
+  @Override
+  public void onStopped() {
+    changes.release();
   }
 }

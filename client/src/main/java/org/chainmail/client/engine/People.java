@@ -139,7 +139,7 @@ final class People {
       Person.Reach reach =
           device.isPresent()
               ? Person.Reach.DEVICE
-              : listing.filter(Listing::left).isPresent()
+              : listing.map(Listing::left).orElse(card.getLeft())
                   ? Person.Reach.LEFT
                   : Person.Reach.NO_DEVICE;
       Person person =

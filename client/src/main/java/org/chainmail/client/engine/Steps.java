@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.StoreFailure;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,7 +154,8 @@ final class Steps {
       store.commit();
       hooks.afterCommit();
     } catch (RuntimeException | Error e) {
-      LOG.error("The device has stopped", e);
+      // A disk's trouble is no bug, and its trace would bury the reason.
+      LOG.error("The device has stopped: {}", e.getMessage(), e instanceof StoreFailure ? null : e);
       effects.clear();
       end(new ChainmailException("the device has stopped: " + e.getMessage(), e));
       hooks.onFailure();

@@ -73,6 +73,7 @@ public final class Staff {
     return Card.newBuilder()
         .setUser(member.user.name())
         .setListing(member.listing)
+        .setLeft(member.left)
         .setHasNamesake(nameKeys.count(Names.key(member.name)) > 1)
         .build();
   }

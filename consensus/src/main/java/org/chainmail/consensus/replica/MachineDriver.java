@@ -161,5 +161,9 @@ final class MachineDriver extends StateMachineAdapter {
   public void onStartFollowing(LeaderChangeContext leader) {}
 
   @Override
-  public void onStopFollowing(LeaderChangeContext leader) {}
+  public void onStopFollowing(LeaderChangeContext leader) {
+    if (!context.stopped()) {
+      context.attempt(machine::onLeaderLost);
+    }
+  }
 }

@@ -223,6 +223,15 @@ final class Shard implements ShardMachine {
     unapplied.restartAt(store.appliedPosition());
   }
 
+  /**
+   * The election hides this work. Commands that are applied together are also replayed together,
+   * so these, which gateways have had, are kept apart from the last few, which they may lack.
+   */
+  @Override
+  public void onLeaderLost() throws IOException {
+    onDisk(this::applyCommitted);
+  }
+
   @Override
   public synchronized void onLeaderStart(long term) {
     onLeaderStop();

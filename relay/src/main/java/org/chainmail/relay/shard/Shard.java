@@ -224,8 +224,8 @@ final class Shard implements ShardMachine {
   }
 
   /**
-   * The election hides this work. Commands that are applied together are also replayed together,
-   * so these, which gateways have had, are kept apart from the last few, which they may lack.
+   * The election hides this work. Commands that are applied together are also replayed together, so
+   * these, which gateways have had, are kept apart from the last few, which they may lack.
    */
   @Override
   public void onLeaderLost() throws IOException {

@@ -1,8 +1,8 @@
 package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import com.google.common.net.HostAndPort;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,11 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Send;
+import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.heads.Exports;
@@ -27,7 +31,6 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.protocol.evidence.Disclosure;
 import org.chainmail.wire.Ports;
-import org.chainmail.wire.transport.Route;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,14 +38,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A cluster and devices that each earlier version left on disk still open, and carry on. */
 class FormatsTest {
-  /** As src/test/fixtures/record has it: the authority, a witness and a node. */
+  /** The replicas have stored each other's addresses. No other test's ports lie this low. */
   private static final int RECORDED_FIRST_PORT = 15_400;
 
-  private static final int PORTS = 9;
-  private static final Pattern RECORDED_PORT = Pattern.compile("\\b1540\\d\\b");
+  private static final int PORTS = 15;
 
   @TempDir Path folder;
-  private final int shift = Ports.freeBlock(PORTS) - RECORDED_FIRST_PORT;
 
   static List<Path> fixtures() throws IOException {
     try (Stream<Path> files = Files.list(Path.of("src/test/fixtures"))) {
@@ -55,25 +56,91 @@ class FormatsTest {
   @Timeout(300)
   void whatAnEarlierVersionStoredStillWorks(Path fixture) throws Exception {
     unpack(fixture);
+    await().atMost(Typed.PATIENCE).until(() -> Ports.areFree(RECORDED_FIRST_PORT, PORTS));
     try (LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"))) {
       cluster.start();
-      try (Device alice = at("alice").open();
-          Device bob = at("bob").passphrase("fixture").open();
-          Device carol = at("carol").open()) {
-        Summary stored = bob.conversations().get().getFirst();
-        assertThat(stored.title()).isEqualTo("Ward 7");
-        assertThat(bob.conversation(stored.id()).send("today").settled().get())
-            .isInstanceOf(Outcome.Saved.class);
+      assertTheWardCarriesOn();
+      assertTheLongFeedCarriesOn(cluster);
+    }
+  }
 
-        assertThat(texts(alice, stored.id())).containsExactly("stop dose", "5 µg given", "today");
-        // Carol's device has never connected, so her history and key come from the relay's disk.
-        assertThat(texts(carol, stored.id())).containsExactly("stop dose");
-        assertExportProvesOldMessagesAndOpensNoLaterOne(alice, stored.id());
-        try (InputStream export = Files.newInputStream(folder.resolve("ward.export"))) {
-          assertThat(alice.audit().get().check(export)).isInstanceOf(Audit.SoundExport.class);
-        }
+  private void assertTheWardCarriesOn() throws Exception {
+    try (Device alice = at("alice").open();
+        Device bob = at("bob").passphrase("fixture").open();
+        Device carol = at("carol").open()) {
+      Summary stored = bob.conversations().get().getFirst();
+      assertThat(stored.title()).isEqualTo("Ward 7");
+      // A copied folder sends nothing that was waiting, but its author can still see it.
+      await()
+          .atMost(Typed.PATIENCE)
+          .until(
+              () -> alice.conversation(stored.id()).unsent().get().getFirst().outcome(),
+              outcome -> outcome instanceof Outcome.Refused);
+      assertThat(alice.conversation(stored.id()).unsent().get().getFirst().payload().text())
+          .contains("written in an outage");
+      assertThat(bob.conversation(stored.id()).send("today").settled().get())
+          .isInstanceOf(Outcome.Saved.class);
+
+      assertThat(texts(alice, stored.id())).containsExactly("stop dose", "5 µg given", "today");
+      // Carol's device has never connected, so her history and key come from the relay's disk.
+      assertThat(texts(carol, stored.id())).containsExactly("stop dose");
+      assertExportProvesOldMessagesAndOpensNoLaterOne(alice, stored.id());
+      try (InputStream export = Files.newInputStream(folder.resolve("ward.export"))) {
+        assertThat(alice.audit().get().check(export)).isInstanceOf(Audit.SoundExport.class);
       }
     }
+  }
+
+  private void assertTheLongFeedCarriesOn(LocalCluster cluster) throws Exception {
+    ConversationId feed;
+    // She joined at a checkpoint and no admin is about, so she must verify it all before she sends.
+    try (Device erin = at("erin").open()) {
+      feed = erin.conversations().get().getFirst().id();
+      Send first = erin.conversation(feed).send("from a joiner");
+      first.queued().get();
+      await().atMost(Typed.PATIENCE).until(() -> !waitsFor(erin, feed, Status.Wait.ROSTER));
+      try (Device dave = at("dave").open()) {
+        assertThat(first.settled().get()).isInstanceOf(Outcome.Saved.class);
+        assertThat(texts(dave, feed)).endsWith("2100", "from a joiner");
+        assertThat(dave.conversation(feed).send("again").settled().get())
+            .isInstanceOf(Outcome.Saved.class);
+        assertANewDeviceReadsAndWrites(cluster, feed);
+      }
+    }
+    try (Device frank = at("frank").open();
+        InputStream export = Files.newInputStream(folder.resolve("feed.export"))) {
+      frank.conversation(feed).catchUp().get();
+      assertThat(frank.conversation(feed).last(10).get())
+          .extracting(Message::legibility)
+          .doesNotContain(Message.Legibility.READABLE);
+      assertThat(frank.audit().get().check(export)).isInstanceOf(Audit.SoundExport.class);
+    }
+  }
+
+  private void assertANewDeviceReadsAndWrites(LocalCluster cluster, ConversationId feed)
+      throws Exception {
+    cluster.enroll("erin", folder.resolve("tablet"));
+    try (Device tablet = at("tablet").open()) {
+      Conversation joined = tablet.conversation(feed);
+      joined.catchUp().get();
+      assertThat(joined.send("from a new device").settled().get())
+          .isInstanceOf(Outcome.Saved.class);
+      await()
+          .atMost(Typed.PATIENCE)
+          .until(() -> joined.summary().get().title(), "Lab feed"::equals);
+      List<Message> all = joined.last(3000).get();
+      assertThat(all.getFirst().legibility()).isEqualTo(Message.Legibility.ERASED);
+      assertThat(all.stream().skip(1).map(message -> message.text().orElse(null)))
+          .startsWith(
+              IntStream.rangeClosed(1, 2100).mapToObj(String::valueOf).toArray(String[]::new))
+          .hasSize(2103);
+      assertThat(joined.summary().get().status().alarms()).isEmpty();
+    }
+  }
+
+  private static boolean waitsFor(Device device, ConversationId id, Status.Wait wait)
+      throws Exception {
+    return device.conversation(id).summary().get().status().waitingFor().contains(wait);
   }
 
   private static void assertExportProvesOldMessagesAndOpensNoLaterOne(
@@ -104,29 +171,14 @@ class FormatsTest {
   }
 
   private DeviceBuilder at(String user) {
-    return Device.at(folder.resolve(user))
-        .route(
-            new Route() {
-              @Override
-              public HostAndPort remap(HostAndPort recorded) {
-                return HostAndPort.fromParts(recorded.getHost(), recorded.getPort() + shift);
-              }
-            });
+    return Device.at(folder.resolve(user));
   }
 
-  /** Moves the settings to free ports. Addresses inside stored data stay as they were recorded. */
   private void unpack(Path fixture) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(fixture);
         Stream<Path> entries = Files.walk(zip.getPath("/"))) {
       for (Path entry : entries.skip(1).toList()) {
-        Path file = Files.copy(entry, folder.resolve(entry.toString().substring(1)));
-        if (file.toString().matches(".*\\.(toml|json)")) {
-          Files.writeString(
-              file,
-              RECORDED_PORT
-                  .matcher(Files.readString(file))
-                  .replaceAll(port -> String.valueOf(Integer.parseInt(port.group()) + shift)));
-        }
+        Files.copy(entry, folder.resolve(entry.toString().substring(1)));
       }
     }
   }

@@ -25,3 +25,10 @@ that a relay can hide a removal until the remover is heard from. It ends when Bo
 
 A relay and a member together can also push a real removal out of the newest 128 that the witness hands over.
 The second mechanism does not depend on the witness.
+
+## After a restore
+
+The witness gave out removals only for forked conversations. After a restore there is no fork, so an admin who had
+been offline since the backup founded a successor with a removed member in it. The founder now asks for removals by
+name, whatever the state. If no witness answers it refuses, since nobody else can say who was removed in entries that it
+never saw. After a fork it still goes on without one, and admins of the other branch repeat their removals.

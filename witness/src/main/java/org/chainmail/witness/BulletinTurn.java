@@ -1,14 +1,10 @@
 package org.chainmail.witness;
 
-import com.google.protobuf.ByteString;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.wire.Protos;
-import org.chainmail.wire.witness.Dispatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class BulletinTurn {
   /** Several times what a round brings at the peak. A full tray is handed out early. */
   private static final int TRAY = 8192;
-
-  /** An encoded notice, shared by all who are owed it. */
-  record EncodedNotice(ConversationId conversation, ByteString notice) {
-    static EncodedNotice of(Dispatch dispatch) {
-      return new EncodedNotice(
-          Protos.conversation(dispatch.getConversation()), dispatch.getNotice());
-    }
-  }
 
   private final IntObjectMap<DeviceSession> sessions = new IntObjectHashMap<>();
   private final int[] addressees = new int[TRAY];
@@ -65,7 +53,7 @@ final class BulletinTurn {
 
   void handOut() {
     for (int i = 0; i < notices.size(); i++) {
-      DeviceSession session = sessions.get(addressees[i]);
+      DeviceSession session = notices.get(i).isSuperseded() ? null : sessions.get(addressees[i]);
       if (session != null) {
         session.take(notices.get(i));
       }

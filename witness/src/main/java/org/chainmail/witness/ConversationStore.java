@@ -32,9 +32,8 @@ import org.chainmail.wire.heads.PostLimits;
 import org.chainmail.wire.witness.RosterProof;
 
 /**
- * One partition's conversations in RocksDB, with the large and recent ones in memory. Changes
- * gather until {@link #commit}. For one thread. A failure of the disk is a {@link
- * StorageException}.
+ * One partition's conversations in RocksDB, and as many as fit in memory. Changes gather until
+ * {@link #commit}. For one thread. A failure of the disk is a {@link StorageException}.
  */
 final class ConversationStore implements AutoCloseable {
   private static final int CONVERSATION = 'd'; // conversation -> all that is held of it
@@ -51,6 +50,8 @@ final class ConversationStore implements AutoCloseable {
   /** In the units of {@link HeldConversation#weight}: about 60 MB. */
   private static final long CACHED_WEIGHT = 1_000_000;
 
+  private static final int ENTRY_OVERHEAD_BYTES = 180;
+
   private final Database database;
   private final Map<ConversationId, HeldConversation> changed = new HashMap<>();
   private final Cache<ConversationId, HeldConversation> large =
@@ -60,12 +61,30 @@ final class ConversationStore implements AutoCloseable {
           .executor(Runnable::run)
           .build();
   private final SequencedMap<ConversationId, HeldConversation> recent = new LinkedHashMap<>();
+
+  /**
+   * Most messages go to a conversation that has been quiet for minutes, so only a cache of nearly
+   * all of them spares the reads. As bytes they cost the collector little.
+   */
+  private final Cache<ConversationId, byte[]> encoded =
+      Caffeine.newBuilder()
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 4)
+          .weigher((ConversationId _, byte[] bytes) -> bytes.length + ENTRY_OVERHEAD_BYTES)
+          .executor(Runnable::run)
+          .build();
+
+  private final Certificates certificates;
   private final Table<ConversationId, Long, RosterProof> newProofs = HashBasedTable.create();
   private Changes pending = new Changes();
   private boolean mustSync;
 
   ConversationStore(Path folder) throws IOException {
     database = new Database(folder, WitnessTuning.LAYOUT);
+    certificates = new StoredCertificates(database);
+  }
+
+  Certificates certificates() {
+    return certificates;
   }
 
   /** Empty if the conversation is unknown. */
@@ -76,10 +95,10 @@ final class ConversationStore implements AutoCloseable {
     if (held != null) {
       return held;
     }
-    byte[] stored = database.get(RECORDS, conversationKey(conversation));
+    byte[] stored = encoded.get(conversation, id -> database.get(RECORDS, conversationKey(id)));
     return stored == null
         ? new HeldConversation(conversation)
-        : HeldConversation.decode(conversation, stored);
+        : HeldConversation.decode(conversation, stored, certificates);
   }
 
   void put(HeldConversation held) {
@@ -148,7 +167,9 @@ final class ConversationStore implements AutoCloseable {
   /** Survives a crash of the process. Evidence also survives a loss of power. */
   void commit() {
     for (HeldConversation held : changed.values()) {
-      pending.put(RECORDS, conversationKey(held.conversation()), held.encode());
+      byte[] bytes = held.encode(certificates);
+      pending.put(RECORDS, conversationKey(held.conversation()), bytes);
+      encoded.put(held.conversation(), bytes);
       remember(held);
     }
     if (pending.count() > 0) {

@@ -3,14 +3,17 @@ package org.chainmail.witness;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -67,6 +70,10 @@ final class DeviceRounds {
   private final ListMultimap<Hash, DeviceSession> byDevice = ArrayListMultimap.create();
   private final List<BulletinTurn> turns;
   private final Set<DeviceSession> hurried = new HashSet<>();
+
+  /** The last notice of each conversation that went to many, over about the last two rounds. */
+  private final Map<ByteString, EncodedNotice> newest = new HashMap<>();
+
   private final Throttle hurry;
   private final List<OwnerLink> ownerLinks = new ArrayList<>();
   private final Counter reports;
@@ -201,7 +208,13 @@ final class DeviceRounds {
 
   void deliver(int partition, Dispatch dispatch) {
     if (dispatch.hasNotice() && !dispatch.getUrgent()) {
-      BulletinTurn.EncodedNotice notice = BulletinTurn.EncodedNotice.of(dispatch);
+      EncodedNotice notice = new EncodedNotice(partition, dispatch.getNotice());
+      if (dispatch.getToAll()) {
+        EncodedNotice older = newest.put(dispatch.getConversation(), notice);
+        if (older != null) {
+          older.supersede();
+        }
+      }
       for (int i = 0; i < dispatch.getSessionsCount(); i++) {
         turnOf(dispatch.getSessions(i)).file(dispatch.getSessions(i), notice);
       }
@@ -233,6 +246,9 @@ final class DeviceRounds {
         busy.set(reportsThisSecond > QUIET_REPORTS_PER_SECOND);
         reportsThisSecond = 0;
         ownerLinks.forEach(OwnerLink::probe);
+      }
+      if (ticks % (2L * turns.size()) == 0) {
+        newest.clear();
       }
       if (ticks % TICKS_PER_DIAL == 0) {
         ownerLinks.forEach(OwnerLink::dialIfDown);

@@ -8,13 +8,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
-import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.RevocationHead;
@@ -50,8 +47,7 @@ final class DeviceSession implements FrameHandler {
   private final Connection connection;
   private final Certificate device;
 
-  /** Encoded, by conversation. A newer one replaces an older one that was not sent yet. */
-  private Map<ConversationId, ByteString> notices = new HashMap<>();
+  private List<EncodedNotice> notices = new ArrayList<>();
 
   private final List<ByteString> dossiers = new ArrayList<>();
   private int owedBytes;
@@ -59,6 +55,7 @@ final class DeviceSession implements FrameHandler {
   private final BitSet listed = new BitSet();
   private final BitSet newlyListed = new BitSet();
   private final BitSet newlyResumed = new BitSet();
+  private final BitSet introduced = new BitSet();
   private final BitSet lost = new BitSet();
 
   /** The last that the device was given, for each partition. */
@@ -84,6 +81,7 @@ final class DeviceSession implements FrameHandler {
   }
 
   Errand subscription(int partition) {
+    introduced.clear(partition);
     return errand().setSubscribe(device.subject().name()).setBookmark(bookmarks[partition]).build();
   }
 
@@ -151,14 +149,14 @@ final class DeviceSession implements FrameHandler {
     }
     for (int i = 0; i < post.getReportsCount(); i++) {
       Report report = post.getReports(i);
-      Encoder endorsement = batch.endorsement(i, device, signature).write(new Encoder(512));
-      rounds.forward(
-          Protos.conversation(report.getConversation()),
-          errand()
-              .setBusy(rounds.isBusy())
-              .setReport(report)
-              .setEndorsement(Protos.bytes(endorsement.toBytes()))
-              .build());
+      byte[] endorsement = batch.endorsement(i, device, signature).encodeWithoutMember();
+      ConversationId conversation = Protos.conversation(report.getConversation());
+      Errand.Builder errand = errand().setBusy(rounds.isBusy()).setReport(report);
+      if (!introduced.get(rounds.partitionOf(conversation))) {
+        introduced.set(rounds.partitionOf(conversation));
+        errand.setDevice(Protos.bytes(device.encode()));
+      }
+      rounds.forward(conversation, errand.setEndorsement(Protos.bytes(endorsement)).build());
     }
   }
 
@@ -167,15 +165,15 @@ final class DeviceSession implements FrameHandler {
   }
 
   /** Keeps it for the next bulletin. */
-  void take(BulletinTurn.EncodedNotice notice) {
-    notices.put(notice.conversation(), notice.notice());
-    owe(notice.notice());
+  void take(EncodedNotice notice) {
+    notices.add(notice);
+    owe(notice.bytes());
   }
 
   /** Keeps it for the next bulletin, and returns whether that should go at once. */
   boolean take(int partition, Dispatch dispatch) {
     switch (dispatch.getKindCase()) {
-      case NOTICE -> take(BulletinTurn.EncodedNotice.of(dispatch));
+      case NOTICE -> take(new EncodedNotice(partition, dispatch.getNotice()));
       case DOSSIER -> {
         dossiers.add(dispatch.getDossier());
         owe(dispatch.getDossier());
@@ -202,7 +200,7 @@ final class DeviceSession implements FrameHandler {
    * The owner may return with an empty disk, so what it said must not pass for its next listing.
    */
   void onUnlinked(int partition) {
-    notices.keySet().removeIf(each -> rounds.partitionOf(each) == partition);
+    notices.removeIf(each -> each.partition() == partition);
     listed.clear(partition);
     newlyListed.clear(partition);
     newlyResumed.clear(partition);
@@ -238,7 +236,7 @@ final class DeviceSession implements FrameHandler {
       connection.write(new ServerFrame(Protos.bytes(encode(heading.build()))));
       connection.flush();
     }
-    notices = new HashMap<>(); // A first listing is large, and clear() would keep its table.
+    notices = new ArrayList<>(); // A first listing is large, and clear() would keep its array.
     dossiers.clear();
     newlyListed.clear();
     newlyResumed.clear();
@@ -291,9 +289,10 @@ final class DeviceSession implements FrameHandler {
 
   /** An embedded message is encoded as bytes are, so notices and dossiers are copied in whole. */
   private byte[] encode(Bulletin heading) {
+    notices.removeIf(EncodedNotice::isSuperseded);
     int size = heading.getSerializedSize();
-    for (ByteString notice : notices.values()) {
-      size += CodedOutputStream.computeBytesSize(Bulletin.NOTICES_FIELD_NUMBER, notice);
+    for (EncodedNotice notice : notices) {
+      size += CodedOutputStream.computeBytesSize(Bulletin.NOTICES_FIELD_NUMBER, notice.bytes());
     }
     for (ByteString dossier : dossiers) {
       size += CodedOutputStream.computeBytesSize(Bulletin.DOSSIERS_FIELD_NUMBER, dossier);
@@ -302,8 +301,8 @@ final class DeviceSession implements FrameHandler {
     CodedOutputStream out = CodedOutputStream.newInstance(frame);
     try {
       heading.writeTo(out);
-      for (ByteString notice : notices.values()) {
-        out.writeBytes(Bulletin.NOTICES_FIELD_NUMBER, notice);
+      for (EncodedNotice notice : notices) {
+        out.writeBytes(Bulletin.NOTICES_FIELD_NUMBER, notice.bytes());
       }
       for (ByteString dossier : dossiers) {
         out.writeBytes(Bulletin.DOSSIERS_FIELD_NUMBER, dossier);

@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Receipt;
@@ -43,7 +45,7 @@ final class HeldConversation {
   private List<Held> heads = List.of();
 
   /** The highest heads that two different people signed, so one is always someone else's. */
-  private final List<SignedHead> signed = new ArrayList<>(3);
+  private final List<MemberSignature> signed = new ArrayList<>(3);
 
   /**
    * The last heads that were proved to be prefixes of those held, for as long as this stays in
@@ -135,29 +137,29 @@ final class HeldConversation {
    * that are kept. Most are replaced before anyone asks for them, so they are checked only then. A
    * bad one could push out a good one, so after the first, each is checked as it comes.
    */
-  boolean endorse(SignedHead head, Predicate<SignedHead> isGood) {
-    UserId user = head.member().subject();
-    long index = head.head().index();
+  boolean endorse(MemberSignature head, Predicate<MemberSignature> isGood) {
+    UserId user = head.user();
+    long index = head.index();
     if (seating.isRemoved(user)
-        || signed.stream().anyMatch(s -> isBy(s, user) && s.head().index() >= index)
+        || signed.stream().anyMatch(s -> isBy(s, user) && s.index() >= index)
         || (sawBadSignature && !isGood.test(head))) {
       return false;
     }
     signed.removeIf(s -> isBy(s, user));
     signed.add(head);
-    signed.sort(Comparator.comparingLong((SignedHead s) -> s.head().index()).reversed());
+    signed.sort(Comparator.comparingLong((MemberSignature s) -> s.index()).reversed());
     return signed.size() <= 2 || !isBy(signed.removeLast(), user);
   }
 
   /** Returns whether there were any. */
-  boolean dropBadSignatures(Predicate<SignedHead> isGood) {
+  boolean dropBadSignatures(Predicate<MemberSignature> isGood) {
     boolean found = signed.removeIf(isGood.negate());
     sawBadSignature |= found;
     return found;
   }
 
-  private static boolean isBy(SignedHead head, UserId user) {
-    return head.member().subject().equals(user);
+  private static boolean isBy(MemberSignature head, UserId user) {
+    return head.user().equals(user);
   }
 
   /** Takes checked evidence. The first is kept. */
@@ -180,8 +182,8 @@ final class HeldConversation {
     signed.removeIf(
         head ->
             discredited.test(head.receipt())
-                || revoked.test(head.member().id())
-                || seating.isRemoved(head.member().subject()));
+                || revoked.test(head.device())
+                || seating.isRemoved(head.user()));
     if (evidence != null
         && (discredited.test(evidence.shorter()) || discredited.test(evidence.longer()))) {
       evidence = null;
@@ -197,9 +199,10 @@ final class HeldConversation {
     Statement top = heads.getFirst().receipt.statement();
     notice.setIndex(top.head().index()).setDigest(Protos.bytes(top.digest()));
     heads.subList(1, heads.size()).forEach(held -> notice.addUnresolved(held.index()));
-    List<SignedHead> signers = signed.stream().filter(s -> s.statement().equals(top)).toList();
+    List<MemberSignature> signers =
+        signed.stream().filter(s -> s.receipt().statement().equals(top)).toList();
     if (signers.size() == 1) {
-      notice.setSigner(signers.getFirst().member().subject().name());
+      notice.setSigner(signers.getFirst().user().name());
     }
     return notice.setSignatureWanted(signers.size() < 2).build();
   }
@@ -218,9 +221,11 @@ final class HeldConversation {
     heads.forEach(held -> dossier.addReceipts(Protos.bytes(held.receipt.encode())));
   }
 
-  void addHeadsTo(Dossier.Builder dossier) {
+  /** Bad signatures must have been dropped. */
+  void addHeadsTo(Dossier.Builder dossier, Certificates certificates) {
     addReceiptsTo(dossier);
-    signed.forEach(head -> dossier.addSignedHeads(Protos.bytes(head.encode())));
+    signed.forEach(
+        head -> dossier.addSignedHeads(Protos.bytes(head.toSignedHead(certificates).encode())));
   }
 
   /** Roughly its size in memory, in units of 64 bytes. */
@@ -228,43 +233,63 @@ final class HeldConversation {
     return 16 * (1 + heads.size() + signed.size()) + 2 * seating.seats().size() + seating.size();
   }
 
-  byte[] encode() {
-    Encoder out = new Encoder(2048).version();
-    out.list(heads, (held, o) -> held.poster.write(held.receipt.write(o)));
-    out.list(signed, this::writeSigned);
+  byte[] encode(Certificates certificates) {
+    Encoder out = new Encoder(1280).version(true);
+    out.list(heads, (held, o) -> held.poster.write(writeReceipt(held.receipt, certificates, o)));
+    out.list(signed, (signature, o) -> writeSigned(signature, certificates, o));
     out.bool(sawBadSignature).raw(seating.encode());
     return out.blob(evidence == null ? new byte[0] : evidence.encode()).toBytes();
   }
 
-  // Most signed heads are of the highest receipt, which is then stored once.
-  private void writeSigned(SignedHead head, Encoder out) {
-    boolean ofTop =
-        !heads.isEmpty() && heads.getFirst().receipt.statement().equals(head.statement());
-    if (ofTop) {
-      head.endorsement().write(out.bool(true));
-    } else {
-      head.write(out.bool(false));
+  private static Encoder writeReceipt(Receipt receipt, Certificates certificates, Encoder out) {
+    receipt.statement().write(out).u32(receipt.position()).u32(receipt.batchSize());
+    return out.hashes(receipt.path())
+        .hash(certificates.keep(receipt.node()))
+        .raw(receipt.signature());
+  }
+
+  // Most signatures are of the highest receipt, which is then stored once.
+  private void writeSigned(MemberSignature signature, Certificates certificates, Encoder out) {
+    Statement statement = signature.receipt().statement();
+    boolean ofTop = !heads.isEmpty() && heads.getFirst().receipt.statement().equals(statement);
+    out.bool(ofTop);
+    if (!ofTop) {
+      writeReceipt(signature.receipt(), certificates, out);
     }
+    out.name(signature.user().name()).hash(signature.device()).blob(signature.endorsement());
   }
 
-  private SignedHead readSigned(Decoder in) {
-    return in.bool()
-        ? new SignedHead(heads.getFirst().receipt, Endorsement.read(in))
-        : SignedHead.read(in);
+  static HeldConversation decode(ConversationId id, byte[] bytes, Certificates certificates) {
+    return Decoder.whole(
+        bytes, "stored conversation", in -> new HeldConversation(id).read(in, certificates));
   }
 
-  static HeldConversation decode(ConversationId conversation, byte[] bytes) {
-    return Decoder.whole(bytes, "stored conversation", new HeldConversation(conversation)::read);
-  }
-
-  private HeldConversation read(Decoder in) {
-    in.version();
-    heads = in.list(held -> new Held(Receipt.read(held), UserId.read(held)));
-    signed.addAll(in.list(this::readSigned));
+  /** Version 1 has whole receipts and endorsements, each with its certificate. */
+  private HeldConversation read(Decoder in, Certificates certificates) {
+    boolean whole = !in.isSecondVersion();
+    Supplier<Receipt> receipt = () -> whole ? Receipt.read(in) : readReceipt(in, certificates);
+    heads = in.list(_ -> new Held(receipt.get(), UserId.read(in)));
+    for (int left = in.u32(); left > 0; left--) {
+      Receipt of = in.bool() ? heads.getFirst().receipt : receipt.get();
+      signed.add(
+          whole
+              ? MemberSignature.of(new SignedHead(of, Endorsement.read(in)), certificates)
+              : new MemberSignature(of, UserId.read(in), in.hash(), in.blob()));
+    }
     sawBadSignature = in.bool();
     seating.read(in);
     byte[] found = in.blob();
     evidence = found.length == 0 ? null : Evidence.decode(found);
     return this;
+  }
+
+  private static Receipt readReceipt(Decoder in, Certificates certificates) {
+    return new Receipt(
+        Statement.read(in),
+        in.u32(),
+        in.u32(),
+        in.hashes(),
+        certificates.get(in.hash()),
+        in.raw(Ed25519.SIGNATURE_BYTES));
   }
 }

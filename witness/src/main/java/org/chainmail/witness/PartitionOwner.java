@@ -14,14 +14,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
-import org.chainmail.protocol.evidence.Endorsement;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.SignedHead;
@@ -135,6 +135,7 @@ final class PartitionOwner {
   }
 
   private void onReport(Subscribers.Subscriber from, Errand errand) {
+    Hash device = deviceOf(from, errand);
     Report report = errand.getReport();
     HeldConversation held = load(Protos.conversation(report.getConversation()));
     Optional<Receipt> known = held.receiptFor(Protos.hash(report.getDigest()));
@@ -144,8 +145,7 @@ final class PartitionOwner {
     Receipt receipt = known.orElseGet(() -> checkedReceipt(report));
     List<PrefixProof> proofs =
         report.getProofsList().stream().map(p -> PrefixProof.decode(p.toByteArray())).toList();
-    Endorsement endorsement =
-        Decoder.whole(errand.getEndorsement().toByteArray(), "endorsement", Endorsement::read);
+
     List<ProvenChange> roster = checkedRoster(report, receipt);
 
     boolean wasForked = held.isForked();
@@ -158,7 +158,11 @@ final class PartitionOwner {
         && held.isSettledAbout(receipt)) {
       return; // It crossed another member's post. Its signature is solicited if anyone wants it.
     }
-    news |= held.endorse(new SignedHead(receipt, endorsement), this::isGood);
+    news |=
+        held.endorse(
+            new MemberSignature(
+                receipt, from.user(), device, errand.getEndorsement().toByteArray()),
+            this::isGood);
     if (news) {
       save(held, wasForked);
     } else if (!report.getReceipt().isEmpty()) {
@@ -167,8 +171,21 @@ final class PartitionOwner {
     }
   }
 
-  private boolean isGood(SignedHead head) {
-    return head.endorsement().covers(head.statement(), trust);
+  private Hash deviceOf(Subscribers.Subscriber from, Errand errand) {
+    if (!errand.getDevice().isEmpty()) {
+      Certificate device = Certificate.decode(errand.getDevice().toByteArray());
+      from.setDevice(store.certificates().keep(device));
+    }
+    return from.device().orElseThrow(() -> new MalformedException("its device is not known"));
+  }
+
+  private boolean isGood(MemberSignature signature) {
+    try {
+      SignedHead head = signature.toSignedHead(store.certificates());
+      return head.endorsement().covers(head.statement(), trust);
+    } catch (MalformedException e) {
+      return false;
+    }
   }
 
   private Receipt checkedReceipt(Report report) {
@@ -265,7 +282,7 @@ final class PartitionOwner {
 
   private void announce(HeldConversation held, Notice notice, boolean atOnce) {
     Seating seating = held.seating();
-    SubscriberLink.sendNotice(subscribers.of(seating.audience()), notice, atOnce);
+    SubscriberLink.broadcast(subscribers.of(seating.audience()), notice, atOnce);
     Set<UserId> justRemoved = seating.takeUntold();
     justRemoved.forEach(user -> changeTimes.note(held.conversation(), Subscribers.keyOf(user)));
     for (UserId user : held.isForked() ? seating.seats().keySet() : justRemoved) {
@@ -341,7 +358,7 @@ final class PartitionOwner {
       if (held.dropBadSignatures(this::isGood)) {
         store.put(held);
       }
-      held.addHeadsTo(dossier);
+      held.addHeadsTo(dossier, store.certificates());
       if (held.notice().getIndex() >= Limits.CHECKPOINT_INTERVAL
           && held.seating().newestIndex() > 0) {
         store
@@ -355,7 +372,6 @@ final class PartitionOwner {
         .send(
             Dispatch.newBuilder()
                 .addSessions(to.session())
-                .setConversation(dossier.getConversation())
                 .setDossier(dossier.build().toByteString())
                 .setUrgent(true)
                 .build());

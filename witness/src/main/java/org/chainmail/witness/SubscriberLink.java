@@ -19,6 +19,9 @@ final class SubscriberLink {
   /** Listings wait while more than this is unsent. */
   private static final long ROOM_BYTES = 2L * 1024 * 1024;
 
+  /** With fewer, a second notice in one round is too rare to be worth looking for. */
+  private static final int MANY_DEVICES = 32;
+
   private final Connection connection;
   private final FrameBatch<Dispatch> outgoing;
 
@@ -34,6 +37,16 @@ final class SubscriberLink {
 
   /** The notice is encoded once, and crosses each link once. */
   static void sendNotice(List<Subscribers.Subscriber> to, Notice notice, boolean urgent) {
+    sendNotice(to, notice, urgent, false);
+  }
+
+  /** For a notice that goes to all members. A busy ward's next one will replace it on the way. */
+  static void broadcast(List<Subscribers.Subscriber> to, Notice notice, boolean urgent) {
+    sendNotice(to, notice, urgent, to.size() >= MANY_DEVICES);
+  }
+
+  private static void sendNotice(
+      List<Subscribers.Subscriber> to, Notice notice, boolean urgent, boolean toAll) {
     ByteString encoded = notice.toByteString();
     Map<SubscriberLink, Dispatch.Builder> byLink = new HashMap<>();
     for (Subscribers.Subscriber subscriber : to) {
@@ -45,7 +58,8 @@ final class SubscriberLink {
         (link, dispatch) ->
             link.send(
                 dispatch
-                    .setConversation(notice.getConversation())
+                    .setConversation(toAll ? notice.getConversation() : ByteString.EMPTY)
+                    .setToAll(toAll)
                     .setNotice(encoded)
                     .setUrgent(urgent)
                     .build()));

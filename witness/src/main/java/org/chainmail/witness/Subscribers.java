@@ -14,14 +14,54 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /** The devices that are connected to any witness process, as one partition's owner sees them. */
 final class Subscribers {
-  /** {@code bookmark} is the one that it connected with. */
-  record Subscriber(SubscriberLink link, int session, UserId user, long bookmark) {}
+  static final class Subscriber {
+    private final SubscriberLink link;
+    private final int session;
+    private final UserId user;
+    private final long bookmark;
+    private @Nullable Hash device;
+
+    private Subscriber(SubscriberLink link, int session, UserId user, long bookmark) {
+      this.link = link;
+      this.session = session;
+      this.user = user;
+      this.bookmark = bookmark;
+    }
+
+    SubscriberLink link() {
+      return link;
+    }
+
+    int session() {
+      return session;
+    }
+
+    UserId user() {
+      return user;
+    }
+
+    /** The one that it connected with. */
+    long bookmark() {
+      return bookmark;
+    }
+
+    /** Known from its first report on. */
+    Optional<Hash> device() {
+      return Optional.ofNullable(device);
+    }
+
+    void setDevice(Hash id) {
+      device = id;
+    }
+  }
 
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final HashFunction KEYS = Hashing.sipHash24(RANDOM.nextLong(), RANDOM.nextLong());

@@ -41,6 +41,8 @@ final class WitnessTuning {
         new ColumnFamilyOptions()
             .setCompressionType(CompressionType.NO_COMPRESSION) // Hashes and signatures.
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            // Little is read back, so files may pile up, and each byte is rewritten less often.
+            .setLevel0FileNumCompactionTrigger(8)
             // Records that are read often are cached decoded, and the system caches the files.
             .setTableFormatConfig(
                 new BlockBasedTableConfig()

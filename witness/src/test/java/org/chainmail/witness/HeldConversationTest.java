@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.chainmail.protocol.Certificate;
@@ -42,6 +43,21 @@ class HeldConversationTest {
   private final Signer alice = device("alice");
   private final Signer bob = device("bob");
   private final Signer carol = device("carol");
+  private final Certificates certificates =
+      new Certificates() {
+        private final Map<Hash, Certificate> kept = new HashMap<>();
+
+        @Override
+        public Hash keep(Certificate certificate) {
+          kept.put(certificate.id(), certificate);
+          return certificate.id();
+        }
+
+        @Override
+        public Certificate get(Hash id) {
+          return Objects.requireNonNull(kept.get(id));
+        }
+      };
   private final Map<Long, RosterChange> posted = new HashMap<>();
   private HeldConversation held = new HeldConversation(WARD);
 
@@ -159,7 +175,7 @@ class HeldConversationTest {
     endorse(bad);
 
     assertThat(held.dropBadSignatures(this::isGood)).isTrue();
-    assertThat(HeldConversation.decode(WARD, held.encode()).endorse(bad, this::isGood)).isFalse();
+    assertThat(stored().endorse(MemberSignature.of(bad, certificates), this::isGood)).isFalse();
     assertThat(endorse(SignedHead.sign(receipt, carol))).isTrue();
   }
 
@@ -170,7 +186,7 @@ class HeldConversationTest {
     post(0, bob, seating(bob, true));
     add(7, "b", carol);
 
-    HeldConversation stored = HeldConversation.decode(WARD, held.encode());
+    HeldConversation stored = stored();
     assertThat(stored.notice()).isEqualTo(held.notice());
     assertThat(dossier(stored)).isEqualTo(dossier(held));
     assertThat(stored.seating().seats()).isEqualTo(held.seating().seats());
@@ -217,16 +233,22 @@ class HeldConversationTest {
   }
 
   private boolean endorse(SignedHead head) {
-    return held.endorse(head, this::isGood);
+    return held.endorse(MemberSignature.of(head, certificates), this::isGood);
   }
 
-  private boolean isGood(SignedHead head) {
-    return head.isAuthentic(issuer.anchor().newTrust(Ed25519.portable()));
+  private HeldConversation stored() {
+    return HeldConversation.decode(WARD, held.encode(certificates), certificates);
   }
 
-  private static Dossier dossier(HeldConversation held) {
+  private boolean isGood(MemberSignature signature) {
+    return signature
+        .toSignedHead(certificates)
+        .isAuthentic(issuer.anchor().newTrust(Ed25519.portable()));
+  }
+
+  private Dossier dossier(HeldConversation held) {
     Dossier.Builder dossier = Dossier.newBuilder();
-    held.addHeadsTo(dossier);
+    held.addHeadsTo(dossier, certificates);
     return dossier.build();
   }
 

@@ -1,6 +1,7 @@
 package org.chainmail.protocol.evidence;
 
 import java.util.List;
+import java.util.function.Function;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Ed25519;
@@ -67,16 +68,28 @@ public record Endorsement(
   }
 
   public Encoder write(Encoder out) {
+    return member.write(writePlace(out)).raw(signature);
+  }
+
+  /** For a holder that keeps the certificate apart. */
+  public byte[] encodeWithoutMember() {
+    return writePlace(new Encoder()).raw(signature).toBytes();
+  }
+
+  private Encoder writePlace(Encoder out) {
     out.bool(signedAtMillis != UNDATED);
     if (signedAtMillis != UNDATED) {
       out.u64(signedAtMillis);
     }
-    out.u8(position >> 16).u16(position).u32(batchSize).hashes(path);
-    return member.write(out).raw(signature);
+    return out.u8(position >> 16).u16(position).u32(batchSize).hashes(path);
+  }
+
+  public static Endorsement read(Decoder in) {
+    return read(in, Certificate::read);
   }
 
   /** The flag is what was the top byte of the position, before endorsements had dates. */
-  public static Endorsement read(Decoder in) {
+  public static Endorsement read(Decoder in, Function<Decoder, Certificate> member) {
     boolean dated = in.bool();
     long signedAtMillis = dated ? in.u64() : UNDATED;
     if (dated && signedAtMillis == UNDATED) {
@@ -87,7 +100,7 @@ public record Endorsement(
         in.u8() << 16 | in.u16(),
         in.u32(),
         in.hashes(),
-        Certificate.read(in),
+        member.apply(in),
         in.raw(Ed25519.SIGNATURE_BYTES));
   }
 }

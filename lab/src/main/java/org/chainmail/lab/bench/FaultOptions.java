@@ -1,5 +1,7 @@
 package org.chainmail.lab.bench;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -10,6 +12,7 @@ import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.lab.bench.control.Assignment;
 import org.chainmail.lab.bench.control.BenchException;
+import org.chainmail.lab.bench.control.Victim;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -33,26 +36,32 @@ final class FaultOptions {
   @Option(
       names = "--victim",
       paramLabel = "NODE",
-      description = "Which node. Default: the last. Alone, it names one that you fail yourself.")
-  @Nullable String victim;
+      split = ",",
+      description = "Which node. Default: the last. Alone, it names those that you fail yourself.")
+  List<String> victims = new ArrayList<>();
 
-  private Server victimIn(LocalCluster cluster) {
-    return victim == null ? cluster.nodes().getLast() : cluster.server(victim);
+  private List<Server> victimsIn(LocalCluster cluster) {
+    boolean failsOne = killAt != null || freezeAt != null;
+    if (victims.size() > (failsOne ? 1 : Integer.SIZE)) {
+      throw new BenchException("--victim takes one node with --kill-at or --freeze-at, else 32");
+    }
+    return victims.isEmpty() && failsOne
+        ? List.of(cluster.nodes().getLast())
+        : victims.stream().map(cluster::server).toList();
   }
 
-  /** Names the users and the shards that the victim serves, if there is one. */
+  /** Names the users and the shards that each victim serves. */
   void markHit(LocalCluster cluster, int[] preferredNodes, Assignment.Builder assignment) {
-    if (victim == null && killAt == null && freezeAt == null) {
-      return;
+    for (Server node : victimsIn(cluster)) {
+      Victim.Builder victim = assignment.addVictimsBuilder().setName(node.name());
+      int gateway = cluster.gateways().indexOf(node);
+      IntStream.range(0, preferredNodes.length)
+          .filter(user -> preferredNodes[user] == gateway)
+          .forEach(victim::addUsers);
+      cluster.awaitSettled().getShardsList().stream()
+          .filter(shard -> shard.getLeader().equals(node.name()))
+          .forEach(shard -> victim.addSlots(shard.getId()));
     }
-    Server node = victimIn(cluster);
-    int gateway = cluster.gateways().indexOf(node);
-    IntStream.range(0, preferredNodes.length)
-        .filter(user -> preferredNodes[user] == gateway)
-        .forEach(assignment::addHitUsers);
-    cluster.awaitSettled().getShardsList().stream()
-        .filter(shard -> shard.getLeader().equals(node.name()))
-        .forEach(shard -> assignment.addHitSlots(shard.getId()));
   }
 
   /** Checks the options, and gives what to start with the run's clock. */
@@ -68,7 +77,7 @@ final class FaultOptions {
     if (failAt == null) {
       return _ -> {};
     }
-    Server node = victimIn(cluster);
+    Server node = victimsIn(cluster).getFirst();
     if (!node.isUp()) {
       throw new BenchException(
           node + " is not running on this machine, so fail it from its own host");

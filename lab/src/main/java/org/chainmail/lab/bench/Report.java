@@ -18,6 +18,7 @@ import org.chainmail.lab.bench.control.Assignment;
 import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Latencies;
 import org.chainmail.lab.bench.control.Tally;
+import org.chainmail.lab.bench.control.Victim;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.lab.workload.Workload;
@@ -211,6 +212,7 @@ final class Report {
   }
 
   private void addTimeline() {
+    List<Victim> victims = results.run().assignment().getVictimsList();
     ArrayNode timeline = json.putArray("timeline");
     int[] saves = results.book().savesBySecond(workload.wholeSeconds());
     for (int second = 0; second < saves.length; second++) {
@@ -221,7 +223,10 @@ final class Report {
       row.set("delivery_p50_ms", millis(deliveries, 50));
       row.set("delivery_p99_ms", millis(deliveries, 99));
       row.set("delivery_max_ms", millis(deliveries, 100));
-      row.set("hit_delivery_p99_ms", millis(figures.hitInSecond(second), 99));
+      ObjectNode byVictim = row.putObject("hit_delivery_p99_ms");
+      for (int i = 0; i < victims.size(); i++) {
+        byVictim.set(victims.get(i).getName(), millis(figures.hitInSecond(i, second), 99));
+      }
       row.set("relay_cores", number(results.servers().relayUsage().coresInSecond(second)));
       row.set("generator_busiest_thread", number(busiestThreadIn(second)));
     }

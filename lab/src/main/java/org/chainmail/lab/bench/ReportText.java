@@ -29,8 +29,11 @@ final class ReportText {
     text.printSettings();
     text.printTimes();
     text.printPhases();
-    text.printTimeline(Figures.DELIVERY, "delivery_p99_ms", "delivery p99 in each second");
-    text.printTimeline(Figures.DELIVERY_HIT, "hit_delivery_p99_ms", "the same, through the victim");
+    text.printTimeline("/delivery_p99_ms", "delivery p99 in each second");
+    for (var victim : report.at("/timeline/0/hit_delivery_p99_ms").properties()) {
+      String name = victim.getKey();
+      text.printTimeline("/hit_delivery_p99_ms/" + name, "the same, through " + name);
+    }
     text.printTotals();
     text.printChecks();
     text.printWarnings();
@@ -109,8 +112,8 @@ final class ReportText {
     }
   }
 
-  private void printTimeline(String figure, String field, String title) {
-    if (report.get(figure).get("count").asLong() == 0) {
+  private void printTimeline(String field, String title) {
+    if (report.at("/delivery/count").asLong() == 0) {
       return;
     }
     out.print("\n" + title);
@@ -118,7 +121,7 @@ final class ReportText {
       if (second.get("second").asInt() % TIMELINE_COLUMNS == 0) {
         out.printf(Locale.ROOT, "%n%5d s:", second.get("second").asInt());
       }
-      out.printf(Locale.ROOT, " %5s", decimals(second.get(field), "%.0f"));
+      out.printf(Locale.ROOT, " %5s", decimals(second.at(field), "%.0f"));
     }
     out.println();
   }

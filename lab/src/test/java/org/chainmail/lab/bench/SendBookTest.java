@@ -32,7 +32,7 @@ class SendBookTest {
         .getFatesBuilder()
         .addStanding(standing)
         .addSavedMicros(savedMicros)
-        .addHit(false)
+        .addHit(0)
         .addPlace(savedMicros < 0 ? 0 : sends);
   }
 

@@ -53,8 +53,8 @@ public final class Figures {
     return get("delivery in second " + second);
   }
 
-  public Latencies hitInSecond(int second) {
-    return get("hit in second " + second);
+  public Latencies hitInSecond(int victim, int second) {
+    return get("hit by " + victim + " in second " + second);
   }
 
   public Latencies savedInSecond(int second) {

@@ -66,14 +66,16 @@ final class Judge {
 
   private void timeApart(Cohorts cohorts, int message, int device, int sample, Figures figures) {
     long at = ledger.atMicros(message);
-    if (cohorts.isFullDevice().test(device) && workload.isMeasured(at)) {
+    if (cohorts.isFullDevice(device) && workload.isMeasured(at)) {
       figures.get(Figures.DELIVERY_FULL_DEVICES).record(sample);
     }
-    if (fates.getHit(message) || cohorts.isHitUser().test(attendance.owner(device))) {
-      figures.hitInSecond((int) (at / 1_000_000)).record(sample);
-      if (workload.isMeasured(at)) {
-        figures.get(Figures.DELIVERY_HIT).record(sample);
-      }
+    int victims = fates.getHit(message) | cohorts.victimsOfUser(attendance.owner(device));
+    if (victims != 0 && workload.isMeasured(at)) {
+      figures.get(Figures.DELIVERY_HIT).record(sample);
+    }
+    for (; victims != 0; victims &= victims - 1) {
+      int victim = Integer.numberOfTrailingZeros(victims);
+      figures.hitInSecond(victim, (int) (at / 1_000_000)).record(sample);
     }
   }
 

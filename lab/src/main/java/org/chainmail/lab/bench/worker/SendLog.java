@@ -123,8 +123,7 @@ final class SendLog {
           .addStanding(standing(i, stopMicros))
           .addSavedMicros(savedMicros[i])
           .addHit(
-              cohorts.isHitSlot().test(slot)
-                  || cohorts.isHitUser().test(attendance.owner(send.device())))
+              cohorts.victimsOfSlot(slot) | cohorts.victimsOfUser(attendance.owner(send.device())))
           .addPlace(places[i]);
     }
   }

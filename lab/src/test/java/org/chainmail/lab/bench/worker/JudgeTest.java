@@ -12,6 +12,7 @@ import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Landing;
 import org.chainmail.lab.bench.control.Latencies;
 import org.chainmail.lab.bench.control.Tally;
+import org.chainmail.lab.bench.control.Victim;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Population;
@@ -54,11 +55,7 @@ class JudgeTest {
             atMicros, 0, number, 0, CONVERSATION, devices, 1, false, Event.Send.NO_RACE, 0),
         devices,
         unscheduled);
-    fates
-        .addHit(false)
-        .addStanding(standing)
-        .addSavedMicros(20_000)
-        .addPlace(place(10 * (number + 1)));
+    fates.addHit(0).addStanding(standing).addSavedMicros(20_000).addPlace(place(10 * (number + 1)));
   }
 
   /** A send at whose moment the schedule does not count the device's user as a member. */
@@ -91,7 +88,11 @@ class JudgeTest {
     Script script = new Script(List.of(), ledger, attendance, changes, 0);
     Judge judge = new Judge(workload, script, fates.build(), STOP);
     Findings findings = new Findings();
-    judge.timeDeliveries(new Cohorts(d -> d == FULL, u -> u == HIT, _ -> false), figures, tally);
+    judge.timeDeliveries(
+        new Cohorts(
+            d -> d == FULL, List.of(Victim.newBuilder().addUsers(HIT).build()), workload.users()),
+        figures,
+        tally);
     judge.checkOrder(findings);
     judge.checkReaders(findings);
     findings.writeTo(tally);
@@ -131,7 +132,7 @@ class JudgeTest {
   void fullDevicesAndThoseThatAFailureHitsAreAlsoTimedApart() {
     send(T, Standing.TIMED, 1, FULL, HIT);
     send(T, Standing.TIMED, 1);
-    fates.setHit(1, true);
+    fates.setHit(1, 0b10);
     show(0, 1, T + 100);
     show(0, FULL, T + 200);
     show(0, HIT, T + 300);
@@ -142,7 +143,8 @@ class JudgeTest {
     assertThat(figures.get(Figures.DELIVERY).count()).isEqualTo(4);
     assertThat(figures.get(Figures.DELIVERY_FULL_DEVICES).percentile(1)).isEqualTo(200);
     assertThat(figures.get(Figures.DELIVERY_FULL_DEVICES).count()).isEqualTo(1);
-    assertThat(figures.hitInSecond(20).percentile(1)).isEqualTo(300);
+    assertThat(figures.hitInSecond(0, 20).percentile(100)).isEqualTo(300);
+    assertThat(figures.hitInSecond(1, 20).percentile(1)).isEqualTo(400);
     assertThat(figures.get(Figures.DELIVERY_HIT).count()).isEqualTo(2);
   }
 

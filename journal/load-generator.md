@@ -2,7 +2,8 @@
 
 `bench` has to run 150,000 real devices, which hold 21 million views of 3 million conversations and
 are shown 586,000 messages a second, and still leave the relay as the thing that is measured.
-[Benchmarking](../docs/benchmarking.md) describes the method. This file gives the reasons.
+[Benchmarking](../docs/benchmarking.md) describes the method. This file gives the reasons, and
+[trusting-the-bench.md](trusting-the-bench.md) what an independent run later showed to be wrong.
 
 ## Nothing is sent that can be derived
 

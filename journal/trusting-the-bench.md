@@ -8,7 +8,7 @@ losses that had not happened, and none of its devices was like a real one.
 
 Users were dealt to workers by their number modulo 8, and to a worker's loops by their number modulo the
 loops. On an 8-core machine one loop so had nearly every device, and the run collapsed at about 24,000 sends
-a second while the process looked idle. Users now take loops in turn.
+a second. Users now take loops in turn.
 
 The deeper fault was that the report could not show it, so it now has two gauges, and ends with a warning.
 
@@ -63,7 +63,7 @@ that of all devices.
 
 Wraps for the other devices are random bytes. Sealing 19 million real ones would take about half an hour of
 CPU (computed), and the relay cannot tell. Filling the witness by the real protocol would take 50 minutes
-at its pace of 1,000 old heads a second, so founders post them directly.
+at the 1,000 old heads a second that a witness process allows, so founders post them directly.
 
 All this has a price. Setting up the whole hospital takes 3.5 minutes, of which 85 s is the witness listing
 every conversation to every device, and the generator needs a third more machines. `--light` leaves it out.

@@ -26,6 +26,7 @@ final class Flight {
   private int transmissions;
   private int setbacks;
   private boolean unanswered;
+  private boolean unprompted;
   private Failure.Reason rejectedAs = Failure.Reason.UNSPECIFIED;
 
   Flight(Room room, Ledger ledger, Run run) {
@@ -50,10 +51,21 @@ final class Flight {
       // An offer that is still ahead of the chain may still stand.
       transmit(signedAfter.index() > head.index() ? signedAfter : head);
       setbacks++;
+    } else if (hasJustLost()) {
+      // The offer is on its way, and most often names this very head.
+      transmit(room.view().head(), true);
     }
     if (dueMillis != SOUNDING) {
       room.wakeup().at(dueMillis);
     }
+  }
+
+  private boolean hasJustLost() {
+    return transmissions == 1
+        && unanswered
+        && !run.strict
+        && run.wraps.isEmpty()
+        && room.view().head().index() > signedAfter.index();
   }
 
   /** The run is repeated only once the node is known to have had it for a while. */
@@ -108,6 +120,11 @@ final class Flight {
     onAnswer();
     Head offered = Protos.headBefore(offer.getIndex(), offer.getPrevious());
     Head head = room.view().head();
+    boolean foreseen = unprompted && offered.equals(signedAfter);
+    unprompted = false;
+    if (foreseen) {
+      return;
+    }
     if (offered.index() > head.index() || offered.equals(head)) {
       setbacks = 0;
       transmit(offered);
@@ -151,13 +168,18 @@ final class Flight {
   }
 
   private void transmit(Head previous) {
+    transmit(previous, false);
+  }
+
+  private void transmit(Head previous, boolean beforeOffer) {
+    unprompted = beforeOffer;
     if (signed == null || !previous.equals(signedAfter)) {
       signed = run.signedAfter(previous);
       signedAfter = previous;
       run.sends.forEach(send -> ledger.countSignature(send.id()));
     }
     Uplink uplink = room.engine.uplink;
-    uplink.send(DeviceFrame.newBuilder().setAppend(signed));
+    uplink.send(DeviceFrame.newBuilder().setAppend(signed.toBuilder().setUnprompted(beforeOffer)));
     transmissions++;
     unanswered = true;
     sentAtMillis = Steps.nowMillis();

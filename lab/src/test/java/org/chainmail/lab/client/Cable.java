@@ -69,8 +69,12 @@ final class Cable implements Route {
     deaf = true;
   }
 
-  synchronized void mend() {
+  void mend() {
     dropped = _ -> false;
+    hearAgain();
+  }
+
+  synchronized void hearAgain() {
     for (Runnable next = held.poll(); next != null; next = held.poll()) {
       next.run();
     }

@@ -58,14 +58,16 @@ final class Racer {
         && run.headerDigests().equals(offer.headers);
   }
 
-  /** Times a run against the last offer. A first try has only the sender's claim. */
+  /**
+   * Times a run against the last offer. One that did not wait for it has only the sender's claim.
+   */
   void onRun(Run run, long nowNanos) {
     answered =
         offer != null
             && run.previous().equals(offer.head)
             && run.headerDigests().equals(offer.headers);
     ignoredOffer = offer != null && !answered;
-    if (offer == null) {
+    if (offer == null || run.frame().getUnprompted()) {
       answerNanos = run.claimedRoundTripNanos();
     } else if (answered) {
       long tookNanos = nowNanos - offer.atNanos;

@@ -135,8 +135,11 @@ final class Requests {
     }
     Forwarding request = new Forwarding(session, frame, subscriptions.apply(slot), screening);
     Turnstile<Session> turnstile = session.outlet().turnstiles().of(slot, request.traffic());
+    if (frame.hasAppend() && session.offers().overtook(frame.getAppend())) {
+      return;
+    }
     // Others may be waiting behind the answer to an offer, and its deadline is short.
-    if (frame.hasAppend() && session.takeOffer(frame.getAppend().getConversation())) {
+    if (frame.hasAppend() && session.offers().settle(frame.getAppend())) {
       turnstile.pass(request);
     } else if (!turnstile.enter(session, request)) {
       turnedAway.increment();

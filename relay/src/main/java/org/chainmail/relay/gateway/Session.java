@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
@@ -8,8 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -35,7 +32,6 @@ final class Session implements FrameHandler {
   private static final Parser<DeviceFrame> KNOWN_FIELDS =
       DiscardUnknownFieldsParser.wrap(DeviceFrame.parser());
 
-  private static final int MOST_OFFERS = 1024;
   private static final long NEVER = Long.MIN_VALUE;
 
   private final long id;
@@ -45,9 +41,9 @@ final class Session implements FrameHandler {
   private final BiConsumer<Session, DeviceFrame> requests;
   private final Consumer<Session> onClose;
   private final Allowance allowance;
+  private final OpenOffers offers = new OpenOffers();
   private long[] askedAtNanos = {};
   private CompletableFuture<Void> inOrder = CompletableFuture.completedFuture(null);
-  private @Nullable Set<ByteString> offered;
 
   /** The newest frame, held back until it is known whether another follows before the flush. */
   private @Nullable ServerFrame last;
@@ -180,16 +176,8 @@ final class Session implements FrameHandler {
     return connection.isOpen();
   }
 
-  void noteOffer(ByteString conversation) {
-    if (offered == null || offered.size() >= MOST_OFFERS) {
-      offered = new HashSet<>(2);
-    }
-    offered.add(conversation);
-  }
-
-  /** Whether it was made an offer in the conversation since it last appended there. */
-  boolean takeOffer(ByteString conversation) {
-    return offered != null && offered.remove(conversation);
+  OpenOffers offers() {
+    return offers;
   }
 
   void noteAsked(int slot) {

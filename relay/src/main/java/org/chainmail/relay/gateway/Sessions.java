@@ -137,8 +137,8 @@ final class Sessions {
     if (session == null) {
       return;
     }
-    if (!reply.getOffered().isEmpty()) {
-      session.outlet().execute(() -> session.noteOffer(reply.getOffered()));
+    if (reply.hasOffer()) {
+      session.outlet().execute(() -> session.offers().add(reply.getOffer()));
     }
     session.outlet().add(session, new ServerFrame(reply.getFrame()), false);
     session.outlet().wake();

@@ -30,7 +30,9 @@ record Caller(Cluster cluster, String gateway, long session, Certificate device,
   void answer(RelayFrame frame) {
     RelayFrame numbered = frame.toBuilder().setRequest(request).build();
     Reply.Builder reply = Reply.newBuilder().setSession(session).setFrame(numbered.toByteString());
-    reply.setOffered(frame.getOffer().getConversation());
+    if (frame.hasOffer()) {
+      reply.setOffer(frame.getOffer());
+    }
     cluster.send(gateway, PeerMessage.newBuilder().setReply(reply).build().toByteArray());
   }
 }

@@ -121,6 +121,6 @@ record Comparer(
   }
 
   private HeadExchange.Author author(Chain chain) {
-    return new HeadExchange.Author(self, clock.millis(), chain.access().rosterHash());
+    return new HeadExchange.Author(self, clock.millis(), chain.access());
   }
 }

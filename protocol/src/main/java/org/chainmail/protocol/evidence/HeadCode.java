@@ -29,12 +29,13 @@ public record HeadCode(SignedHead head, Rest rest) {
    * All of a code but the head.
    *
    * @param roster the hash of the author's roster at its head
+   * @param linked whether that roster has had a linked entry
    * @param edge the head's path under its own receipt, for a reader who lacks the older entries
    * @param settledWith the device whose code gave the author a final verdict
    */
-  public record Rest(Hash roster, List<Hash> edge, Reply reply, Optional<Hash> settledWith) {
+  public record Rest(Hash roster, boolean linked, List<Hash> edge, Reply reply, Optional<Hash> settledWith) {
     private Encoder write(Encoder out) {
-      out.hash(roster).hashes(edge);
+      out.hash(roster).bool(linked).hashes(edge);
       switch (reply) {
         case Nothing _ -> out.u8(0);
         case Proof(Receipt asked, PrefixProof proof) -> proof.write(asked.write(out.u8(1)));
@@ -48,8 +49,7 @@ public record HeadCode(SignedHead head, Rest rest) {
 
     private static Rest read(Decoder in) {
       return new Rest(
-          in.hash(),
-          in.hashes(),
+          in.hash(), in.bool(), in.hashes(),
           readReply(in),
           in.bool() ? Optional.of(in.hash()) : Optional.empty());
     }

@@ -1,5 +1,6 @@
 package org.chainmail.protocol.evidence;
 
+import org.chainmail.protocol.Access;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -17,8 +18,8 @@ import org.chainmail.protocol.Trust;
  * @param revoked whether the authority has revoked the certificate with this id
  */
 public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Hash> revoked) {
-  /** Who signs this side's codes, when, and the hash of its roster at its head. */
-  public record Author(Signer signer, long nowMillis, Hash roster) {}
+  /** Who signs this side's codes, when, and its roster at its head. */
+  public record Author(Signer signer, long nowMillis, Access access) {}
 
   /** The first code, or any later one of a member who holds evidence. */
   public HeadCode open(Author author, Optional<Evidence> held) {
@@ -58,7 +59,7 @@ public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Ha
     if (verdict instanceof Comparison.Forked || index > own.head().index()) {
       return verdict;
     }
-    Optional<Obstacle> doubt = prover.doubt(index, code.rest().roster());
+    Optional<Obstacle> doubt = prover.doubt(index, code.rest().roster(), code.rest().linked());
     return doubt.isPresent() && (doubt.get().isAlarming() || verdict instanceof Comparison.Agreed)
         ? new Comparison.Incomparable(doubt.get())
         : verdict;
@@ -122,7 +123,7 @@ public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Ha
 
   private HeadCode sign(
       Author author, List<Hash> edge, HeadCode.Reply reply, Optional<Hash> settledWith) {
-    HeadCode.Rest rest = new HeadCode.Rest(author.roster, edge, reply, settledWith);
+    HeadCode.Rest rest = new HeadCode.Rest(author.access.rosterHash(), author.access.isLinked(), edge, reply, settledWith);
     return HeadCode.sign(own, rest, author.signer, author.nowMillis);
   }
 

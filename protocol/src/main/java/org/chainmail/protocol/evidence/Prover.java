@@ -21,7 +21,7 @@ public interface Prover {
    * What stands against agreeing with a member whose roster has this hash at an index. Hashes that
    * link up do not show that a checkpoint between the two heads is true.
    */
-  default Optional<Obstacle> doubt(long index, Hash roster) {
+  default Optional<Obstacle> doubt(long index, Hash roster, boolean linked) {
     return Optional.empty();
   }
 

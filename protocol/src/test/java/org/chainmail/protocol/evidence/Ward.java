@@ -91,12 +91,12 @@ final class Ward {
     }
 
     HeadCode open(Signer member) {
-      return exchange().open(new HeadExchange.Author(member, 1, Hash.ZERO), Optional.empty());
+      return exchange().open(new HeadExchange.Author(member, 1, state.access()), Optional.empty());
     }
 
     HeadCode reply(HeadCode code, Signer member) {
       return exchange()
-          .reply(new HeadExchange.Author(member, 1, Hash.ZERO), code, exchange().judge(code));
+          .reply(new HeadExchange.Author(member, 1, state.access()), code, exchange().judge(code));
     }
 
     private Hash hashAt(long index) {

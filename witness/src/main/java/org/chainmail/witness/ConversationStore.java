@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ final class ConversationStore implements AutoCloseable {
   private static final int CONVERSATION = 'd'; // conversation -> all that is held of it
   private static final int ROSTER_PROOF = 'r'; // conversation, index -> proof
   private static final int REMOVAL = 'x'; // conversation, index counted down, digest -> proof
+  private static final int CHANGES = 't'; // slot -> page of the change log
   private static final int FOLLOWER = 'f'; // user's digest, conversation -> nothing
 
   /** A smaller one soon costs less to decode again than for the collector to carry. */
@@ -74,6 +76,7 @@ final class ConversationStore implements AutoCloseable {
           .build();
 
   private final Certificates certificates;
+  private final ChangeLog changeLog;
   private final Table<ConversationId, Long, RosterProof> newProofs = HashBasedTable.create();
   private Changes pending = new Changes();
   private boolean mustSync;
@@ -81,6 +84,14 @@ final class ConversationStore implements AutoCloseable {
   ConversationStore(Path folder) throws IOException {
     database = new Database(folder, WitnessTuning.LAYOUT);
     certificates = new StoredCertificates(database);
+    List<byte[]> pages = new ArrayList<>();
+    database.scan(RECORDS, new byte[] {CHANGES}, (_, page) -> pages.add(page));
+    changeLog = new ChangeLog(pages, new SecureRandom());
+  }
+
+  /** What has been committed. */
+  ChangeLog changeLog() {
+    return changeLog;
   }
 
   Certificates certificates() {
@@ -171,6 +182,12 @@ final class ConversationStore implements AutoCloseable {
       pending.put(RECORDS, conversationKey(held.conversation()), bytes);
       encoded.put(held.conversation(), bytes);
       remember(held);
+      changeLog.noteChange(held.conversation());
+      held.seating().untold().forEach(user -> changeLog.noteRemoval(held.conversation(), user));
+    }
+    if (!changed.isEmpty()) {
+      ChangeLog.Page page = changeLog.commit();
+      pending.put(RECORDS, new Encoder(5).u8(CHANGES).u32(page.slot()).toBytes(), page.bytes());
     }
     if (pending.count() > 0) {
       database.write(pending);

@@ -2,7 +2,6 @@ package org.chainmail.witness;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,7 +54,7 @@ final class PartitionOwner {
   private final Trust trust;
   private final Roster directory;
   private final Subscribers subscribers = new Subscribers();
-  private final ChangeTimes changeTimes = new ChangeTimes(new SecureRandom());
+  private final ChangeLog changeLog;
   private final Counter refused;
   private final Counter forks;
 
@@ -69,6 +68,7 @@ final class PartitionOwner {
 
   PartitionOwner(ConversationStore store, Trust trust, Roster directory, MeterRegistry meters) {
     this.store = store;
+    this.changeLog = store.changeLog();
     this.trust = trust;
     this.directory = directory;
     this.refused = meters.counter("chainmail.witness.refused");
@@ -118,10 +118,7 @@ final class PartitionOwner {
   /** Stores all that was handled, and only then tells devices of it. */
   void publish() {
     store.commit();
-    if (!changed.isEmpty()) {
-      changeTimes.tick();
-    }
-    changed.keySet().forEach(conversation -> changeTimes.note(conversation, ChangeTimes.MEMBERS));
+
     changed.forEach(
         (conversation, held) -> announce(held, held.notice(), urgent.contains(conversation)));
     answers.forEach(Runnable::run);
@@ -130,7 +127,7 @@ final class PartitionOwner {
     answers.clear();
     for (SubscriberLink link : subscribers.links()) {
       listSome(link);
-      link.flush(changeTimes.now());
+      link.flush(changeLog.bookmark());
     }
   }
 
@@ -284,7 +281,7 @@ final class PartitionOwner {
     Seating seating = held.seating();
     SubscriberLink.broadcast(subscribers.of(seating.audience()), notice, atOnce);
     Set<UserId> justRemoved = seating.takeUntold();
-    justRemoved.forEach(user -> changeTimes.note(held.conversation(), Subscribers.keyOf(user)));
+
     for (UserId user : held.isForked() ? seating.seats().keySet() : justRemoved) {
       Seating.Seat seat = seating.seats().get(user);
       if (seat != null && seat.removed()) {
@@ -310,20 +307,21 @@ final class PartitionOwner {
   /** Lists one user's conversations to some of their devices, and returns how many there were. */
   private int list(SubscriberLink link, List<Subscribers.Subscriber> to) {
     UserId user = to.getFirst().user();
-    boolean resumes = to.stream().allMatch(device -> changeTimes.recognises(device.bookmark()));
-    long since = to.stream().mapToLong(Subscribers.Subscriber::bookmark).min().orElseThrow();
+    long since =
+        to.stream()
+            .mapToLong(each -> changeLog.timeOf(each.bookmark()).orElse(-1))
+            .min()
+            .orElse(-1);
+    boolean resumes = since >= 0;
     List<ConversationId> known =
-        store.conversationsOf(
-            user,
-            LISTED,
-            id -> !resumes || changeTimes.hasChangedSince(since, id, ChangeTimes.MEMBERS));
+        store.conversationsOf(user, LISTED, id -> !resumes || changeLog.hasChangedSince(since, id));
     for (ConversationId conversation : known) {
       HeldConversation held = load(conversation);
       // A former member must not learn of its pace by coming back.
       if (!resumes
           || held.isForked()
           || !held.seating().isRemoved(user)
-          || changeTimes.hasChangedSince(since, conversation, Subscribers.keyOf(user))) {
+          || changeLog.wasRemovedSince(since, conversation, user)) {
         tell(to, held);
       }
     }

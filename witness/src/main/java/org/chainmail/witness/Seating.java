@@ -147,6 +147,10 @@ final class Seating {
     }
   }
 
+  Set<UserId> untold() {
+    return untold;
+  }
+
   Set<UserId> takeUntold() {
     Set<UserId> taken = untold;
     untold = Set.of();

@@ -47,10 +47,10 @@ record JoinedProver(Chain chain, Frontier borrowed, Optional<PrefixProof> relays
   public Optional<Obstacle> doubt(long index, Hash roster, boolean linked) {
     Optional<Hash> own = chain.roster().hashAt(index);
     if (own.isEmpty() && linked && chain.roster().isVerified()) {
-// A verified roster holds every link, and this one has none so early.
-return Optional.of(Obstacle.DIFFERENT_MEMBERS);
-}
-if (own.isEmpty()) {
+      // A verified roster holds every link, and this one has none so early.
+      return Optional.of(Obstacle.DIFFERENT_MEMBERS);
+    }
+    if (own.isEmpty()) {
       return Optional.of(Obstacle.JOINED_LATER).filter(_ -> index < chain.firstIndex());
     }
     return Optional.of(Obstacle.DIFFERENT_MEMBERS).filter(_ -> !own.get().equals(roster));

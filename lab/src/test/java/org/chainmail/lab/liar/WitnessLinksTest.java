@@ -61,7 +61,7 @@ class WitnessLinksTest extends Story {
   }
 
   @Test
-  void aDeviceThatReturnsIsToldOnlyWhatChangedUnlessTheWitnessHasRestarted() throws IOException {
+  void aDeviceThatReturnsIsToldOnlyWhatChangedUnlessTheWitnessHasLostIt() throws IOException {
     follow("bob", 50);
     awaitConfirmed(alice, say(alice, "stop dose").index());
     List<Long> bookmarks = get(returning(List.of()).bookmarks);
@@ -72,7 +72,11 @@ class WitnessLinksTest extends Story {
 
     hospital.stopWitness(0);
     hospital.startWitness(0, "witness-0");
-    assertThat(get(returning(bookmarks).listing)).hasSize(51);
+    assertThat(get(returning(bookmarks).listing)).containsExactly(Protos.bytes(ward));
+
+    hospital.stopWitness(0);
+    hospital.startWitness(0, "emptied");
+    assertThat(get(returning(bookmarks).resumed)).isFalse();
   }
 
   @Test
@@ -147,6 +151,7 @@ class WitnessLinksTest extends Story {
     final CompletableFuture<Disconnect> closed = new CompletableFuture<>();
     final CompletableFuture<Dossier> dossier = new CompletableFuture<>();
     final CompletableFuture<List<Long>> bookmarks = new CompletableFuture<>();
+    final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
     private final Set<ByteString> told = new HashSet<>();
 
     Peer(Signer signer) {
@@ -164,6 +169,7 @@ class WitnessLinksTest extends Story {
       bulletin.getNoticesList().stream().map(Notice::getConversation).forEach(told::add);
       bulletin.getDossiersList().forEach(dossier::complete);
       if (bulletin.getListedCount() + bulletin.getResumedCount() > 0) {
+        resumed.complete(bulletin.getResumedCount() > 0);
         bookmarks.complete(bulletin.getBookmarksList());
         listing.complete(Set.copyOf(told));
       }

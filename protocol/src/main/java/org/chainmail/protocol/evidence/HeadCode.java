@@ -33,7 +33,8 @@ public record HeadCode(SignedHead head, Rest rest) {
    * @param edge the head's path under its own receipt, for a reader who lacks the older entries
    * @param settledWith the device whose code gave the author a final verdict
    */
-  public record Rest(Hash roster, boolean linked, List<Hash> edge, Reply reply, Optional<Hash> settledWith) {
+  public record Rest(
+      Hash roster, boolean linked, List<Hash> edge, Reply reply, Optional<Hash> settledWith) {
     private Encoder write(Encoder out) {
       out.hash(roster).bool(linked).hashes(edge);
       switch (reply) {
@@ -49,7 +50,9 @@ public record HeadCode(SignedHead head, Rest rest) {
 
     private static Rest read(Decoder in) {
       return new Rest(
-          in.hash(), in.bool(), in.hashes(),
+          in.hash(),
+          in.bool(),
+          in.hashes(),
           readReply(in),
           in.bool() ? Optional.of(in.hash()) : Optional.empty());
     }

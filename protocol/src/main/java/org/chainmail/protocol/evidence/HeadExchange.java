@@ -1,9 +1,9 @@
 package org.chainmail.protocol.evidence;
 
-import org.chainmail.protocol.Access;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
@@ -123,7 +123,9 @@ public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Ha
 
   private HeadCode sign(
       Author author, List<Hash> edge, HeadCode.Reply reply, Optional<Hash> settledWith) {
-    HeadCode.Rest rest = new HeadCode.Rest(author.access.rosterHash(), author.access.isLinked(), edge, reply, settledWith);
+    HeadCode.Rest rest =
+        new HeadCode.Rest(
+            author.access.rosterHash(), author.access.isLinked(), edge, reply, settledWith);
     return HeadCode.sign(own, rest, author.signer, author.nowMillis);
   }
 

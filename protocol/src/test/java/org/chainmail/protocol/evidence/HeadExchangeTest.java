@@ -163,7 +163,9 @@ class HeadExchangeTest {
   void allOfACodeIsSigned() {
     HeadCode real = trunk.open(ward.bob);
     HeadCode.Reply excuse = new HeadCode.Excuse(Obstacle.DIFFERENT_MEMBERS);
-    HeadCode.Rest rest = new HeadCode.Rest(real.rest().roster(), false, real.rest().edge(), excuse, Optional.empty());
+    HeadCode.Rest rest =
+        new HeadCode.Rest(
+            real.rest().roster(), false, real.rest().edge(), excuse, Optional.empty());
 
     assertThatThrownBy(() -> trunk.exchange().judge(new HeadCode(real.head(), rest)))
         .hasMessageContaining("altered");

@@ -34,7 +34,7 @@ class MainTest {
           cluster                                | 2 | Missing required subcommand
           send Ward                              | 2 | Missing required parameter: 'TEXT'
           send Ward hi --wait soon               | 2 | 'soon' is not a number of seconds
-          new Ward --with Bob                    | 2 | a user name is 1 to 64 of a-z
+          new Ward --with bøb                    | 2 | a user name is 1 to 64 of a-z
           read Ward --home HERE                  | 1 | make one with 'chainmail enroll'
           enroll bob --dir HERE --home HERE      | 1 | There is no cluster in
           enroll --invitation hello --home HERE  | 1 | that is not an invitation

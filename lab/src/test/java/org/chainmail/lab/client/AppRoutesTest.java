@@ -83,7 +83,7 @@ class AppRoutesTest {
 
   private JsonNode listed() throws IOException, InterruptedException {
     try (Stream<String> updates = get("updates").body()) {
-      return new ObjectMapper().readTree(updates.findFirst().orElseThrow()).at("/conversations/0");
+      return new ObjectMapper().readTree(updates.findFirst().orElseThrow()).at("/listed/0");
     }
   }
 

@@ -34,9 +34,9 @@ import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.directory.Staff;
-import org.chainmail.wire.identity.AccountKey;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.identity.KeyCover;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.chainmail.wire.identity.ServerName;
 import org.chainmail.wire.identity.TrustAnchor;
@@ -67,8 +67,8 @@ public final class Authority implements AutoCloseable {
   private final DirectoryLog log;
   private boolean closed;
 
-  private Authority(Path folder, Path keyFile, InstantSource clock) throws IOException {
-    this.issuer = Issuer.load(keyFile);
+  private Authority(Path folder, Issuer issuer, InstantSource clock) throws IOException {
+    this.issuer = issuer;
     this.clock = clock;
     this.invitations = new Invitations(issuer);
     this.registrar = new Registrar(roster, issuer.signingKey());
@@ -85,21 +85,11 @@ public final class Authority implements AutoCloseable {
 
   /** For a trial on one machine, whose folder holds everything and can be copied whole. */
   public static Authority create(Path folder) throws IOException {
-    return create(folder, folder.resolve(KEY_FILE));
-  }
-
-  /** The key file is plain, to be handed to a store of secrets. */
-  public static Authority create(Path folder, Path keyFile) throws IOException {
-    return create(folder, keyFile, /* sealed= */ false);
-  }
-
-  /** The key is in the folder, encrypted under the {@link AccountKey}. */
-  public static Authority createSealed(Path folder) throws IOException {
-    return create(folder, folder.resolve(KEY_FILE), /* sealed= */ true);
+    return create(folder, folder.resolve(KEY_FILE), KeyCover.NONE);
   }
 
   /** Never replaces an authority, since every device has pinned it. */
-  private static Authority create(Path folder, Path keyFile, boolean sealed) throws IOException {
+  public static Authority create(Path folder, Path keyFile, KeyCover cover) throws IOException {
     if (Files.exists(folder.resolve(KEY_FILE))
         || Files.exists(folder.resolve(DirectoryLog.FILE_NAME))) {
       throw new IOException(folder + " already holds an authority");
@@ -109,10 +99,9 @@ public final class Authority implements AutoCloseable {
     }
     PrivateFiles.createFolder(folder);
     Issuer issuer = Issuer.generate();
-    PrivateFiles.write(
-        keyFile, sealed ? AccountKey.ofThisAccount().seal(issuer.encode()) : issuer.encode());
+    PrivateFiles.write(keyFile, cover.seal(issuer.encode()));
     DirectoryLog.create(folder, issuer.anchor());
-    return open(folder, keyFile);
+    return open(folder, keyFile, cover);
   }
 
   public static Authority open(Path folder) throws IOException {
@@ -120,12 +109,12 @@ public final class Authority implements AutoCloseable {
   }
 
   /** With a key that is kept apart, such as one that systemd decrypts into memory. */
-  public static Authority open(Path folder, Path keyFile) throws IOException {
-    return new Authority(folder, keyFile, InstantSource.system());
+  public static Authority open(Path folder, Path keyFile, KeyCover cover) throws IOException {
+    return new Authority(folder, Issuer.load(keyFile, cover), InstantSource.system());
   }
 
   public static Authority open(Path folder, InstantSource clock) throws IOException {
-    return new Authority(folder, folder.resolve(KEY_FILE), clock);
+    return new Authority(folder, Issuer.load(folder.resolve(KEY_FILE), KeyCover.NONE), clock);
   }
 
   /** What is signed with this directly does not reach the directory. */

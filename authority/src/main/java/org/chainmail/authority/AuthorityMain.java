@@ -14,6 +14,7 @@ import org.chainmail.wire.ServerMain;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.identity.KeyCover;
 import org.chainmail.wire.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,11 +29,11 @@ public final class AuthorityMain {
   private AuthorityMain() {}
 
   public static void main(String[] arguments) throws InterruptedException {
-    ServerMain.run("AuthorityMain <authority.toml>", arguments, AuthorityMain::run);
+    ServerMain.run("AuthorityMain <authority.toml>", arguments, file -> run(file, KeyCover.NONE));
   }
 
   /** Returns only by failing. */
-  public static void run(Path file) throws IOException, InterruptedException {
+  public static void run(Path file, KeyCover cover) throws IOException, InterruptedException {
     Settings settings = AuthorityConfig.settings(file);
     AuthorityConfig config = AuthorityConfig.of(settings);
     Optional<Integer> metricsPort = settings.optionalPort("metrics_port");
@@ -41,12 +42,13 @@ public final class AuthorityMain {
     Path key = settings.has("key") ? settings.path("key") : data.resolve(Authority.KEY_FILE);
     Supplier<Optional<String>> whyNotReady;
     if (settings.has("primary")) {
-      DirectoryMirror standby = startStandby(data, key, settings.address("primary"));
+      DirectoryMirror standby =
+          startStandby(data, Issuer.load(key, cover), settings.address("primary"));
       standby.bindTo(registry);
       whyNotReady = standby::whyNotFollowing;
       LOG.info("Standing by for the authority at {}", settings.address("primary"));
     } else {
-      Authority authority = Authority.open(data, key);
+      Authority authority = Authority.open(data, key, cover);
       AuthorityServer server = AuthorityServer.start(authority, config);
       server.bindTo(registry);
       whyNotReady = server::whyNotReady;
@@ -62,9 +64,8 @@ public final class AuthorityMain {
    * Keeps a folder ready to be opened as the authority. It signs no head: cut off from a live
    * primary, it would vouch for a list that lacks revocations.
    */
-  static DirectoryMirror startStandby(Path folder, Path key, HostAndPort primary)
+  static DirectoryMirror startStandby(Path folder, Issuer issuer, HostAndPort primary)
       throws IOException {
-    Issuer issuer = Issuer.load(key);
     return DirectoryMirror.start(
         issuer.newIdentity(Role.OPERATOR, "standby"), folder, List.of(primary), _ -> {});
   }

@@ -30,6 +30,8 @@ import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.identity.KeyCover;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.Search;
@@ -147,7 +149,10 @@ class DirectoryTest {
     Roster roster = followingMirror().directory();
     Invitation used = hospital.invite("alice");
     try (DirectoryMirror standby =
-        AuthorityMain.startStandby(spare, spare.resolve(Authority.KEY_FILE), hospital.address)) {
+        AuthorityMain.startStandby(
+            spare,
+            Issuer.load(spare.resolve(Authority.KEY_FILE), KeyCover.NONE),
+            hospital.address)) {
       Certificate lost = hospital.redeem(used, Keys.fresh()).certificate();
       hospital.operator().revoke(ALICE, lost.id());
       until(() -> standby.directory().isRevoked(lost.id()));

@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityMain;
+import org.chainmail.client.AccountKey;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.identity.AccountKey;
 import org.chainmail.wire.identity.Identity;
-import org.chainmail.wire.identity.PrivateFiles;
+import org.chainmail.wire.identity.KeyCover;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -84,7 +84,7 @@ final class AuthorityCommands {
     }
 
     private static String backedUp(Path keyFile) throws IOException {
-      return PrivateFiles.isSealed(keyFile)
+      return AccountKey.isSealed(keyFile)
           ? "%s, and of %s, which alone decrypts it,"
               .formatted(keyFile, AccountKey.ofThisAccount().file())
           : keyFile.toString();
@@ -95,7 +95,9 @@ final class AuthorityCommands {
   static final class Create extends Offline {
     @Override
     Authority open(Path keyFile) throws IOException {
-      return key == null ? Authority.createSealed(folder) : Authority.create(folder, keyFile);
+      // A key that is kept apart is plain, to be handed to a store of secrets.
+      return Authority.create(
+          folder, keyFile, key == null ? AccountKey.ofThisAccount() : KeyCover.NONE);
     }
   }
 
@@ -105,7 +107,7 @@ final class AuthorityCommands {
   static final class Recover extends Offline {
     @Override
     Authority open(Path keyFile) throws IOException {
-      return Authority.open(folder, keyFile);
+      return Authority.open(folder, keyFile, AccountKey.ofThisAccount());
     }
   }
 
@@ -116,7 +118,7 @@ final class AuthorityCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      AuthorityMain.run(file);
+      AuthorityMain.run(file, AccountKey.ofThisAccount());
       return Exit.DONE;
     }
   }

@@ -16,6 +16,7 @@ import org.assertj.core.api.InstanceOfAssertFactories;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.authority.AuthorityServer;
+import org.chainmail.client.AccountKey;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
@@ -35,7 +36,11 @@ class AuthorityCommandsTest {
   @BeforeEach
   void createAndStart() throws IOException {
     run(Exit.DONE, "authority", "create", path("ca"), "--operator-out", path("op"));
-    authority = Authority.open(root.resolve("ca"));
+    authority =
+        Authority.open(
+            root.resolve("ca"),
+            root.resolve("ca").resolve(Authority.KEY_FILE),
+            AccountKey.ofThisAccount());
     List<HostAndPort> relays = List.of(HostAndPort.fromParts("relay.example", 7400));
     server = AuthorityServer.start(authority, AuthorityConfig.local(relays, List.of()));
   }

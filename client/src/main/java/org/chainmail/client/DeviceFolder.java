@@ -138,13 +138,15 @@ public final class DeviceFolder {
 
   /** Stored before they are used, so that a lost reply does not cost the invitation. */
   private static byte[][] draftKeys(Path file) throws IOException {
+    AccountKey cover = AccountKey.ofThisAccount();
     if (!Files.exists(file)) {
       byte[] secrets = Entropy.bytes(Ed25519.KEY_BYTES + WrappingKey.BYTES);
-      PrivateFiles.writeSealed(file, new Encoder().version().raw(secrets).toBytes());
+      PrivateFiles.write(file, cover.seal(new Encoder().version().raw(secrets).toBytes()));
     }
     return PrivateFiles.read(
         file,
         "key file",
+        cover,
         in -> new byte[][] {in.raw(Ed25519.KEY_BYTES), in.raw(WrappingKey.BYTES)});
   }
 

@@ -55,11 +55,11 @@ record KeyFile(byte[] signingSeed, byte[] wrappingSecret, byte[] dataKey, Enrolm
 
   /** As the first release left it. */
   static boolean isPlain(Path file) throws IOException {
-    return !PrivateFiles.isSealed(file) && !isLocked(file);
+    return !AccountKey.isSealed(file) && !isLocked(file);
   }
 
   static boolean isLocked(Path file) throws IOException {
-    return !PrivateFiles.isSealed(file) && Stored.read(file).salt.length > 0;
+    return !AccountKey.isSealed(file) && Stored.read(file).salt.length > 0;
   }
 
   static KeyFile read(Path file, @Nullable String passphrase) throws IOException {
@@ -97,7 +97,8 @@ record KeyFile(byte[] signingSeed, byte[] wrappingSecret, byte[] dataKey, Enrolm
     }
     byte[] contents = out.toBytes();
     if (passphrase == null) {
-      PrivateFiles.writeSealed(file, new Stored(new byte[0], contents).encode());
+      byte[] stored = new Stored(new byte[0], contents).encode();
+      PrivateFiles.write(file, AccountKey.ofThisAccount().seal(stored));
     } else {
       byte[] salt = Entropy.bytes(SALT_BYTES);
       byte[] box = Aead.seal(stretch(passphrase, salt), CONTEXT, contents, Entropy.SOURCE);
@@ -128,7 +129,8 @@ record KeyFile(byte[] signingSeed, byte[] wrappingSecret, byte[] dataKey, Enrolm
   /** The salt is empty unless the contents are locked. */
   private record Stored(byte[] salt, byte[] contents) {
     static Stored read(Path file) throws IOException {
-      return PrivateFiles.read(file, WHAT, in -> new Stored(in.blob(), in.blob()));
+      return PrivateFiles.read(
+          file, WHAT, AccountKey.ofThisAccount(), in -> new Stored(in.blob(), in.blob()));
     }
 
     byte[] encode() {

@@ -24,7 +24,6 @@ import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.identity.AccountKey;
 import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

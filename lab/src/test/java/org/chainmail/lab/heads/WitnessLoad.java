@@ -35,6 +35,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.identity.KeyCover;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
@@ -71,7 +72,8 @@ public final class WitnessLoad {
   private WitnessLoad(LocalCluster cluster, Workload workload) throws IOException {
     this.cluster = cluster;
     population = new Population(workload);
-    Issuer issuer = Issuer.load(cluster.authorityFolder().resolve(Authority.KEY_FILE));
+    Issuer issuer =
+        Issuer.load(cluster.authorityFolder().resolve(Authority.KEY_FILE), KeyCover.NONE);
     List<HostAndPort> witnesses = cluster.witnesses().stream().map(Server::address).toList();
     hospital = new MockHospital(population, issuer, witnesses, loop, faults::add);
     startBystander(issuer, witnesses);

@@ -50,10 +50,11 @@ public final class Issuer {
     return new Issuer(SigningKey.generate(Ed25519.fastest()), tls.getPrivate(), tls.getPublic());
   }
 
-  public static Issuer load(Path file) throws IOException {
+  public static Issuer load(Path file, KeyCover cover) throws IOException {
     return PrivateFiles.read(
         file,
         "authority key",
+        cover,
         in ->
             new Issuer(
                 new SigningKey(Ed25519.fastest(), in.raw(Ed25519.KEY_BYTES)),

@@ -17,7 +17,7 @@ import org.chainmail.wire.TextFiles;
 
 /** Files that only their owner may read, and that a crash leaves either old or new. */
 public final class PrivateFiles {
-  private static final int KEY_FILE_BYTES = 1 << 20;
+  public static final int KEY_FILE_BYTES = 1 << 20;
 
   private PrivateFiles() {}
 
@@ -31,11 +31,6 @@ public final class PrivateFiles {
   /** Durable once it returns. */
   public static void write(Path file, byte[] content) throws IOException {
     write(file, content, draft -> Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE));
-  }
-
-  /** Encrypted under the {@link AccountKey}, which {@link #read} undoes. */
-  public static void writeSealed(Path file, byte[] content) throws IOException {
-    write(file, AccountKey.ofThisAccount().seal(content));
   }
 
   /** Of processes that race, the first one's content stays. */
@@ -63,10 +58,6 @@ public final class PrivateFiles {
     syncFolder(folder);
   }
 
-  public static boolean isSealed(Path file) throws IOException {
-    return AccountKey.isSealed(TextFiles.readBytes(file, KEY_FILE_BYTES));
-  }
-
   /** Makes the names in a folder durable. Windows needs no such step, and has none. */
   public static void syncFolder(Path folder) throws IOException {
     if (isPosix(folder)) {
@@ -78,10 +69,21 @@ public final class PrivateFiles {
 
   /** Reads a file that starts with a format version, and names the file in any error. */
   public static <T> T read(Path file, String what, Function<Decoder, T> read) throws IOException {
-    return read(file, what, KEY_FILE_BYTES, read);
+    return read(file, what, KeyCover.NONE, read);
+  }
+
+  public static <T> T read(Path file, String what, KeyCover cover, Function<Decoder, T> read)
+      throws IOException {
+    return read(file, what, KEY_FILE_BYTES, cover, read);
   }
 
   public static <T> T read(Path file, String what, int mostBytes, Function<Decoder, T> read)
+      throws IOException {
+    return read(file, what, mostBytes, KeyCover.NONE, read);
+  }
+
+  private static <T> T read(
+      Path file, String what, int mostBytes, KeyCover cover, Function<Decoder, T> read)
       throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new IOException("there is no " + what + " at " + file);
@@ -89,7 +91,7 @@ public final class PrivateFiles {
     byte[] bytes = TextFiles.readBytes(file, mostBytes);
     try {
       return Decoder.whole(
-          AccountKey.isSealed(bytes) ? AccountKey.ofThisAccount().unseal(bytes, file) : bytes,
+          cover.unseal(bytes, file),
           what,
           in -> {
             in.version();

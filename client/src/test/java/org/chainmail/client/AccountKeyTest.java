@@ -1,4 +1,4 @@
-package org.chainmail.wire.identity;
+package org.chainmail.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package org.chainmail.wire.identity;
+package org.chainmail.client;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,13 +14,15 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.TextFiles;
+import org.chainmail.wire.identity.KeyCover;
+import org.chainmail.wire.identity.PrivateFiles;
 
 /**
  * A secret of the operating system's account, under which key files are encrypted so that no prompt
  * is needed to open them. It is kept apart from them, so a copy or backup of their folder is of no
  * use by itself. It is no defence against whoever can read all of the account's files.
  */
-public record AccountKey(Path file) {
+public record AccountKey(Path file) implements KeyCover {
   public static final String VARIABLE = "CHAINMAIL_ACCOUNT_KEY";
 
   private static final byte[] MAGIC = "chainmail-sealed\n".getBytes(StandardCharsets.US_ASCII);
@@ -37,12 +39,17 @@ public record AccountKey(Path file) {
     return new AccountKey(file.toAbsolutePath());
   }
 
-  public static boolean isSealed(byte[] bytes) {
+  public static boolean isSealed(Path file) throws IOException {
+    return isSealed(TextFiles.readBytes(file, PrivateFiles.KEY_FILE_BYTES));
+  }
+
+  static boolean isSealed(byte[] bytes) {
     return bytes.length > MAGIC.length
         && Arrays.equals(bytes, 0, MAGIC.length, MAGIC, 0, MAGIC.length);
   }
 
   /** Makes the key if there is none. The result says where the key is. */
+  @Override
   public byte[] seal(byte[] secret) throws IOException {
     if (!Files.exists(file)) {
       create();
@@ -59,7 +66,11 @@ public record AccountKey(Path file) {
   }
 
   /** With this key, or else with the one that it names, since a service may have another home. */
+  @Override
   public byte[] unseal(byte[] sealed, Path from) throws IOException {
+    if (!isSealed(sealed)) {
+      return sealed;
+    }
     record Parts(AccountKey key, byte[] wrapped) {}
     Parts parts =
         Decoder.whole(

@@ -11,6 +11,8 @@ const SLOW_MS = 400;
 const STEP = 60;
 /** However long the history, the document holds the rows of this many entries at most. */
 const WINDOW = 4 * STEP;
+/** A conversation opens this far back at most, since all that follows is first read for corrections. */
+const CATCH_UP = 10_000;
 
 /**
  * The conversation on screen: a window that slides over its chain. While a load is under way the
@@ -224,11 +226,11 @@ export class OpenConversation {
   }
 
   async #start() {
-    const { read, unread } = this.summary;
+    const { head, read, unread } = this.summary;
     if (unread > 0) this.newAfter = read;
     if (this.#openAt !== undefined) return this.#show(this.#openAt, true);
     if (unread === 0) return this.#showNewest();
-    return this.#show(read + 1, false);
+    return this.#show(Math.max(read + 1, head - CATCH_UP + STEP), false);
   }
 
   async #showNewest() {

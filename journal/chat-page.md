@@ -54,7 +54,8 @@ on screen is dropped unless the user is watching the end. After a hidden tab or 
 timeline holds still until it has caught up.
 
 Stopping at any batch taller than the screen was turned down: a busy ward's timeline would stop
-following at every burst. So a burst that scrolls past a watched screen does count as seen.
+following at every burst. What a burst carries past stays unread: see
+[what was really on screen](on-screen.md).
 
 ## One frame for a message
 
@@ -98,7 +99,7 @@ second. This is arithmetic: the benchmark sends no marks. The price is that "Rea
 - **"Checked with 12 colleagues."** The witness collects two signatures for a head, not everyone's,
   so the page names the one colleague that it can prove.
 - **Opening at the first unread message.** With a million unread, that meant reading them all for
-  corrections, and the page stayed blank for over two minutes. It now opens at most 1,000 back. The
+  corrections, and the page stayed blank for over two minutes. It now opens at most 10,000 back. The
   same trial showed that the library searched the whole history for crossings on each read of a
   long run by one author; the list took 73 s to appear, on a heavily loaded machine.
 - **A hidden tab** followed the conversation and, on coming back, counted all of it as seen. That

@@ -32,6 +32,11 @@ Unconfirmed members stay members under the chain's rules, and each device withho
 in the rules would need the state to hold who seated whom, and to undo it when the cut-off rises. The price is that
 a sender must check who opened an epoch, and how much of the chain that device had seen.
 
+An independent review found two more. A new device did not record the revocation of a thief who had left, and
+older devices took its next message as vouching; it now records every revoked device whose entries it met. And a spiteful
+founding member can claim a cut-off of zero. That cannot be told from an honest member who was away while an intruder
+recorded the revocation first, so it stays possible. But a device no longer raises a cut-off for itself alone, so all agree.
+
 Two near misses. A device whose revocation list is stale has not "seen in time" anything, or a relay could withhold
 the list from one new device and have it vouch for a thief a year later; so such entries stay in doubt until a
 current list clears their device. And a thief who leaves after seating someone made the revocation unrecordable,

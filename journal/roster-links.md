@@ -54,6 +54,11 @@ reason one signature from anyone who was ever an admin is enough to vouch for th
 The first screen does not wait for the links. With 2,000 changes they are about 1 MB, the whole budget of a join.
 Packing them tightly came to 740 KB on paper, still too much beside the entries since the checkpoint.
 
+An independent review then broke the first rule. No rule runs on the entries just before a joiner's checkpoint, so a
+second *founding* entry could stand there with a copied commitment, and "the founding key is always proved" proved it.
+Only the record that the id names now counts. It also found a leak that needs no liar: one admin's demotion of a member
+admitted her again if another's removal landed first. A seat can now say that it is meant for a present member.
+
 ## The title
 
 It came from the first epoch that a device could open, so any member could choose it for new devices. It now comes

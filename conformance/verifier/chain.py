@@ -92,9 +92,11 @@ class Chain:
             case Found(seats):
                 _fault_if(len(seats) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
                 _fault_if(not dict(seats).get(sender, False), "NOT_AN_ADMIN")
-            case Members(removed, added):
+            case Members(removed, added, present):
+                _fault_if(bool(present) and entry.roster is None, "MALFORMED_BODY")
                 leaves = removed == [sender] and not added
                 _fault_if(not (leaves or state.members[sender].admin), "NOT_AN_ADMIN")
+                _fault_if(not set(present) <= state.members.keys(), "NO_LONGER_A_MEMBER")
                 after = state.members.keys() - set(removed) | dict(added).keys()
                 longest = max(len(removed), len(added), len(after))
                 _fault_if(longest > MAX_MEMBERS, "TOO_MANY_MEMBERS")

@@ -31,6 +31,7 @@ class Found:
 class Members:
     removed: list[str]
     added: list[Seat]
+    present: list[str]
 
 
 @dataclass(frozen=True)
@@ -109,7 +110,13 @@ def _read_action(kind: Kind, reader: Reader) -> Action:
                 _predecessor = reader.conversation(), reader.head(), reader.hash()
             return Found(seats, commitment)
         case Kind.MEMBERS:
-            return Members(reader.many(Reader.user), reader.many(_read_seat))
+            removed, added = reader.many(Reader.user), reader.many(_read_seat)
+            if reader.at_end():
+                return Members(removed, added, [])
+            present = reader.many(Reader.user)
+            if not present:
+                raise Malformed("an empty list of present members is left out")
+            return Members(removed, added, present)
         case Kind.EPOCH:
             commitment, closings, _sealed = reader.hash(), reader.u64(), reader.blob()
             return Epoch(commitment, closings)

@@ -132,6 +132,8 @@ export function conversation(id) {
     readers: () => get(`${at}/readers`),
     /** @param {string[]} users @param {boolean} admin */
     add: (users, admin) => post(`${at}/add`, { users, admin }),
+    /** For present members: it never admits anyone. @param {string[]} users @param {boolean} admin */
+    setRights: (users, admin) => post(`${at}/rights`, { users, admin }),
     /** @param {string} user */
     remove: (user) => post(`${at}/remove`, { user }),
     /** @returns {Promise<string>} */

@@ -127,7 +127,7 @@ function confirmMember(open, person) {
       </p>
     `,
     verb: "Confirm",
-    action: () => open.api.add([person.user], false),
+    action: () => open.api.setRights([person.user], false),
   });
 }
 
@@ -144,7 +144,7 @@ function setAdmin(open, person, admin) {
       </p>
     `,
     verb: admin ? "Make admin" : "Dismiss as admin",
-    action: () => open.api.add([person.user], admin),
+    action: () => open.api.setRights([person.user], admin),
   });
 }
 

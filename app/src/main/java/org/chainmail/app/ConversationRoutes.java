@@ -1,5 +1,7 @@
 package org.chainmail.app;
 
+import java.util.function.Function;
+import org.chainmail.client.Send;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +39,7 @@ final class ConversationRoutes {
     routes.get("page", this::page);
     routes.post("catch-up", this::catchUp);
     routes.post("add", this::add);
+    routes.post("rights", this::setRights);
     routes.post("remove", this::remove);
   }
 
@@ -52,13 +55,23 @@ final class ConversationRoutes {
   }
 
   private void add(Conversation conversation, Call call) throws IOException, InterruptedException {
+    seat(call, seats -> conversation.changeMembers(List.of(), seats));
+  }
+
+  private void setRights(Conversation conversation, Call call)
+      throws IOException, InterruptedException {
+    seat(call, conversation::changeRights);
+  }
+
+  private void seat(Call call, Function<List<Control.Seat>, Send> change)
+      throws IOException, InterruptedException {
     Seating seating = call.json(Seating.class);
     List<Control.Seat> seats =
         seating.users.stream()
             .map(user -> new Control.Seat(new UserId(user), seating.admin))
             .toList();
     Await.requireOnline(device);
-    Await.saved(conversation.changeMembers(List.of(), seats));
+    Await.saved(change.apply(seats));
     call.done();
   }
 

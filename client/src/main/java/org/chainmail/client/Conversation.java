@@ -52,8 +52,14 @@ public interface Conversation {
     return changeMembers(List.of(user), List.of());
   }
 
-  /** Removes, then seats, in one entry. Seating a member sets whether they are an admin. */
+  /**
+   * Removes, then seats, in one entry. Seating someone whom this device holds to be a member is as
+   * {@link #changeRights}.
+   */
   Send changeMembers(List<UserId> removed, List<Control.Seat> added);
+
+  /** Sets whether members are admins, and confirms them. Refused if any has been removed. */
+  Send changeRights(List<Control.Seat> seats);
 
   Send leave();
 

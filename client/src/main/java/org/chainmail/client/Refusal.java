@@ -12,6 +12,7 @@ public enum Refusal {
   NOT_A_MEMBER("you are not a member of this conversation"),
   NOT_AN_ADMIN("only an admin may do that"),
   LAST_ADMIN("you are the only admin: make another member an admin first"),
+  NO_LONGER_A_MEMBER("it was meant for a member who has since been removed"),
   DEVICE_REVOKED("this device is revoked"),
   UNKNOWN_USER("it names a user who has no enrolled device, and is not on the staff list"),
   TOO_MANY_MEMBERS("a conversation has " + Limits.MEMBERS + " members at most"),

@@ -105,7 +105,7 @@ public final class ChainRules {
   private static @Nullable Fault foundingFault(Entry entry) {
     Header header = entry.header();
     boolean sound =
-        header.conversation().founding().equals(Purpose.FOUNDING.hash(entry.body()))
+        entry.isFounding()
             && header.base().equals(Head.ZERO)
             && header.checkpoint().equals(Hash.ZERO);
     return sound ? null : Fault.BAD_FOUNDING;
@@ -158,6 +158,8 @@ public final class ChainRules {
     return switch (control) {
       case Control.Found found ->
           found.members().size() > Limits.MEMBERS ? Fault.TOO_MANY_MEMBERS : null;
+      case Control.Members change when !change.present().isEmpty() && !entry.header().isLinked() ->
+          Fault.MALFORMED_BODY;
       case Control.Members change -> membersFault(access, sender, change);
       case Control.Epoch epoch when epoch.closings() != access.closings() -> Fault.STALE_EPOCH;
       case Control.Epoch epoch ->
@@ -181,6 +183,9 @@ public final class ChainRules {
       Access access, UserId sender, Control.Members change) {
     if (!change.isLeavingOf(sender) && !access.isAdmin(sender)) {
       return Fault.NOT_AN_ADMIN;
+    }
+    if (!change.present().stream().allMatch(access::isMember)) {
+      return Fault.NO_LONGER_A_MEMBER;
     }
     return Math.max(change.added().size(), change.removed().size()) > Limits.MEMBERS
         ? Fault.TOO_MANY_MEMBERS

@@ -52,8 +52,15 @@ public sealed interface Control {
   /**
    * Removes users, then seats users. Seating a member sets their admin flag. Removing a non-member
    * is valid, so that two admins can race to remove one person.
+   *
+   * @param present users who must still be members, so that a change of someone's rights cannot
+   *     undo a removal that overtook it. Only a linked entry may name any.
    */
-  record Members(List<UserId> removed, List<Seat> added) implements Control {
+  record Members(List<UserId> removed, List<Seat> added, List<UserId> present) implements Control {
+    public Members(List<UserId> removed, List<Seat> added) {
+      this(removed, added, List.of());
+    }
+
     @Override
     public Kind kind() {
       return Kind.MEMBERS;
@@ -66,7 +73,8 @@ public sealed interface Control {
 
     @Override
     public byte[] encode() {
-      return new Encoder().list(removed, UserId::write).list(added, Seat::write).toBytes();
+      Encoder out = new Encoder().list(removed, UserId::write).list(added, Seat::write);
+      return (present.isEmpty() ? out : out.list(present, UserId::write)).toBytes();
     }
   }
 
@@ -151,6 +159,17 @@ public sealed interface Control {
     return Decoder.whole(body, "control body", in -> read(kind, in));
   }
 
+  private static List<UserId> present(Decoder in) {
+    if (!in.hasMore()) {
+      return List.of();
+    }
+    List<UserId> present = in.list(UserId::read);
+    if (present.isEmpty()) {
+      throw in.malformed("ends in an empty list");
+    }
+    return present;
+  }
+
   private static Control read(Kind kind, Decoder in) {
     return switch (kind) {
       case FOUND ->
@@ -161,7 +180,7 @@ public sealed interface Control {
               in.bool()
                   ? Optional.of(new Predecessor(ConversationId.read(in), Head.read(in), in.hash()))
                   : Optional.empty());
-      case MEMBERS -> new Members(in.list(UserId::read), in.list(Seat::read));
+      case MEMBERS -> new Members(in.list(UserId::read), in.list(Seat::read), present(in));
       case EPOCH -> new Epoch(in.hash(), in.u64(), in.blob());
       case REVOKE ->
           new Revoke(

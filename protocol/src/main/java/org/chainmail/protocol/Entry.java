@@ -129,6 +129,13 @@ public final class Entry {
     return sender;
   }
 
+  /** Whether it holds the founding record that its conversation's id names. */
+  public boolean isFounding() {
+    return header.kind() == Kind.FOUND
+        && body != null
+        && header.conversation().founding().equals(Purpose.FOUNDING.hash(body));
+  }
+
   public boolean isErased() {
     return body == null;
   }

@@ -9,6 +9,7 @@ public enum Fault {
   BAD_FOUNDING("entry 0, and no other, must hold the founding record that the id names"),
   NOT_A_MEMBER("its sender is not a member"),
   NOT_AN_ADMIN("its sender is not an admin"),
+  NO_LONGER_A_MEMBER("it changes the rights of someone who has been removed"),
   REVOKED_DEVICE("its sender's device is revoked"),
   REPEATED_SEQ("its device has already used this seq"),
   SKIPPED_SEQ("an earlier entry of its device is missing"),

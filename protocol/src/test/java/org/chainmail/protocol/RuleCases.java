@@ -202,6 +202,19 @@ final class RuleCases {
         () -> ward().append(ward().control(ALICE, add(DAVE)).unlinked().sign());
     Hash founded = ward().state().access().rosterHash();
 
+    Control promote =
+        new Control.Members(List.of(), List.of(Cast.admin(BOB)), List.of(Cast.user(BOB)));
+    valid("a change of a member's rights", ward(), c -> c.control(ALICE, promote));
+    broken(
+        "a change of rights that a leaving overtook",
+        Fault.NO_LONGER_A_MEMBER,
+        ward().post(BOB, remove(BOB)),
+        c -> c.control(ALICE, promote).basedOn(0));
+    broken(
+        "present members in version 1",
+        Fault.MALFORMED_BODY,
+        ward(),
+        c -> c.control(ALICE, promote).unlinked());
     valid("a change of version 1", ward(), c -> c.control(ALICE, add(DAVE)).unlinked());
     valid("a revocation of version 1", ward(), c -> c.control(ALICE, revoke(BOB)).unlinked());
     valid("the first link of an old chain", old.get(), c -> c.control(BOB, remove(BOB)));

@@ -65,7 +65,7 @@ final class Epochs {
       return keyring;
     }
     keyring = withEarlierKeys(keyring, key, secrets.earlierKeys());
-    boolean founds = control instanceof Control.Found;
+    boolean founds = entry.isFounding(); // No rule was run on an entry from before a checkpoint.
     boolean madeBySender = secrets.maker().equals(Optional.of(entry.header().device()));
     if (founds || (madeBySender && KeyProof.sharesHistory(view, entry))) {
       keyring = keyring.with(key);

@@ -146,7 +146,20 @@ final class Handle implements Conversation {
 
   @Override
   public Send changeMembers(List<UserId> removed, List<Control.Seat> added) {
-    return change(new Control.Members(List.copyOf(removed), List.copyOf(added)));
+    Control.Members change = new Control.Members(List.copyOf(removed), List.copyOf(added));
+    Seats.requireValid(change);
+    return enqueue(
+        SendOptions.DEFAULT,
+        () ->
+            new Outgoing.Change(
+                Seats.asMeant(
+                    change, room().view().access(), engine.store.pending(id, Integer.MAX_VALUE))));
+  }
+
+  @Override
+  public Send changeRights(List<Control.Seat> seats) {
+    List<UserId> users = seats.stream().map(Control.Seat::user).toList();
+    return change(new Control.Members(List.of(), List.copyOf(seats), users));
   }
 
   @Override

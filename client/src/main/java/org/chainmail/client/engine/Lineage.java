@@ -49,9 +49,7 @@ final class Lineage {
           return Optional.empty();
         }
         if (control instanceof Control.Found found) {
-          boolean named =
-              Purpose.FOUNDING.hash(entry.body()).equals(chain.conversation().founding());
-          return named && proven.index() == 0 ? Optional.of(found) : Optional.empty();
+          return entry.isFounding() && proven.index() == 0 ? Optional.of(found) : Optional.empty();
         }
         admitted = entry.sender().subject();
         mustBeAdmin = true;

@@ -1,5 +1,6 @@
 package org.chainmail.client.engine;
 
+import org.chainmail.protocol.Kind;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,12 +84,15 @@ record Page(Head previous, List<Entry> entries) {
     return -1;
   }
 
-  /** Every signature checked at its position, and no rule. The links have no subtrees. */
+  /** Every signature checked at its position, and no rule but the founding's. The links have no subtrees. */
   List<StoredEntry> signed(Trust trust) throws Broken {
     List<StoredEntry> placed = new ArrayList<>(entries.size());
     Head head = previous;
     for (Entry entry : entries) {
       Head next = entry.headAfter(head);
+      if (next.index() == 0 ? !entry.isFounding() : entry.header().kind() == Kind.FOUND) {
+        throw new Broken(next.index(), Fault.BAD_FOUNDING);
+      }
       placed.add(
           new StoredEntry(next.index(), head.hash(), new Link(next.hash(), List.of()), entry));
       head = next;

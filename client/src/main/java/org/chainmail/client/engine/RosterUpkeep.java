@@ -1,5 +1,6 @@
 package org.chainmail.client.engine;
 
+import com.google.common.collect.Iterables;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,7 @@ final class RosterUpkeep {
   static boolean isUrgent(Room room) {
     return room.isMember()
         && room.view().roster().isVerified()
-        && (needsLink(room) || !room.roster().disputed(room.engine.device(), true).isEmpty());
+        && (needsLink(room) || !room.roster().disputed(room.engine.signer.certificate()).isEmpty());
   }
 
   /**
@@ -32,7 +33,7 @@ final class RosterUpkeep {
     Set<Revocation> unrecorded =
         new LinkedHashSet<>(
             room.engine.revocations.unrecordedIn(view.access(), Limits.RUN_ENTRIES));
-    for (Hash device : roster.disputed(room.engine.device(), false)) {
+    for (Hash device : Iterables.concat(roster.unrecorded(view.access()), roster.disputed(room.engine.signer.certificate()))) {
       revocationOf(room, device).ifPresent(unrecorded::add);
     }
     if (unrecorded.isEmpty()) {

@@ -116,6 +116,7 @@ final class Sealer {
   private static Refusal refusalFor(Fault fault) {
     return switch (fault) {
       case NOT_AN_ADMIN -> Refusal.NOT_AN_ADMIN;
+      case NO_LONGER_A_MEMBER -> Refusal.NO_LONGER_A_MEMBER;
       case TOO_MANY_MEMBERS -> Refusal.TOO_MANY_MEMBERS;
       default -> Refusal.BREAKS_RULES;
     };

@@ -1,5 +1,7 @@
 package org.chainmail.client.engine;
 
+import org.chainmail.protocol.Access;
+import org.chainmail.client.store.Outgoing;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +29,19 @@ final class Seats {
     byte[] body = control.encode();
     MalformedException.requireAtMost(body.length, Limits.BODY_BYTES, "the change's size in bytes");
     Control.decode(control.kind(), body);
+  }
+
+  /** Marks the seats that are meant for present members, given the changes queued before it. */
+  static Control.Members asMeant(Control.Members change, Access access, List<Outgoing> queued) {
+    Set<UserId> present = usersAddedBy(change);
+    present.retainAll(access.members().keySet());
+    change.removed().forEach(present::remove);
+    for (Outgoing send : queued) {
+      if (send.intent() instanceof Outgoing.Change(Control.Members earlier)) {
+        earlier.removed().forEach(present::remove);
+      }
+    }
+    return new Control.Members(change.removed(), change.added(), present.stream().sorted().toList());
   }
 
   static List<Control.Seat> addedBy(Control control) {

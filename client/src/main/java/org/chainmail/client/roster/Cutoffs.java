@@ -32,16 +32,15 @@ public final class Cutoffs {
 
   private final Set<UserId> unconfirmedAdmins = new HashSet<>();
   private final Multimap<UserId, Range<Long>> neverConfirmed = ArrayListMultimap.create(0, 1);
-  private long lastClaimIndex = -1;
+  private long lastLoweredAt = -1;
 
   private Cutoffs() {}
 
-  /** {@code own} are this device's claims, whether or not the chain has them yet. */
+  /** {@code own} are this device's claims. It doubts at once, but vouches only through the chain. */
   static Cutoffs of(List<RosterStep> steps, Map<Hash, Control.Cutoff> own) {
     Cutoffs cutoffs = new Cutoffs();
     cutoffs.lowerToClaims(steps);
     own.forEach((device, claim) -> cutoffs.lastSeqs.merge(device, claim.stands(), Math::min));
-    own.forEach((device, claim) -> cutoffs.lastSeqs.merge(device, claim.seen(), Math::max));
     if (cutoffs.lastSeqs.isEmpty()) {
       return NONE;
     }
@@ -77,7 +76,7 @@ public final class Cutoffs {
 
   /** A key that was wrapped on an earlier base may have reached someone who is now unconfirmed. */
   public long firstSafeBase() {
-    return unconfirmed.isEmpty() ? 0 : lastClaimIndex;
+    return unconfirmed.isEmpty() ? 0 : lastLoweredAt;
   }
 
   long lastSeq(Hash device) {
@@ -93,8 +92,11 @@ public final class Cutoffs {
         RosterStep admission = admissions.get(step.sender());
         // Nobody can disown the entry that admitted them, which bounds what a spiteful claim does.
         long least = admission != null && admission.device().equals(device) ? admission.seq() : 0;
-        lastSeqs.merge(device, Math.max(least, revoke.cutoff().get().stands()), Math::min);
-        lastClaimIndex = step.index();
+        long claimed = Math.max(least, revoke.cutoff().get().stands());
+        if (claimed < lastSeq(device)) {
+          lastSeqs.put(device, claimed);
+          lastLoweredAt = step.index();
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.chainmail.client.roster;
 
+import org.chainmail.protocol.Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -142,27 +143,34 @@ public final class RosterLog {
     return sightings.claimOn(device, chain);
   }
 
-  /**
-   * The revoked devices whose cut-off would change if this device put its claim on the chain.
-   *
-   * @param firstHandOnly leaves out doubts that come only of having joined late
-   */
-  public List<Hash> disputed(Hash self, boolean firstHandOnly) {
+  /** The revoked devices whose cut-off would change if this one said what it saw at first hand. */
+  public List<Hash> disputed(Certificate self) {
     List<Hash> disputed = new ArrayList<>(0);
     Cutoffs agreed = null;
     for (Map.Entry<Hash, Sighting> each : sightings.byDevice().entrySet()) {
       Hash device = each.getKey();
       Sighting sighting = each.getValue();
-      if (sighting.revoked() && (sighting.firstHand() || !firstHandOnly)) {
-        agreed = agreed == null ? Cutoffs.of(steps, Map.of()) : agreed;
-        long own = Math.min(cutoffs().lastSeq(device), sighting.lastSeq());
-        if (own != Math.min(agreed.lastSeq(device), sighting.lastSeq())
-            && claimsOn(device).stream().noneMatch(step -> step.device().equals(self))) {
-          disputed.add(device);
-        }
+      if (!sighting.revoked() || !sighting.firstHand()) {
+        continue;
+      }
+      agreed = agreed == null ? Cutoffs.of(steps, Map.of()) : agreed;
+      long settled = Math.min(agreed.lastSeq(device), sighting.lastSeq());
+      boolean lowers = cutoffs().lastSeq(device) < settled;
+      boolean raises = sighting.cutoff().seen() > settled && !agreed.isUnconfirmed(self.subject());
+      if ((lowers || raises)
+          && claimsOn(device).stream().noneMatch(step -> step.device().equals(self.id()))) {
+        disputed.add(device);
       }
     }
     return disputed;
+  }
+
+  /** The revoked devices whose entries this one took in after it knew, and the chain has not named. */
+  public List<Hash> unrecorded(Access access) {
+    return sightings.byDevice().entrySet().stream()
+        .filter(each -> each.getValue().revoked() && !access.revoked().contains(each.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** The steps that record a device's revocation. */

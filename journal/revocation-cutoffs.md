@@ -37,6 +37,9 @@ older devices took its next message as vouching; it now records every revoked de
 founding member can claim a cut-off of zero. That cannot be told from an honest member who was away while an intruder
 recorded the revocation first, so it stays possible. But a device no longer raises a cut-off for itself alone, so all agree.
 
+It also found that a thief can seat someone by a version 1 entry, which a joiner never sees among the links. A claim
+therefore says where its doubt begins, and a device whose steps start later reads the whole chain.
+
 Two near misses. A device whose revocation list is stale has not "seen in time" anything, or a relay could withhold
 the list from one new device and have it vouch for a thief a year later; so such entries stay in doubt until a
 current list clears their device. And a thief who leaves after seating someone made the revocation unrecordable,

@@ -48,7 +48,7 @@ class Erase:
 @dataclass(frozen=True)
 class Revoke:
     revocation: Revocation
-    cutoff: tuple[int, int] | None
+    cutoff: tuple[int, int, int] | None
 
 
 Action = Found | Members | Epoch | Revoke | Erase | None
@@ -122,7 +122,8 @@ def _read_action(kind: Kind, reader: Reader) -> Action:
             return Epoch(commitment, closings)
         case Kind.REVOKE:
             revocation = Revocation.read(reader)
-            return Revoke(revocation, None if reader.at_end() else (reader.u64(), reader.u64()))
+            cutoff = None if reader.at_end() else (reader.u64(), reader.u64(), reader.u64())
+            return Revoke(revocation, cutoff)
         case Kind.ERASE:
             return Erase(reader.u64())
     return None

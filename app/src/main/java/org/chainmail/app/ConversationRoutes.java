@@ -1,13 +1,13 @@
 package org.chainmail.app;
 
-import java.util.function.Function;
-import org.chainmail.client.Send;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.chainmail.app.http.Call;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.Send;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 

@@ -58,6 +58,7 @@ public record Status(
     KEY("another member's device to come online and grant the key"),
     CONFIRMATION(
         "the witness, a colleague's code or another of your devices to confirm the checkpoint"),
+    ADMIN("an admin to confirm you, since only a revoked device added you"),
     ROSTER("the history of who was added and removed to be verified"),
     REVOCATION_LIST("a current list of revoked devices"),
     DISK_SPACE("room on the relay's disks"),

@@ -102,8 +102,9 @@ public sealed interface Control {
    *
    * @param stands the last seq that the member has no reason to doubt
    * @param seen the last seq that the member's device held before it knew of the revocation
+   * @param doubtedFrom no entry that the member doubts lies before this index
    */
-  record Cutoff(long stands, long seen) {}
+  record Cutoff(long stands, long seen, long doubtedFrom) {}
 
   /**
    * Records on this chain that the authority revoked a device.
@@ -119,7 +120,7 @@ public sealed interface Control {
     @Override
     public byte[] encode() {
       Encoder out = new Encoder().raw(revocation.encode());
-      cutoff.ifPresent(claim -> out.u64(claim.stands).u64(claim.seen));
+      cutoff.ifPresent(claim -> out.u64(claim.stands).u64(claim.seen).u64(claim.doubtedFrom));
       return out.toBytes();
     }
   }
@@ -185,7 +186,9 @@ public sealed interface Control {
       case REVOKE ->
           new Revoke(
               Revocation.read(in),
-              in.hasMore() ? Optional.of(new Cutoff(in.u64(), in.u64())) : Optional.empty());
+              in.hasMore()
+                  ? Optional.of(new Cutoff(in.u64(), in.u64(), in.u64()))
+                  : Optional.empty());
       case VOID -> new Voided();
       case ERASE -> new Erase(in.u64());
       case MESSAGE -> throw in.malformed("belongs to a message");

@@ -60,7 +60,7 @@ final class Cast {
   static Control.Revoke revoke(Signer device) {
     return new Control.Revoke(
         Revocation.issue(device.certificate().id(), user(device), AUTHORITY),
-        Optional.of(new Control.Cutoff(0, 0)));
+        Optional.of(new Control.Cutoff(0, 0, 0)));
   }
 
   static Control epoch(String name, long closings) {

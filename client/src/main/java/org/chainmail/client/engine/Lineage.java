@@ -6,7 +6,6 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.MalformedException;
-import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;

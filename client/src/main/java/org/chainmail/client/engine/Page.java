@@ -1,6 +1,5 @@
 package org.chainmail.client.engine;
 
-import org.chainmail.protocol.Kind;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.chainmail.protocol.Fault;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.History;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Link;
 import org.chainmail.protocol.MalformedException;
@@ -84,7 +84,10 @@ record Page(Head previous, List<Entry> entries) {
     return -1;
   }
 
-  /** Every signature checked at its position, and no rule but the founding's. The links have no subtrees. */
+  /**
+   * Every signature checked at its position, and no rule but the founding's. The links have no
+   * subtrees.
+   */
   List<StoredEntry> signed(Trust trust) throws Broken {
     List<StoredEntry> placed = new ArrayList<>(entries.size());
     Head head = previous;

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Sealing;
-import org.chainmail.client.roster.Cutoffs;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.Access;
@@ -60,7 +59,13 @@ final class Rekeyer {
     View view = room.view();
     return view.access().openEpochs().isEmpty()
         && view.roster().wasJustChangedBy(room.engine.device())
-        && room.isMember();
+        && room.isMember()
+        && isConfirmed();
+  }
+
+  /** Nobody, this device included, would use an epoch that an unconfirmed member opened. */
+  private boolean isConfirmed() {
+    return !room.roster().cutoffs().isUnconfirmed(room.engine.user());
   }
 
   /**
@@ -146,8 +151,10 @@ final class Rekeyer {
     if (!isRosterUpToDate(run)) {
       return null;
     }
-    Cutoffs cutoffs = room.roster().cutoffs();
-    EpochKey key = Epochs.forSealing(room.view(), cutoffs);
+    if (!isConfirmed()) {
+      return null;
+    }
+    EpochKey key = Epochs.forSealing(room.view(), room.roster().cutoffs());
     if (key != null) {
       return rotate(run) ? null : key;
     }

@@ -77,7 +77,8 @@ final class RosterCheck {
   }
 
   private boolean hasAdminSignedSince() {
-    return room.view().roster().hasAdminStepAfter(target.head().index());
+    RosterLog roster = room.view().roster();
+    return !roster.lacksDoubtedSteps() && roster.hasAdminStepAfter(target.head().index());
   }
 
   private void fetchLinks() {

@@ -33,7 +33,9 @@ final class RosterUpkeep {
     Set<Revocation> unrecorded =
         new LinkedHashSet<>(
             room.engine.revocations.unrecordedIn(view.access(), Limits.RUN_ENTRIES));
-    for (Hash device : Iterables.concat(roster.unrecorded(view.access()), roster.disputed(room.engine.signer.certificate()))) {
+    for (Hash device :
+        Iterables.concat(
+            roster.unrecorded(view.access()), roster.disputed(room.engine.signer.certificate()))) {
       revocationOf(room, device).ifPresent(unrecorded::add);
     }
     if (unrecorded.isEmpty()) {

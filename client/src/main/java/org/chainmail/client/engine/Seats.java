@@ -1,10 +1,10 @@
 package org.chainmail.client.engine;
 
-import org.chainmail.protocol.Access;
-import org.chainmail.client.store.Outgoing;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Limits;
@@ -41,7 +41,8 @@ final class Seats {
         earlier.removed().forEach(present::remove);
       }
     }
-    return new Control.Members(change.removed(), change.added(), present.stream().sorted().toList());
+    return new Control.Members(
+        change.removed(), change.added(), present.stream().sorted().toList());
   }
 
   static List<Control.Seat> addedBy(Control control) {

@@ -82,6 +82,9 @@ final class Summaries {
     if (view.standing().provisional() && room.isMember()) {
       waits.add(Status.Wait.CONFIRMATION);
     }
+    if (room.roster().cutoffs().isUnconfirmed(room.engine.user())) {
+      waits.add(Status.Wait.ADMIN);
+    }
     if (RosterCheck.isNeeded(room)) {
       waits.add(Status.Wait.ROSTER);
     }

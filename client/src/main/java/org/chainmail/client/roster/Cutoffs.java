@@ -33,10 +33,13 @@ public final class Cutoffs {
   private final Set<UserId> unconfirmedAdmins = new HashSet<>();
   private final Multimap<UserId, Range<Long>> neverConfirmed = ArrayListMultimap.create(0, 1);
   private long lastLoweredAt = -1;
+  private long doubtedFrom = Long.MAX_VALUE;
 
   private Cutoffs() {}
 
-  /** {@code own} are this device's claims. It doubts at once, but vouches only through the chain. */
+  /**
+   * {@code own} are this device's claims. It doubts at once, but vouches only through the chain.
+   */
   static Cutoffs of(List<RosterStep> steps, Map<Hash, Control.Cutoff> own) {
     Cutoffs cutoffs = new Cutoffs();
     cutoffs.lowerToClaims(steps);
@@ -79,6 +82,10 @@ public final class Cutoffs {
     return unconfirmed.isEmpty() ? 0 : lastLoweredAt;
   }
 
+  long doubtedFrom() {
+    return doubtedFrom;
+  }
+
   long lastSeq(Hash device) {
     return lastSeqs.getOrDefault(device, Long.MAX_VALUE);
   }
@@ -96,6 +103,7 @@ public final class Cutoffs {
         if (claimed < lastSeq(device)) {
           lastSeqs.put(device, claimed);
           lastLoweredAt = step.index();
+          doubtedFrom = Math.min(doubtedFrom, revoke.cutoff().get().doubtedFrom());
         }
       }
     }

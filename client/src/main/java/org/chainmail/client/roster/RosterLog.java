@@ -1,6 +1,5 @@
 package org.chainmail.client.roster;
 
-import org.chainmail.protocol.Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
@@ -49,6 +49,7 @@ public final class RosterLog {
 
   // Worked out when first asked for. Several threads can only arrive at equal values.
   private volatile @Nullable Cutoffs cutoffs;
+  private volatile @Nullable Cutoffs agreed;
   private volatile @Nullable Set<Hash> recorded;
 
   private RosterLog(Head start, TreePVector<RosterStep> steps, Proof proof, Sightings sightings) {
@@ -77,7 +78,21 @@ public final class RosterLog {
   }
 
   public boolean isVerified() {
-    return proof != Proof.NONE;
+    return proof != Proof.NONE && !lacksDoubtedSteps();
+  }
+
+  /** Whether a member doubts entries from before the first step, which only the chain can show. */
+  public boolean lacksDoubtedSteps() {
+    return start.index() > 0 && agreed().doubtedFrom() <= start.index();
+  }
+
+  private Cutoffs agreed() {
+    Cutoffs known = agreed;
+    if (known == null) {
+      known = Cutoffs.of(steps, Map.of());
+      agreed = known;
+    }
+    return known;
   }
 
   /** Whether a roster is the one that the founding record gives. */
@@ -146,17 +161,16 @@ public final class RosterLog {
   /** The revoked devices whose cut-off would change if this one said what it saw at first hand. */
   public List<Hash> disputed(Certificate self) {
     List<Hash> disputed = new ArrayList<>(0);
-    Cutoffs agreed = null;
     for (Map.Entry<Hash, Sighting> each : sightings.byDevice().entrySet()) {
       Hash device = each.getKey();
       Sighting sighting = each.getValue();
       if (!sighting.revoked() || !sighting.firstHand()) {
         continue;
       }
-      agreed = agreed == null ? Cutoffs.of(steps, Map.of()) : agreed;
-      long settled = Math.min(agreed.lastSeq(device), sighting.lastSeq());
+      long settled = Math.min(agreed().lastSeq(device), sighting.lastSeq());
       boolean lowers = cutoffs().lastSeq(device) < settled;
-      boolean raises = sighting.cutoff().seen() > settled && !agreed.isUnconfirmed(self.subject());
+      boolean raises =
+          sighting.cutoff().seen() > settled && !agreed().isUnconfirmed(self.subject());
       if ((lowers || raises)
           && claimsOn(device).stream().noneMatch(step -> step.device().equals(self.id()))) {
         disputed.add(device);
@@ -165,7 +179,9 @@ public final class RosterLog {
     return disputed;
   }
 
-  /** The revoked devices whose entries this one took in after it knew, and the chain has not named. */
+  /**
+   * The revoked devices whose entries this one took in after it knew, and the chain has not named.
+   */
   public List<Hash> unrecorded(Access access) {
     return sightings.byDevice().entrySet().stream()
         .filter(each -> each.getValue().revoked() && !access.revoked().contains(each.getKey()))
@@ -237,7 +253,7 @@ public final class RosterLog {
   }
 
   private Proof proofAfter(Header header, RosterStep step) {
-    if (!isVerified()) {
+    if (proof == Proof.NONE) {
       return proof;
     }
     return !header.isLinked() ? Proof.LOCAL : step.needsAdmin() ? Proof.WHOLE : proof;

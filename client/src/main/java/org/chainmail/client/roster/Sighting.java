@@ -19,7 +19,7 @@ record Sighting(
   /** The other device's entries through a seq came before any doubt. */
   static Sighting through(long seq, long index, boolean revoked, boolean firstHand) {
     return new Sighting(
-        new Control.Cutoff(seq, firstHand ? seq : 0), seq, index, revoked, firstHand);
+        new Control.Cutoff(seq, firstHand ? seq : 0, index), seq, index, revoked, firstHand);
   }
 
   boolean isDoubtful() {
@@ -33,7 +33,11 @@ record Sighting(
   /** On somebody else's word, which this device does not pass off as its own. */
   Sighting allStanding() {
     return new Sighting(
-        new Control.Cutoff(lastSeq, cutoff.seen()), lastSeq, lastIndex, revoked, firstHand);
+        new Control.Cutoff(lastSeq, cutoff.seen(), lastIndex + 1),
+        lastSeq,
+        lastIndex,
+        revoked,
+        firstHand);
   }
 
   Sighting asRevoked() {
@@ -41,12 +45,16 @@ record Sighting(
   }
 
   void write(Encoder out) {
-    out.u64(cutoff.stands()).u64(cutoff.seen()).u64(lastSeq).u64(lastIndex);
+    out.u64(cutoff.stands())
+        .u64(cutoff.seen())
+        .u64(cutoff.doubtedFrom())
+        .u64(lastSeq)
+        .u64(lastIndex);
     out.bool(revoked).bool(firstHand);
   }
 
   static Sighting read(Decoder in) {
     return new Sighting(
-        new Control.Cutoff(in.u64(), in.u64()), in.u64(), in.u64(), in.bool(), in.bool());
+        new Control.Cutoff(in.u64(), in.u64(), in.u64()), in.u64(), in.u64(), in.bool(), in.bool());
   }
 }

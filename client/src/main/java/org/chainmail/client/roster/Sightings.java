@@ -105,7 +105,9 @@ record Sightings(TreePMap<Hash, Sighting> byDevice, boolean following) {
   Control.Cutoff claimOn(Hash device, ChainState chain) {
     Sighting known = byDevice.get(device);
     long lastSeq = chain.lastSeq(device);
-    return known == null ? new Control.Cutoff(lastSeq, lastSeq) : known.cutoff();
+    return known == null
+        ? new Control.Cutoff(lastSeq, lastSeq, chain.head().index() + 1)
+        : known.cutoff();
   }
 
   private Sightings with(Hash device, Sighting sighting) {

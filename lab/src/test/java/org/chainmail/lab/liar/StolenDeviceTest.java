@@ -82,7 +82,7 @@ class StolenDeviceTest extends Story {
     long seq = branch.state().lastSeq(thief.device().id());
     branch =
         mallory.post(
-            branch, new Control.Revoke(revocation, Optional.of(new Control.Cutoff(seq, seq))));
+            branch, new Control.Revoke(revocation, Optional.of(new Control.Cutoff(seq, seq, 0))));
     UserId friend = hospital.enrol("trudy", "trudy").signer().certificate().subject();
     branch = mallory.post(branch, Forger.seating(friend, false));
     relay.show(branch);

@@ -6,8 +6,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.roster.Cutoffs;
+import org.chainmail.client.roster.RosterHistory;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Entry;
@@ -37,7 +41,8 @@ final class AuditCommand extends Action {
   @Override
   public Integer call() throws IOException {
     Audit audit = trust.load(this::tell);
-    return switch (check(audit, (_, _, _) -> {})) {
+    RosterHistory roster = new RosterHistory(Access.NONE);
+    return switch (check(audit, (head, entry, _) -> roster.addVerified(entry, head))) {
       case Audit.Invalid(String reason) -> {
         print(
             "INVALID: %s proves nothing, because %s.".formatted(file, reason),
@@ -56,7 +61,9 @@ final class AuditCommand extends Action {
       }
       case Audit.SoundExport(SignedHead signed, ChainState state) -> {
         if (messages) {
-          check(audit, this::printMessage); // A second pass, so that nothing unproved is printed.
+          // A second pass, so that nothing unproved is printed.
+          Cutoffs cutoffs = roster.cutoffs();
+          check(audit, (head, entry, disclosure) -> printMessage(head, entry, disclosure, cutoffs));
         }
         report(signed, state.head());
         yield Exit.DONE;
@@ -83,7 +90,7 @@ final class AuditCommand extends Action {
             .put("exported_by", exporter));
   }
 
-  private void printMessage(Head head, Entry entry, Disclosure disclosure) {
+  private void printMessage(Head head, Entry entry, Disclosure disclosure, Cutoffs cutoffs) {
     if (entry.header().kind() != Kind.MESSAGE) {
       return;
     }
@@ -92,20 +99,23 @@ final class AuditCommand extends Action {
             .flatMap(letter -> Content.in(letter.payload()))
             .map(Content::describe);
     boolean hearsay = text.isPresent() && disclosure.kind() == Disclosure.Kind.PLAINTEXT;
+    boolean disowned = cutoffs.disowns(entry, head.index());
     UserId sender = entry.sender().subject();
     print(
         "%d  %s%s: %s"
             .formatted(
                 head.index(),
                 sender,
-                hearsay ? " (on the exporter's word)" : "",
+                (hearsay ? " (on the exporter's word)" : "")
+                    + (disowned ? " (" + Caveats.DISOWNED + ")" : ""),
                 Wording.indented(text.orElse("[unreadable]"))),
         new JsonObject()
             .put("index", head.index())
             .put("hash", head.hash())
             .put("sender", sender)
             .put("text", text.orElse(null))
-            .put("proved", text.isPresent() && !hearsay));
+            .put("disowned", disowned)
+            .put("proved", text.isPresent() && !hearsay && !disowned));
   }
 
   private Audit.Finding check(Audit audit, Audit.Reader reader) throws IOException {

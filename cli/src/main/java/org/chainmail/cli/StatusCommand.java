@@ -3,12 +3,15 @@ package org.chainmail.cli;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,6 +19,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "status", description = "List conversations, and how far each can be trusted.")
 final class StatusCommand extends DeviceAction {
+  /** Each confirmation costs the witness and this device several signature checks. */
+  private static final int MOST_CONFIRMED = 1000;
+
   @Parameters(arity = "0..1", paramLabel = "CONV", description = "Only this one, in detail.")
   @Nullable String name;
 
@@ -34,10 +40,7 @@ final class StatusCommand extends DeviceAction {
 
   private int showAll(Device device) throws Exception {
     boolean caughtUp = finishes(device.catchUp(), patience);
-    device.conversations().join().stream()
-        .map(summary -> device.heads().check(summary.id()))
-        .toList()
-        .forEach(CompletableFuture::join);
+    checkWithWitness(device);
     List<Summary> all = device.conversations().join();
     if (json) {
       all.forEach(summary -> out().println(json(summary)));
@@ -61,6 +64,20 @@ final class StatusCommand extends DeviceAction {
             .filter(each -> each.status().state().accuses() || successors.of(each).isEmpty())
             .toList(),
         caughtUp);
+  }
+
+  private void checkWithWitness(Device device) {
+    List<ConversationId> asked = device.conversations().join().stream().map(Summary::id).toList();
+    if (asked.size() > MOST_CONFIRMED) {
+      tell(
+          "With over %d conversations, only forks and missing entries are looked for. 'chainmail status CONV' shows who has confirmed one."
+              .formatted(MOST_CONFIRMED));
+      // An answer for each slot shows that the witness has said all that differs.
+      Set<Integer> slots = new HashSet<>();
+      asked = asked.stream().filter(id -> slots.add(id.slot())).toList();
+    }
+    asked.stream().map(device.heads()::check).toList().forEach(CompletableFuture::join);
+    device.heads().checkLagging().join();
   }
 
   private int showOne(Device device, Conversation conversation) throws Exception {

@@ -138,6 +138,11 @@ public final class Heads {
         patience);
   }
 
+  /** As {@link #check}, for every conversation in which the witness has said that it is ahead. */
+  public CompletableFuture<Void> checkLagging() {
+    return patiently(witnessing::checkLagging, null, PATIENCE);
+  }
+
   /** Hands the witness the newest heads, for a device that is about to close. */
   public CompletableFuture<Void> flush() {
     return patiently(witnessing::flush, null, PATIENCE);

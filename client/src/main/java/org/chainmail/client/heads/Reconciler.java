@@ -246,6 +246,15 @@ final class Reconciler {
     return open.keySet().stream().filter(each -> !lagging.containsKey(each)).toList();
   }
 
+  /** The conversations in which the witness holds a higher head than this device. */
+  List<ConversationId> ahead() {
+    return open.entrySet().stream()
+        .filter(each -> each.getValue().hasIndex())
+        .filter(each -> each.getValue().getIndex() > chains.headIndex(each.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** When a lagging conversation next needs attention, if there is one. */
   OptionalLong nextDueNanos() {
     return lagging.values().stream().mapToLong(Lag::dueNanos).min();

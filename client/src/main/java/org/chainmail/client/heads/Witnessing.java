@@ -135,8 +135,16 @@ final class Witnessing implements WitnessLink.Listener, Reconciler.Help {
   }
 
   CompletableFuture<Void> flush() {
+    return checkAll(reconciler.unsettled());
+  }
+
+  CompletableFuture<Void> checkLagging() {
+    return checkAll(reconciler.ahead());
+  }
+
+  private CompletableFuture<Void> checkAll(List<ConversationId> conversations) {
     return CompletableFuture.allOf(
-        reconciler.unsettled().stream()
+        conversations.stream()
             .map(each -> check(each, false))
             .toArray(CompletableFuture<?>[]::new));
   }

@@ -24,9 +24,6 @@ final class MockChains implements Chains {
   private final Consumer<String> onFault;
   final List<ConversationId> own = new ArrayList<>();
 
-  /** When one of the user's devices last came to the end of a listing. */
-  long listedNanos = System.nanoTime();
-
   MockChains(Map<ConversationId, MockChain> all, Consumer<String> onFault) {
     this.all = all;
     this.onFault = onFault;
@@ -34,7 +31,7 @@ final class MockChains implements Chains {
 
   @Override
   public Collection<ConversationId> conversations() {
-    listedNanos = System.nanoTime();
+
     return own;
   }
 

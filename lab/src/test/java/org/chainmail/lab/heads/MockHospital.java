@@ -73,10 +73,6 @@ final class MockHospital {
     return new Signer(issuer.certify(claims), key);
   }
 
-  long lastListedNanos() {
-    return users.stream().mapToLong(user -> user.listedNanos).max().orElseThrow();
-  }
-
   long messages() {
     return messages;
   }

@@ -16,6 +16,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
@@ -139,19 +140,22 @@ public final class WitnessLoad {
           hospital.deliver();
         };
     var playing = loop.scheduleWithFixedDelay(playDue, 0, BATCH_MILLIS, TimeUnit.MILLISECONDS);
-    Usage lastUnmeasured = last;
+    Usage beforeMeasured = last;
+    Usage lastMeasured = null;
     for (long at = LINE_MICROS; at <= workload.endMicros(); at += LINE_MICROS) {
       TimeUnit.NANOSECONDS.sleep(zeroNanos + at * 1000 - System.nanoTime());
       Usage now = usage();
       print(at / 1_000_000 + " s", last, now);
       System.out.printf("; slowest answer %d ms%n", slowestAskNanos.getThenReset() / 1_000_000);
       last = now;
-      lastUnmeasured = workload.isMeasured(at - 1) ? lastUnmeasured : now;
+      if (workload.isMeasured(at - 1)) {
+        lastMeasured = now;
+      } else if (lastMeasured == null) {
+        beforeMeasured = now;
+      }
     }
-    print("measured", lastUnmeasured, last);
-    System.out.printf(
-        "; last listing at %.1f s%n",
-        (loop.submit(hospital::lastListedNanos).get() - zeroNanos) / 1e9);
+    print("measured", beforeMeasured, Objects.requireNonNullElse(lastMeasured, last));
+    System.out.println();
     if (!playing.cancel(false) || !faults.isEmpty()) {
       throw new IllegalStateException("the run failed: " + faults, playing.cause());
     }

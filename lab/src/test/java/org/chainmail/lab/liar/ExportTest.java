@@ -9,7 +9,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.chainmail.client.Device;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
@@ -18,6 +20,8 @@ import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.heads.Exports;
+import org.chainmail.client.roster.RosterHistory;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
@@ -69,6 +73,29 @@ class ExportTest extends Story {
     assertThat(disclosures().get(2).kind()).isEqualTo(Kind.EPOCH_KEY);
     assertThat(auditedTexts(alice, true, head))
         .containsExactly("good morning", "written before the upgrade", "stop dose");
+  }
+
+  @Test
+  void anAuditorCanTellWhatAStolenDeviceWroteAfterItsRevocation() throws IOException {
+    Theft theft = new Theft(hospital, hospital.credentialsOf(alice), alice, ward, bob);
+    theft.sayAndAdmit("give dose", new UserId("mallory"));
+    awaitTexts(bob, "give dose");
+    say(bob, "that was not Alice");
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    Exports.write(bob, ward, false, file);
+
+    RosterHistory roster = new RosterHistory(Access.NONE);
+    Map<Long, Entry> entries = new HashMap<>();
+    get(bob.audit())
+        .check(
+            new ByteArrayInputStream(file.toByteArray()),
+            (head, entry, _) -> {
+              roster.addVerified(entry, head);
+              entries.put(head.index(), entry);
+            });
+
+    entries.entrySet().removeIf(each -> !roster.cutoffs().disowns(each.getValue(), each.getKey()));
+    assertThat(entries).containsOnlyKeys(2L, 3L);
   }
 
   private void writeInTheFirstFormat(String text) throws IOException {

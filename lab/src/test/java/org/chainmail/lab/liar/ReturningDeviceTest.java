@@ -1,5 +1,7 @@
 package org.chainmail.lab.liar;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +11,8 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Status;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.store.SqliteStore;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +41,10 @@ class ReturningDeviceTest extends Story {
     get(bob.heads().check(ward));
 
     try (Device carol = open(carolsKeys)) {
-      awaitState(Status.State.BEHIND, carol);
+      get(carol.heads().check(new ConversationId(ward.slot(), Hash.ZERO)));
+      get(carol.heads().checkLagging());
+
+      assertThat(status(carol).state()).isEqualTo(Status.State.BEHIND);
     }
   }
 

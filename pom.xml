@@ -14,6 +14,7 @@
   </licenses>
   <modules>
     <module>protocol</module>
+    <module>frames</module>
     <module>wire</module>
     <module>storage</module>
     <module>consensus</module>
@@ -41,6 +42,11 @@
       <dependency>
         <groupId>org.chainmail</groupId>
         <artifactId>chainmail-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.chainmail</groupId>
+        <artifactId>chainmail-frames</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -33,7 +33,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
         <configuration>
           <importPaths>
-            <importPath>${project.basedir}/../wire/src/main/protobuf</importPath>
+            <importPath>${project.basedir}/../frames/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
       </plugin>

@@ -10,15 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>org.chainmail</groupId>
-      <artifactId>chainmail-protocol</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.anyascii</groupId>
-      <artifactId>anyascii</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
+      <artifactId>chainmail-frames</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
@@ -59,12 +51,4 @@
       <version>1.1.1</version>
     </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-      </plugin>
-    </plugins>
-  </build>
 </project>

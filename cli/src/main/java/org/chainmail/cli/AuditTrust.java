@@ -15,6 +15,7 @@ import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.Roster;
+import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.TrustAnchor;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -60,7 +61,7 @@ final class AuditTrust {
         return device.audit().join();
       }
     }
-    TrustAnchor anchor = TrustAnchor.load(published.anchor);
+    TrustAnchor anchor = Identity.loadAnchor(published.anchor);
     if (published.directory != null) {
       return of(anchor, published.directory);
     }

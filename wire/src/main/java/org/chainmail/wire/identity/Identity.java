@@ -67,8 +67,7 @@ public final class Identity {
         ServerRole.of(certificate.role()).isPresent()
             ? PrivateFiles.read(folder.resolve(TLS_FILE), "TLS key", TlsCredentials::read)
             : null;
-    Identity identity =
-        new Identity(signer, TrustAnchor.load(folder.resolve(ANCHOR_FILE)), tls, folder);
+    Identity identity = new Identity(signer, loadAnchor(folder.resolve(ANCHOR_FILE)), tls, folder);
     if (!identity.trust.certifies(certificate, certificate.role())
         || !Arrays.equals(signer.key().publicKey(), certificate.claims().signingKey())
         || (tls != null && !tls.name().equals(ServerName.of(certificate)))) {
@@ -133,5 +132,9 @@ public final class Identity {
 
   private static void writeTls(Path folder, TlsCredentials tls) throws IOException {
     PrivateFiles.write(folder.resolve(TLS_FILE), tls.write(new Encoder().version()).toBytes());
+  }
+
+  public static TrustAnchor loadAnchor(Path file) throws IOException {
+    return PrivateFiles.read(file, "trust anchor", TrustAnchor::read);
   }
 }

@@ -42,7 +42,7 @@ public final class Issuer {
   private Issuer(SigningKey signingKey, PrivateKey tlsKey, PublicKey tlsPublicKey) {
     this.signingKey = signingKey;
     this.tlsKey = tlsKey;
-    this.anchor = new TrustAnchor(signingKey.publicKey(), tlsPublicKey);
+    this.anchor = new TrustAnchor(signingKey.publicKey(), tlsPublicKey.getEncoded());
   }
 
   public static Issuer generate() {
@@ -65,7 +65,7 @@ public final class Issuer {
   /** The content of a key file. */
   public byte[] encode() {
     Encoder out = new Encoder().version().raw(signingKey.seed());
-    return out.blob(tlsKey.getEncoded()).blob(anchor.tlsKey().getEncoded()).toBytes();
+    return out.blob(tlsKey.getEncoded()).blob(anchor.tlsKey()).toBytes();
   }
 
   public TrustAnchor anchor() {

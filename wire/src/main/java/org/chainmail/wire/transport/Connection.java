@@ -194,7 +194,7 @@ public final class Connection {
       return;
     }
     if (encoder != null && channel.isActive() && why.reason() != Disconnect.Reason.LOST) {
-      channel.writeAndFlush(why.toFrame());
+      channel.writeAndFlush(Disconnects.toFrame(why));
       finish(why);
       deadline =
           channel.eventLoop().schedule(() -> channel.close(), LINGER_MILLIS, TimeUnit.MILLISECONDS);
@@ -228,7 +228,7 @@ public final class Connection {
     public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
       try {
         if (message instanceof CloseWebSocketFrame frame) {
-          finish(Disconnect.fromFrame(frame));
+          finish(Disconnects.fromFrame(frame));
           channel.close();
         } else if (handler != null && failure == null) {
           dispatch(message, handler);
@@ -282,7 +282,7 @@ public final class Connection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
-      Disconnect why = Disconnect.fromFailure(thrown);
+      Disconnect why = Disconnects.fromFailure(thrown);
       if (why.reason() == Disconnect.Reason.INTERNAL_ERROR) {
         LOG.error("Closing the connection with {}", channel.remoteAddress(), thrown);
       }

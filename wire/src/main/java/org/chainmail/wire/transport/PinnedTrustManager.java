@@ -34,7 +34,7 @@ final class PinnedTrustManager extends X509ExtendedTrustManager {
     ServerName name = verified.getIfPresent(key);
     if (name == null) {
       try {
-        certificate.verify(anchor.tlsKey());
+        certificate.verify(TlsKeys.publicKey(anchor.tlsKey()));
       } catch (GeneralSecurityException e) {
         throw new CertificateException("its TLS certificate is not from " + anchor);
       }

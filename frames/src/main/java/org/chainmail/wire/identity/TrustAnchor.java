@@ -1,8 +1,5 @@
 package org.chainmail.wire.identity;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import java.security.PublicKey;
 import java.util.Arrays;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Ed25519;
@@ -15,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** The two public keys that everyone pins: the authority's signing key and its TLS CA key. */
 public final class TrustAnchor {
   private final byte[] authorityKey;
-  private final PublicKey tlsKey;
+  private final byte[] tlsKey;
 
-  TrustAnchor(byte[] authorityKey, PublicKey tlsKey) {
+  TrustAnchor(byte[] authorityKey, byte[] tlsKey) {
     this.authorityKey = authorityKey;
     this.tlsKey = tlsKey;
   }
@@ -32,16 +29,12 @@ public final class TrustAnchor {
         });
   }
 
-  public static TrustAnchor load(Path file) throws IOException {
-    return PrivateFiles.read(file, "trust anchor", TrustAnchor::read);
-  }
-
   public static TrustAnchor read(Decoder in) {
-    return new TrustAnchor(in.raw(Ed25519.KEY_BYTES), TlsKeys.publicKey(in.blob()));
+    return new TrustAnchor(in.raw(Ed25519.KEY_BYTES), in.blob());
   }
 
   public Encoder write(Encoder out) {
-    return out.raw(authorityKey).blob(tlsKey.getEncoded());
+    return out.raw(authorityKey).blob(tlsKey);
   }
 
   public byte[] encode() {
@@ -52,8 +45,9 @@ public final class TrustAnchor {
     return authorityKey.clone();
   }
 
-  public PublicKey tlsKey() {
-    return tlsKey;
+  /** In DER, as X.509 encodes a public key. */
+  public byte[] tlsKey() {
+    return tlsKey.clone();
   }
 
   /** Each {@link Trust} has its own cache of certificates, so share the result. */

@@ -91,6 +91,7 @@ public final class RelayNode implements AutoCloseable {
             identity.trust(),
             mirror,
             loops,
+            scheduler,
             config.maxConnections(),
             (long) config.socketMemoryMib() << 20,
             meters);

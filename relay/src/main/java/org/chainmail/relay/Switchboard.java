@@ -10,7 +10,7 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.shard.Shards;
 
 /** Hands what the cluster reports to the node's gateway or to its shards. */
-record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> stopNode)
+public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> stopNode)
     implements Cluster.Listener {
   @Override
   public void onMessage(String node, ByteBuffer bytes) {

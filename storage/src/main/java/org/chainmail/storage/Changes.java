@@ -11,7 +11,7 @@ public final class Changes {
   public static final byte[] NOTHING = {};
 
   /** A null value deletes the key. */
-  record Change(KeySpace space, byte[] key, byte @Nullable [] value) {}
+  public record Change(KeySpace space, byte[] key, byte @Nullable [] value) {}
 
   private static final Comparator<Change> BY_KEY =
       Comparator.comparing(Change::key, Arrays::compareUnsigned);
@@ -38,7 +38,7 @@ public final class Changes {
   }
 
   /** In key order, which halves the search in a memtable. Writes to one key keep their order. */
-  List<Change> list() {
+  public List<Change> list() {
     changes.sort(BY_KEY);
     return changes;
   }

@@ -7,11 +7,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -81,12 +79,12 @@ final class ConversationStore implements AutoCloseable {
   private Changes pending = new Changes();
   private boolean mustSync;
 
-  ConversationStore(Path folder) throws IOException {
-    database = new Database(folder, WitnessTuning.LAYOUT);
+  ConversationStore(Database database, RandomGenerator random) {
+    this.database = database;
     certificates = new StoredCertificates(database);
     List<byte[]> pages = new ArrayList<>();
     database.scan(RECORDS, new byte[] {CHANGES}, (_, page) -> pages.add(page));
-    changeLog = new ChangeLog(pages, new SecureRandom());
+    changeLog = new ChangeLog(pages, random);
   }
 
   /** What has been committed. */

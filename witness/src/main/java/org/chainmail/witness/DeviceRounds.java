@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,13 +25,9 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.heads.Throttle;
-import org.chainmail.wire.identity.Identity;
-import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.Disconnect;
 import org.chainmail.wire.transport.FrameHandler;
-import org.chainmail.wire.transport.Route;
-import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.witness.Dispatch;
 import org.chainmail.wire.witness.Errand;
 import org.slf4j.Logger;
@@ -63,13 +59,13 @@ final class DeviceRounds {
   private static final int SESSIONS_PER_DEVICE = 16;
 
   private final WitnessConfig config;
-  private final Identity identity;
+
   private final Roster directory;
   private final EventLoop loop;
   private final AtomicBoolean busy;
   private final ListMultimap<Hash, DeviceSession> byDevice = ArrayListMultimap.create();
   private final List<BulletinTurn> turns;
-  private final Set<DeviceSession> hurried = new HashSet<>();
+  private final Set<DeviceSession> hurried = new LinkedHashSet<>();
 
   /** The last notice of each conversation that went to many, over about the last two rounds. */
   private final Map<ByteString, EncodedNotice> newest = new HashMap<>();
@@ -86,13 +82,12 @@ final class DeviceRounds {
 
   DeviceRounds(
       WitnessConfig config,
-      Identity identity,
       Roster directory,
       EventLoop loop,
       AtomicBoolean busy,
       MeterRegistry meters) {
     this.config = config;
-    this.identity = identity;
+
     this.directory = directory;
     this.loop = loop;
     this.busy = busy;
@@ -105,16 +100,11 @@ final class DeviceRounds {
 
   /** Links to every partition's owner, this process included, and starts the rounds. */
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the event loop.
-  void start(List<HostAndPort> owners) {
-    WebSocketClient client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
+  void start(List<HostAndPort> owners, WitnessService.Dialler dialler) {
     for (HostAndPort owner : owners) {
       ownerLinks.add(
           new OwnerLink(
-              this,
-              ownerLinks.size(),
-              owners.size(),
-              loop,
-              open -> client.connect(owner, identity.signer(), Route.DIRECT, open)));
+              this, ownerLinks.size(), owners.size(), loop, open -> dialler.dial(owner, open)));
     }
     loop.scheduleAtFixedRate(this::tick, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
   }

@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.Arrays;
@@ -111,7 +112,7 @@ final class Seating {
   }
 
   private Set<UserId> removed() {
-    return Set.copyOf(Maps.filterValues(seats, Seat::removed).keySet());
+    return ImmutableSet.copyOf(Maps.filterValues(seats, Seat::removed).keySet());
   }
 
   private void apply(

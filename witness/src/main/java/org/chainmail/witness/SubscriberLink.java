@@ -2,7 +2,6 @@ package org.chainmail.witness;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,7 @@ final class SubscriberLink {
   private static void sendNotice(
       List<Subscribers.Subscriber> to, Notice notice, boolean urgent, boolean toAll) {
     ByteString encoded = notice.toByteString();
-    Map<SubscriberLink, Dispatch.Builder> byLink = new HashMap<>();
+    Map<SubscriberLink, Dispatch.Builder> byLink = new LinkedHashMap<>();
     for (Subscribers.Subscriber subscriber : to) {
       byLink
           .computeIfAbsent(subscriber.link(), _ -> Dispatch.newBuilder())

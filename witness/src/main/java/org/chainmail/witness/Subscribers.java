@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,7 +68,7 @@ final class Subscribers {
   private static final HashFunction KEYS = Hashing.sipHash24(RANDOM.nextLong(), RANDOM.nextLong());
   private static final Subscriber[] NONE = {};
 
-  private final Map<SubscriberLink, Map<Integer, Subscriber>> byLink = new HashMap<>();
+  private final Map<SubscriberLink, Map<Integer, Subscriber>> byLink = new LinkedHashMap<>();
   private final LongObjectMap<Subscriber[]> byUser = new LongObjectHashMap<>();
 
   /**

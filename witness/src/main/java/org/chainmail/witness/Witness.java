@@ -5,21 +5,23 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
+import org.chainmail.storage.Database;
+import org.chainmail.storage.RocksDatabase;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.identity.Identity;
-import org.chainmail.wire.transport.Connection;
-import org.chainmail.wire.transport.Disconnect;
-import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.identity.ServerRole;
+import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
+import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.transport.WebSocketServer;
 
 /**
@@ -27,17 +29,12 @@ import org.chainmail.wire.transport.WebSocketServer;
  * but not forge. It serves its own devices, and owns one partition of the conversations.
  */
 public final class Witness implements AutoCloseable {
-  private static final String NO_DIRECTORY = "there is no copy of the authority's directory yet";
-
-  private final ConversationStore store;
+  private final Database database;
   private final AtomicBoolean busy = new AtomicBoolean();
   private final EventLoopGroup sockets =
       Transport.newGroup("witness-sockets", 1, () -> new SleepWhenBusy(busy::get));
   private final EventLoopGroup disk = Transport.newGroup("witness-owner", 1);
-  private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
-  private final Roster directory;
-  private final DeviceRounds rounds;
-  private final OwnerThread partition;
+  private final WitnessService service;
   private final WebSocketServer server;
 
   /** Starts listening. */
@@ -46,19 +43,22 @@ public final class Witness implements AutoCloseable {
     if (identity.certificate().role() != Role.WITNESS) {
       throw new IOException("the identity is " + identity.certificate() + ", not a witness's");
     }
-    this.directory = directory;
-    store = new ConversationStore(config.data().resolve("heads"));
+    database = new RocksDatabase(config.data().resolve("heads"), WitnessTuning.LAYOUT);
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
-    PartitionOwner owner = new PartitionOwner(store, receipts, directory, meters);
-    partition = new OwnerThread(config, owner, sockets.next(), disk.next(), failure::complete);
-    rounds = new DeviceRounds(config, identity, directory, sockets.next(), busy, meters);
+    WitnessService.Threads threads = new WitnessService.Threads(sockets.next(), disk.next(), busy);
+    service =
+        new WitnessService(
+            config, receipts, directory, database, threads, new SecureRandom(), meters);
     try {
-      server = WebSocketServer.start(identity, config.listen(), sockets, this::admit);
+      server = WebSocketServer.start(identity, config.listen(), sockets, service);
     } catch (IOException e) {
       release();
       throw e;
     }
-    sockets.submit(() -> rounds.start(owners(config))).syncUninterruptibly();
+    WebSocketClient client = new WebSocketClient(sockets, identity.anchor(), ServerRole.WITNESS);
+    WitnessService.Dialler dialler =
+        (owner, open) -> client.connect(owner, identity.signer(), Route.DIRECT, open);
+    sockets.submit(() -> service.start(owners(config), dialler)).syncUninterruptibly();
   }
 
   public int port() {
@@ -67,16 +67,12 @@ public final class Witness implements AutoCloseable {
 
   /** Empty while every partition can be reached. */
   public Optional<String> whyNotReady() {
-    if (directory.head().isEmpty()) {
-      return Optional.of(NO_DIRECTORY);
-    }
-    List<Integer> unlinked = rounds.unlinked();
-    return unlinked.isEmpty() ? Optional.empty() : Optional.of("no link to partitions " + unlinked);
+    return service.whyNotReady();
   }
 
   /** Completes if the store fails. The witness must then be stopped. */
   public CompletableFuture<RuntimeException> failure() {
-    return failure;
+    return service.failure();
   }
 
   @Override
@@ -88,7 +84,7 @@ public final class Witness implements AutoCloseable {
   private void release() {
     Transport.shutDown(sockets);
     Transport.shutDown(disk);
-    store.close();
+    database.close();
   }
 
   private List<HostAndPort> owners(WitnessConfig config) {
@@ -100,20 +96,5 @@ public final class Witness implements AutoCloseable {
     }
     owners.add(config.partition(), HostAndPort.fromParts(self.getHostAddress(), port()));
     return owners;
-  }
-
-  private FrameHandler admit(Connection connection, Certificate peer) throws Disconnect {
-    if (peer.role() == Role.DEVICE && directory.head().isEmpty()) {
-      throw new Disconnect(Disconnect.Reason.UNAVAILABLE, NO_DIRECTORY);
-    }
-    if (directory.isRevoked(peer.id())) {
-      throw new Disconnect(Disconnect.Reason.REVOKED, "this certificate is revoked");
-    }
-    return switch (peer.role()) {
-      case DEVICE -> rounds.admit(connection, peer);
-      case WITNESS -> partition.serve(connection);
-      case RELAY, OPERATOR ->
-          throw new Disconnect(Disconnect.Reason.WRONG_ROLE, "a witness serves only devices");
-    };
   }
 }

@@ -1,8 +1,8 @@
 package org.chainmail.witness;
 
 import java.util.List;
-import org.chainmail.storage.Database;
 import org.chainmail.storage.KeySpace;
+import org.chainmail.storage.RocksDatabase;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -25,11 +25,11 @@ final class WitnessTuning {
 
   private static final int GROUPS_IN_MEMORY = 1 << 18;
 
-  static final Database.Layout LAYOUT = layout();
+  static final RocksDatabase.Layout LAYOUT = layout();
 
   private WitnessTuning() {}
 
-  private static Database.Layout layout() {
+  private static RocksDatabase.Layout layout() {
     RocksDB.loadLibrary();
     DBOptions database =
         new DBOptions()
@@ -53,7 +53,7 @@ final class WitnessTuning {
                 new HashLinkedListMemTableConfig()
                     .setBucketCount(GROUPS_IN_MEMORY)
                     .setIfLogBucketDistWhenFlush(false));
-    return new Database.Layout(
+    return new RocksDatabase.Layout(
         database,
         List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, records)),
         true,

@@ -7,12 +7,14 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
+import org.chainmail.storage.RocksDatabase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,7 +33,9 @@ class ConversationStoreTest {
       }
     }
     for (int start = 0; start < 2; start++) {
-      try (ConversationStore store = new ConversationStore(folder)) {
+      try (ConversationStore store =
+          new ConversationStore(
+              new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
         assertThat(store.conversationsOf(ALICE, 10, _ -> true)).containsExactly(ward(1), ward(2));
         assertThat(store.conversationsOf(new UserId("al"), 10, _ -> true)).containsExactly(ward(1));
         assertThat(
@@ -48,11 +52,15 @@ class ConversationStoreTest {
   void aListingJoinsWhatIsOnDiskAndInMemoryUpToItsLimit() throws IOException {
     List<ConversationId> all =
         IntStream.range(0, 1000).mapToObj(ConversationStoreTest::ward).toList();
-    try (ConversationStore store = new ConversationStore(folder)) {
+    try (ConversationStore store =
+        new ConversationStore(
+            new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
       IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i)));
       store.commit();
     }
-    try (ConversationStore store = new ConversationStore(folder)) {
+    try (ConversationStore store =
+        new ConversationStore(
+            new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
       IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i + 1)));
       store.putFollower(new UserId("bob"), ward(1000));
       store.commit();
@@ -65,7 +73,9 @@ class ConversationStoreTest {
 
   @Test
   void aSeatThatChangesAfterItWasStoredIsStoredAndToldAnew() throws IOException {
-    try (ConversationStore store = new ConversationStore(folder)) {
+    try (ConversationStore store =
+        new ConversationStore(
+            new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
       HeldConversation held = store.get(ward(1));
       held.seating().seat(ALICE, new Seating.Seat(0, false), _ -> {});
       store.put(held);
@@ -77,7 +87,9 @@ class ConversationStoreTest {
       store.commit();
       assertThat(held.seating().audience()).isEmpty();
     }
-    try (ConversationStore store = new ConversationStore(folder)) {
+    try (ConversationStore store =
+        new ConversationStore(
+            new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
       assertThat(store.get(ward(1)).seating().isRemoved(ALICE)).isTrue();
     }
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.Ticker;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,8 +24,9 @@ import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Pushes;
 import org.chainmail.relay.peer.Reply;
+import org.chainmail.relay.shard.Scheduler;
 import org.chainmail.wire.Protos;
-import org.chainmail.wire.directory.DirectoryMirror;
+import org.chainmail.wire.directory.DirectoryCopy;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayAddress;
 import org.chainmail.wire.relay.RelayFrame;
@@ -42,7 +44,8 @@ public final class Gateway implements Gate {
   private static final int CONNECTIONS_PER_DEVICE = 32;
 
   private final Cluster cluster;
-  private final DirectoryMirror mirror;
+  private final Ticker clock;
+  private final DirectoryCopy mirror;
   private final int maxConnections;
   private final Sessions sessions;
   private volatile long revocationsTold;
@@ -52,8 +55,7 @@ public final class Gateway implements Gate {
   private final Counter admitted;
 
   /** By device. Its sessions hold each one, and a session in debt is held by its timer. */
-  private final LoadingCache<Hash, Allowance> allowances =
-      Caffeine.newBuilder().weakValues().build(_ -> new Allowance(System.nanoTime()));
+  private final LoadingCache<Hash, Allowance> allowances;
 
   private volatile List<Integer> closedSlots = List.of();
   private volatile boolean serving;
@@ -62,17 +64,24 @@ public final class Gateway implements Gate {
   public Gateway(
       Cluster cluster,
       Trust trust,
-      DirectoryMirror mirror,
+      DirectoryCopy mirror,
       EventLoopGroup loops,
+      Scheduler scheduler,
       int maxConnections,
       long mostUnsentBytes,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.mirror = mirror;
     this.maxConnections = maxConnections;
-    sessions = new Sessions(cluster, loops, this::subscription, mostUnsentBytes);
+    clock = loops.next().ticker();
+    allowances = Caffeine.newBuilder().weakValues().build(_ -> new Allowance(clock.nanoTime()));
+    sessions =
+        new Sessions(
+            cluster, loops, this::subscription, mostUnsentBytes, scheduler.random().nextLong());
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
-    requests = new Requests(cluster, screening, mirror.directory(), this::subscription, meters);
+    requests =
+        new Requests(
+            cluster, screening, mirror.directory(), this::subscription, scheduler::spawn, meters);
     pushed = meters.counter("chainmail.pushes");
     admitted = meters.counter("chainmail.admissions");
     meters.gauge("chainmail.connections", sessions, Sessions::count);
@@ -147,7 +156,7 @@ public final class Gateway implements Gate {
   }
 
   private void onTick() {
-    long now = System.nanoTime();
+    long now = clock.nanoTime();
     boolean following = false;
     for (int shard = 0; shard < cluster.shardCount(); shard++) {
       subscription(shard).onTick(now);
@@ -266,6 +275,7 @@ public final class Gateway implements Gate {
   }
 
   private Subscription subscription(int shard) {
-    return subscriptions.computeIfAbsent(shard, _ -> new Subscription(shard, cluster, sessions));
+    return subscriptions.computeIfAbsent(
+        shard, _ -> new Subscription(shard, cluster, sessions, clock));
   }
 }

@@ -3,7 +3,7 @@ package org.chainmail.relay.gateway;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,7 +19,7 @@ import org.chainmail.wire.transport.ServerFrame;
 final class Outlet {
   private final EventLoop loop;
   private final Turnstiles turnstiles;
-  private final Set<Session> sessions = new HashSet<>();
+  private final Set<Session> sessions = new LinkedHashSet<>();
   private final Runnable drain = this::drain;
   private final List<Session> unflushed = new ArrayList<>();
 
@@ -93,6 +93,10 @@ final class Outlet {
         session.close(new Disconnect(Disconnect.Reason.BUSY, "this device reads too slowly"));
       }
     }
+  }
+
+  long nanoTime() {
+    return loop.ticker().nanoTime();
   }
 
   /** On the loop only. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ final class Requests {
   private final Screening screening;
   private final Roster roster;
   private final IntFunction<Subscription> subscriptions;
+  private final Executor slowWork;
   private final Counter turnedAway;
 
   Requests(
@@ -39,10 +41,12 @@ final class Requests {
       Screening screening,
       Roster roster,
       IntFunction<Subscription> subscriptions,
+      Executor slowWork,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.screening = screening;
     this.roster = roster;
+    this.slowWork = slowWork;
     this.subscriptions = subscriptions;
     turnedAway = meters.counter("chainmail.requests.turned.away");
   }
@@ -78,14 +82,15 @@ final class Requests {
           later(
               session,
               frame,
-              CompletableFuture.supplyAsync(() -> roster.search(frame.getSearch())),
+              CompletableFuture.supplyAsync(() -> roster.search(frame.getSearch()), slowWork),
               found -> answer(session, frame, RelayFrame.newBuilder().setDirectory(found)));
       case SYNC -> sync(session, frame);
       case IMPORT_RUNS ->
           later(
               session,
               frame,
-              CompletableFuture.supplyAsync(() -> screening.slotOf(frame.getImportRuns())),
+              CompletableFuture.supplyAsync(
+                  () -> screening.slotOf(frame.getImportRuns()), slowWork),
               slot -> forward(session, frame, slot));
       case CLUSTER_COMMAND ->
           later(

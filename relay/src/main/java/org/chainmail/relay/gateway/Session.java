@@ -94,7 +94,7 @@ final class Session implements FrameHandler {
   /** A device over its allowance is slowed by not being read, which loses nothing. */
   void charge(long tokens, long bytes) {
     long waitNanos =
-        peer.role() == Role.DEVICE ? allowance.spend(tokens, bytes, System.nanoTime()) : 0;
+        peer.role() == Role.DEVICE ? allowance.spend(tokens, bytes, outlet.nanoTime()) : 0;
     if (waitNanos > 0 && !throttled) {
       setThrottled(true);
       var _ =
@@ -186,7 +186,7 @@ final class Session implements FrameHandler {
       askedAtNanos = Arrays.copyOf(askedAtNanos, slot + 1);
       Arrays.fill(askedAtNanos, known, slot, NEVER);
     }
-    askedAtNanos[slot] = System.nanoTime();
+    askedAtNanos[slot] = outlet.nanoTime();
   }
 
   /** Has the device repeat what it asked of a slot since a time, and sync if pushes were lost. */

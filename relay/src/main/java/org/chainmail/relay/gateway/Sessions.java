@@ -3,7 +3,6 @@ package org.chainmail.relay.gateway;
 import com.google.common.collect.Iterables;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,17 +37,21 @@ final class Sessions {
   private final Set<String> linked = new HashSet<>();
 
   /** Starts at random, so that a reply from before a restart reaches nobody. */
-  private final AtomicLong ids = new AtomicLong(new SecureRandom().nextLong());
+  private final AtomicLong ids;
 
   Sessions(
       Cluster cluster,
       EventLoopGroup loops,
       IntFunction<Subscription> subscriptions,
-      long mostUnsentBytes) {
+      long mostUnsentBytes,
+      long randomId) {
     this.cluster = cluster;
+    ids = new AtomicLong(randomId);
     long share = mostUnsentBytes / Iterables.size(loops);
     for (EventLoop loop : Iterables.filter(loops, EventLoop.class)) {
-      outlets.put(loop, new Outlet(loop, new Turnstiles(outlets.size(), subscriptions), share));
+      outlets.put(
+          loop,
+          new Outlet(loop, new Turnstiles(outlets.size(), subscriptions, loop.ticker()), share));
     }
   }
 

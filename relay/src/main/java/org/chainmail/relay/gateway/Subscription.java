@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import io.netty.util.concurrent.Ticker;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.chainmail.consensus.Cluster;
@@ -27,18 +28,22 @@ final class Subscription {
   private final int shard;
   private final Cluster cluster;
   private final Sessions sessions;
+  private final Ticker clock;
   private @Nullable String asked;
-  private long askAgainNanos = System.nanoTime();
-  private long lostAtNanos = System.nanoTime();
+  private long askAgainNanos;
+  private long lostAtNanos;
   private OptionalLong cursor = OptionalLong.empty();
 
   /** Set only while its pushes flow, with none missing. */
   private volatile @Nullable String leader;
 
-  Subscription(int shard, Cluster cluster, Sessions sessions) {
+  Subscription(int shard, Cluster cluster, Sessions sessions, Ticker clock) {
     this.shard = shard;
     this.cluster = cluster;
     this.sessions = sessions;
+    this.clock = clock;
+    askAgainNanos = clock.nanoTime();
+    lostAtNanos = askAgainNanos;
   }
 
   int number() {
@@ -77,7 +82,7 @@ final class Subscription {
     lose();
     if (sessions.isLinkedTo(node)) {
       asked = node;
-      askAgainNanos = System.nanoTime() + REPLAY_NANOS;
+      askAgainNanos = clock.nanoTime() + REPLAY_NANOS;
       Follow.Builder follow = Follow.newBuilder();
       cursor.ifPresent(follow::setAfter);
       send(node, PeerMessage.newBuilder().setFollow(follow));
@@ -105,13 +110,13 @@ final class Subscription {
   synchronized void onLost(String node) {
     if (node.equals(asked)) {
       lose();
-      askAgainNanos = System.nanoTime() + ASK_AGAIN_NANOS;
+      askAgainNanos = clock.nanoTime() + ASK_AGAIN_NANOS;
     }
   }
 
   private void lose() {
     if (leader != null) {
-      lostAtNanos = System.nanoTime();
+      lostAtNanos = clock.nanoTime();
     }
     leader = null;
     asked = null;

@@ -1,6 +1,7 @@
 package org.chainmail.relay.gateway;
 
-import java.util.HashMap;
+import io.netty.util.concurrent.Ticker;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.chainmail.relay.peer.Probe;
@@ -16,19 +17,21 @@ final class Turnstiles {
   private record Way(int shard, Traffic traffic) {}
 
   private final int loop;
+  private final Ticker clock;
   private final IntFunction<Subscription> subscriptions;
   private final Turnstile.Budget budget = new Turnstile.Budget(WAITING_BYTES);
-  private final Map<Way, Turnstile<Session>> byWay = new HashMap<>();
+  private final Map<Way, Turnstile<Session>> byWay = new LinkedHashMap<>();
 
-  Turnstiles(int loop, IntFunction<Subscription> subscriptions) {
+  Turnstiles(int loop, IntFunction<Subscription> subscriptions, Ticker clock) {
     this.loop = loop;
+    this.clock = clock;
     this.subscriptions = subscriptions;
   }
 
   Turnstile<Session> of(int shard, Traffic traffic) {
     return byWay.computeIfAbsent(
         new Way(shard, traffic),
-        way -> new Turnstile<>(budget, number -> probe(way, number), System::nanoTime));
+        way -> new Turnstile<>(budget, number -> probe(way, number), clock::nanoTime));
   }
 
   private void probe(Way way, long number) {

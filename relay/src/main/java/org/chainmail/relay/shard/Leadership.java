@@ -120,7 +120,7 @@ final class Leadership {
       var _ = served.whenComplete((_, _) -> then.run());
     } catch (RequestRefused e) {
       // Late, because an echo at once would pass for speed.
-      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(then);
+      sequencer.after(TimeUnit.SECONDS.toNanos(1), then);
     }
   }
 

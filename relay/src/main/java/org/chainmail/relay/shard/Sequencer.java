@@ -155,6 +155,11 @@ final class Sequencer {
         });
   }
 
+  /** Runs a short task later, unless the term has ended by then. */
+  void after(long delayNanos, Runnable task) {
+    worker.schedule(task, delayNanos);
+  }
+
   /** Drops guesses that the state machine proved wrong. */
   void forget(Set<ConversationId> conversations) {
     chores.add(() -> conversations.forEach(this::closeChain));

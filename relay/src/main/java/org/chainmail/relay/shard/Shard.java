@@ -217,7 +217,7 @@ final class Shard implements ShardMachine {
   public void loadSnapshot(Path snapshot) throws IOException {
     unapplied.restartAt(0);
     store.close();
-    ChainStore.restore(snapshot, folder);
+    ChainStore.restore(snapshot, folder, services.tuning());
     store = new ChainStore(number, folder, services.tuning());
     feed.restartAt(store.appliedPosition());
     unapplied.restartAt(store.appliedPosition());

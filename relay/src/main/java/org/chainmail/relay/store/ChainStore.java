@@ -50,8 +50,7 @@ public final class ChainStore implements AutoCloseable {
 
   public ChainStore(int slot, Path folder, Tuning tuning) throws IOException {
     this.slot = slot;
-    Database.deleteUnfinishedRestore(folder.resolve(DATABASE));
-    database = new Database(folder.resolve(DATABASE), tuning.layout);
+    database = tuning.databases.open(folder.resolve(DATABASE));
     records = new ChainRecords(database, tuning.recordMemory);
     decoded = new DecodedChains(tuning.largeStateBytes);
     try {
@@ -86,8 +85,8 @@ public final class ChainStore implements AutoCloseable {
   }
 
   /** Replaces the closed store in a folder with a snapshot. */
-  public static void restore(Path snapshot, Path folder) throws IOException {
-    Database.restore(snapshot, folder.resolve(DATABASE));
+  public static void restore(Path snapshot, Path folder, Tuning tuning) throws IOException {
+    tuning.databases.restore(snapshot, folder.resolve(DATABASE));
   }
 
   public void snapshot(Path newFolder) {

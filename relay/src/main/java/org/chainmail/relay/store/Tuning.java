@@ -1,8 +1,12 @@
 package org.chainmail.relay.store;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import org.chainmail.storage.Database;
+import org.chainmail.storage.Databases;
+import org.chainmail.storage.RocksDatabase;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -23,18 +27,37 @@ import org.rocksdb.WriteBufferManager;
 public final class Tuning {
   private static final long MIB = 1 << 20;
 
-  static {
-    RocksDB.loadLibrary();
-  }
-
-  final Database.Layout layout;
+  final Databases databases;
 
   final long largeStateBytes = Runtime.getRuntime().maxMemory() / 32;
   final ChainRecords.Memory recordMemory =
       new ChainRecords.Memory(Runtime.getRuntime().maxMemory() / 4);
 
+  private record OnDisk(RocksDatabase.Layout layout) implements Databases {
+    @Override
+    public Database open(Path folder) throws IOException {
+      RocksDatabase.deleteUnfinishedRestore(folder);
+      return new RocksDatabase(folder, layout);
+    }
+
+    @Override
+    public void restore(Path snapshot, Path folder) throws IOException {
+      RocksDatabase.restore(snapshot, folder);
+    }
+  }
+
   /** Half of the budget caches blocks, and half buffers writes. */
   public Tuning(long memoryBytes) {
+    this(new OnDisk(layout(memoryBytes)));
+  }
+
+  /** With something else in place of RocksDB. */
+  public Tuning(Databases databases) {
+    this.databases = databases;
+  }
+
+  private static RocksDatabase.Layout layout(long memoryBytes) {
+    RocksDB.loadLibrary();
     Cache cache = new LRUCache(memoryBytes);
     // Compaction can wait for a free core, and a delivery cannot.
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
@@ -71,7 +94,7 @@ public final class Tuning {
             named("entries", entries),
             named("chains", chains));
     // The shard's replicated log is the write-ahead log.
-    layout = new Database.Layout(database, families, false, 0);
+    return new RocksDatabase.Layout(database, families, false, 0);
   }
 
   private static ColumnFamilyDescriptor named(String name, ColumnFamilyOptions options) {

@@ -23,7 +23,7 @@ class ChainRecordsTest {
   @ValueSource(longs = {0, 20_000, 1 << 20})
   void noReaderEverSeesARecordOlderThanTheLastWrite(long memoryBytes, @TempDir Path folder)
       throws Exception {
-    try (Database database = new Database(folder, new Tuning(16 << 20).layout);
+    try (Database database = new Tuning(16 << 20).databases.open(folder);
         ChainRecords records = new ChainRecords(database, new ChainRecords.Memory(memoryBytes))) {
       AtomicLongArray written = new AtomicLongArray(CONVERSATIONS);
       CompletableFuture<Void> writer =
@@ -58,7 +58,7 @@ class ChainRecordsTest {
 
   @Test
   void aWarmedStoreAnswersWithoutItsDatabase(@TempDir Path folder) throws IOException {
-    Database database = new Database(folder, new Tuning(16 << 20).layout);
+    Database database = new Tuning(16 << 20).databases.open(folder);
     Changes changes = new Changes();
     changes.put(Table.CHAIN, Table.CHAIN.key(id(7)).toBytes(), ChainStore.number(7));
     database.write(changes);

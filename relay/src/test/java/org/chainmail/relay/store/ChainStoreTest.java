@@ -172,7 +172,7 @@ class ChainStoreTest {
       }
     }
     store.close();
-    ChainStore.restore(snapshot, folder);
+    ChainStore.restore(snapshot, folder, TUNING);
     open();
     var memberships = store.conversationsOf(new UserId("nurse1"), Hash.ZERO, 9);
     assertThat(memberships).hasSize(2);
@@ -228,7 +228,7 @@ class ChainStoreTest {
     store.snapshot(elsewhere.resolve("snapshot"));
     append(staff.message("alice", state(), "after"));
     store.close();
-    ChainStore.restore(elsewhere.resolve("snapshot"), folder);
+    ChainStore.restore(elsewhere.resolve("snapshot"), folder, TUNING);
     open();
     assertThat(state().head()).isEqualTo(head);
     assertThat(store.appliedPosition()).isEqualTo(2);

@@ -56,7 +56,7 @@ import org.slf4j.LoggerFactory;
  * <p>Revocations and their head are checked against the pinned key. Certificates are taken on the
  * word of the authority's TLS session, since whoever relies on one checks its signature.
  */
-public final class DirectoryMirror implements AutoCloseable {
+public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryMirror.class);
   private static final String HEAD_FILE = "revocation-head";
   private static final int USES_PER_REQUEST = 20_000;
@@ -113,26 +113,27 @@ public final class DirectoryMirror implements AutoCloseable {
     return mirror;
   }
 
-  /** The authority's address, then those of its standbys. */
+  @Override
   public List<HostAndPort> authority() {
     return authority;
   }
 
+  @Override
   public Roster directory() {
     return roster;
   }
 
-  /** The listener is called on the mirror's thread, for each certificate that arrives from now. */
+  @Override
   public void onCertified(Consumer<Certificate> listener) {
     onCertified = listener;
   }
 
-  /** The authority is told, so that a device in use can be told from one that is not. */
+  @Override
   public void noteUse(Certificate device) {
     used.add(device.id());
   }
 
-  /** Present until a whole copy is here. Before then, nobody can tell who is revoked. */
+  @Override
   public Optional<String> whyNotReady() {
     return roster.head().isPresent()
         ? Optional.empty()

@@ -19,7 +19,7 @@ public final class Throttle {
     this.loop = loop;
     this.periodNanos = period.toNanos();
     this.task = task;
-    this.lastRunNanos = System.nanoTime() - periodNanos;
+    this.lastRunNanos = loop.ticker().nanoTime() - periodNanos;
   }
 
   /** The task runs after this call, never within it. */
@@ -29,7 +29,7 @@ public final class Throttle {
       return;
     }
     scheduled = true;
-    long waitNanos = lastRunNanos + periodNanos - System.nanoTime();
+    long waitNanos = lastRunNanos + periodNanos - loop.ticker().nanoTime();
     if (waitNanos <= 0) {
       loop.execute(this::run);
     } else {
@@ -42,13 +42,13 @@ public final class Throttle {
    * As {@link #request}, but without waiting for the period, unless a run is already on its way.
    */
   public void requestAtOnce() {
-    lastRunNanos = System.nanoTime() - periodNanos;
+    lastRunNanos = loop.ticker().nanoTime() - periodNanos;
     request();
   }
 
   private void run() {
     scheduled = false;
-    lastRunNanos = System.nanoTime();
+    lastRunNanos = loop.ticker().nanoTime();
     task.run();
   }
 }

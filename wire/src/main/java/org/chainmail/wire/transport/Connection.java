@@ -11,6 +11,8 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +41,10 @@ public final class Connection {
   /** Closing a socket that the peer is still writing to would reset it, and lose the reason. */
   private static final long LINGER_MILLIS = 2000;
 
+  public interface Opener {
+    FrameHandler handlerFor(Connection connection) throws Disconnect;
+  }
+
   private final Channel channel;
   private @Nullable FrameHandler handler;
   private @Nullable Future<?> deadline;
@@ -51,6 +58,29 @@ public final class Connection {
 
   Connection(Channel channel) {
     this.channel = channel;
+  }
+
+  /**
+   * For a channel whose ends need no handshake, such as a simulation's. On its event loop.
+   *
+   * @param open may write at once, or throw a {@link Disconnect} to refuse
+   */
+  public static Connection over(Channel channel, Opener open) {
+    Connection connection = new Connection(channel);
+    channel
+        .pipeline()
+        .addLast(
+            new WebSocket13FrameEncoder(false),
+            new WebSocket13FrameDecoder(decoderConfig(false, Limits.FRAME_BYTES)),
+            connection.new Events());
+    connection.encoder = channel.pipeline().context(WebSocketFrameEncoder.class);
+    try {
+      connection.handOver(open.handlerFor(connection));
+      connection.flush();
+    } catch (Disconnect refusal) {
+      connection.closeNow(refusal);
+    }
+    return connection;
   }
 
   public Channel channel() {

@@ -1,0 +1,24 @@
+package org.chainmail.wire.directory;
+
+import com.google.common.net.HostAndPort;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.chainmail.protocol.Certificate;
+
+/** A server's copy of the authority's directory, which something keeps up to date. */
+public interface DirectoryCopy {
+  Roster directory();
+
+  /** The authority's address, then those of its standbys. */
+  List<HostAndPort> authority();
+
+  /** The listener is called on any thread, for each certificate that arrives from now. */
+  void onCertified(Consumer<Certificate> listener);
+
+  /** The authority is told, so that a device in use can be told from one that is not. */
+  void noteUse(Certificate device);
+
+  /** Present until a whole copy is here. Before then, nobody can tell who is revoked. */
+  Optional<String> whyNotReady();
+}

@@ -1,0 +1,95 @@
+package org.chainmail.witness;
+
+import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Trust;
+import org.chainmail.storage.Database;
+import org.chainmail.wire.directory.Roster;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.Disconnect;
+import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.transport.Gate;
+
+/** What a witness does, on the threads, connections and database that it is given. */
+public final class WitnessService implements Gate {
+  private static final String NO_DIRECTORY = "there is no copy of the authority's directory yet";
+
+  /** Connects to a witness process, as {@code WebSocketClient.connect} does. */
+  public interface Dialler {
+    CompletableFuture<Connection> dial(
+        HostAndPort address, Function<Connection, FrameHandler> open);
+  }
+
+  /**
+   * The two threads of a witness.
+   *
+   * @param sockets serves every connection
+   * @param owner may block on the database
+   * @param busy set while so many posts arrive that the sockets' thread should gather them
+   */
+  public record Threads(EventLoop sockets, EventLoop owner, AtomicBoolean busy) {}
+
+  private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+  private final Roster directory;
+  private final DeviceRounds rounds;
+  private final OwnerThread partition;
+
+  public WitnessService(
+      WitnessConfig config,
+      Trust trust,
+      Roster directory,
+      Database database,
+      Threads threads,
+      RandomGenerator random,
+      MeterRegistry meters) {
+    this.directory = directory;
+    PartitionOwner owner =
+        new PartitionOwner(new ConversationStore(database, random), trust, directory, meters);
+    partition = new OwnerThread(config, owner, threads.sockets, threads.owner, failure::complete);
+    rounds = new DeviceRounds(config, directory, threads.sockets, threads.busy, meters);
+  }
+
+  /** On the sockets' thread. Links to every partition's owner, this process included. */
+  public void start(List<HostAndPort> owners, Dialler dialler) {
+    rounds.start(owners, dialler);
+  }
+
+  /** Empty while every partition can be reached. */
+  public Optional<String> whyNotReady() {
+    if (directory.head().isEmpty()) {
+      return Optional.of(NO_DIRECTORY);
+    }
+    List<Integer> unlinked = rounds.unlinked();
+    return unlinked.isEmpty() ? Optional.empty() : Optional.of("no link to partitions " + unlinked);
+  }
+
+  /** Completes if the store fails. The witness must then be stopped. */
+  public CompletableFuture<RuntimeException> failure() {
+    return failure;
+  }
+
+  @Override
+  public FrameHandler admit(Connection connection, Certificate peer) throws Disconnect {
+    if (peer.role() == Role.DEVICE && directory.head().isEmpty()) {
+      throw new Disconnect(Disconnect.Reason.UNAVAILABLE, NO_DIRECTORY);
+    }
+    if (directory.isRevoked(peer.id())) {
+      throw new Disconnect(Disconnect.Reason.REVOKED, "this certificate is revoked");
+    }
+    return switch (peer.role()) {
+      case DEVICE -> rounds.admit(connection, peer);
+      case WITNESS -> partition.serve(connection);
+      case RELAY, OPERATOR ->
+          throw new Disconnect(Disconnect.Reason.WRONG_ROLE, "a witness serves only devices");
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package org.chainmail.lab.liar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Device;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Lookup;
+import org.junit.jupiter.api.Test;
+
+/** Alice's phone, which founded the ward, is revoked, and somebody tries to move its cut-off. */
+class CutoffClaimTest extends Story {
+  @Test
+  void aNewDeviceDoesNotVouchForAThiefWhoHasLeft() throws IOException {
+    Forger thief = new Forger(hospital.credentialsOf(alice));
+    Forger mallory = new Forger(hospital.enrol("mallory", "mallory"));
+    revokeAndTell(bob);
+    relay.hold(attempt -> attempt.device().equals(bob.certificate()));
+    Branch seated = thief.post(relay.trunk(ward), Forger.seating(mallory.user(), false));
+    relay.show(thief.post(seated, new Control.Members(List.of(alice.user()), List.of())));
+    eventually().until(() -> summary(bob).unconfirmed().contains(mallory.user()));
+
+    Device tablet = hospital.device("bob");
+    get(in(tablet).catchUp());
+    long index = say(tablet, "from my new tablet").index();
+    eventually().until(() -> summary(bob).head().index() >= index);
+
+    assertThat(summary(bob).unconfirmed()).containsExactly(mallory.user());
+  }
+
+  @Test
+  void aPlainMemberCannotUnseatThoseWhomThePhoneAdded() throws IOException {
+    Device carol = hospital.device("carol");
+    saved(in(alice).add(carol.user()));
+    say(alice, "welcome");
+    awaitTexts(carol, "welcome");
+    Forger spiteful = new Forger(hospital.credentialsOf(bob));
+    bob.suspend();
+    Revocation revocation = revokeAndTell(carol);
+    say(carol, "the phone is on record as revoked");
+    Device tablet = hospital.device("alice");
+    awaitTexts(tablet, "the phone is on record as revoked");
+
+    Control claim = new Control.Revoke(revocation, Optional.of(new Control.Cutoff(0, 0)));
+    Branch claimed = spiteful.post(relay.trunk(ward), claim);
+    relay.show(claimed);
+    eventually().until(() -> summary(tablet).head().index() >= claimed.head());
+    long index = say(carol, "still here").index();
+    eventually().until(() -> summary(tablet).head().index() >= index);
+
+    assertThat(summary(carol).unconfirmed()).isEmpty();
+    assertThat(summary(tablet).unconfirmed()).isEmpty();
+  }
+
+  private Revocation revokeAndTell(Device listener) throws IOException {
+    alice.suspend();
+    UserId owner = alice.user();
+    hospital.authority().revoke(owner, alice.certificate().id());
+    eventually().until(() -> get(listener.audit()).revoked().test(alice.certificate().id()));
+    Lookup all = Lookup.getDefaultInstance();
+    return Revocation.decode(
+        hospital.authority().directory().lookup(all).getRevocations(0).toByteArray());
+  }
+}

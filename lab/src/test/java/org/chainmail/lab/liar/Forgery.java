@@ -1,0 +1,233 @@
+package org.chainmail.lab.liar;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.chainmail.client.crypto.Entropy;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Lookup;
+import org.chainmail.wire.relay.RelayFrame;
+import org.pcollections.TreePMap;
+
+/** The gang's ways to forge a history, mixed by chance. */
+final class Forgery {
+  /** Fewer than a joiner fetches from before its checkpoint. */
+  private static final int LEAD_IN = 24;
+
+  private enum Move {
+    COPY_AN_EPOCH,
+    COPY_AN_EPOCH_AS_A_FOUNDING,
+    OPEN_AN_EPOCH,
+    HAVE_A_MESSAGE_SIGNED_AGAIN,
+    SEAT_THE_VICTIM,
+    SEAT_THE_VICTIM_UNLINKED,
+    CLOSE_THE_EPOCHS,
+    SEAT_AN_ACCOMPLICE,
+    TAKE_THE_THIEF_OUT,
+    VOUCH_FOR_THE_THIEF
+  }
+
+  private final List<EpochKey> ownKeys = new ArrayList<>();
+  private final CompromisedHospital hospital;
+  private final Gang gang;
+  private final RandomGenerator random;
+  private final List<String> diary;
+
+  /** Appends a run of an honest device on the trunk, which an offer has it sign for that place. */
+  private final UnaryOperator<Branch> borrowRun;
+
+  Forgery(
+      CompromisedHospital hospital,
+      Gang gang,
+      RandomGenerator random,
+      List<String> diary,
+      UnaryOperator<Branch> borrowRun) {
+    this.hospital = hospital;
+    this.gang = gang;
+    this.random = random;
+    this.diary = diary;
+    this.borrowRun = borrowRun;
+  }
+
+  List<EpochKey> ownKeys() {
+    return ownKeys;
+  }
+
+  /** The true entries, with a state that seats Eve: a roster of the past, or one made up. */
+  Branch falseState(Branch trunk, long pastIndex, UserId victim) {
+    Access now = trunk.state().access();
+    Access past = trunk.stateAt(pastIndex).access();
+    boolean rewound = random.nextInt(4) > 0;
+    boolean unlinked = random.nextInt(4) == 0;
+    Access roster =
+        (rewound ? past : now.after(Forger.seating(gang.eve().user(), true), trunk.head()))
+            .after(Forger.seating(victim, false), trunk.head());
+    diary.add("false state: rewound to %d %s, unlinked %s".formatted(pastIndex, rewound, unlinked));
+    if (rewound) {
+      hospital.relay().tamper(victim, withoutLinks(pastIndex + 1, trunk.head()));
+    }
+    return trunk.withFalseState(
+        _ ->
+            new Access(
+                roster.members(),
+                roster.closings(),
+                now.openEpochs(),
+                roster.revoked(),
+                0,
+                unlinked ? TreePMap.empty() : roster.rosterHashes()));
+  }
+
+  private static UnaryOperator<RelayFrame> withoutLinks(
+      long from, long through) {
+    return frame -> {
+      for (long index = from; frame.hasProofs() && index <= through; index++) {
+        frame = Lies.withoutRosterLink(index).apply(frame);
+      }
+      return frame;
+    };
+  }
+
+  /** Long enough to be joined at a checkpoint, just before which the rules need not be kept. */
+  Branch pastACheckpoint(Branch start, List<Certificate> victims) {
+    long checkpoint =
+        ChainState.checkpointIndex(
+            Math.max(start.head() + LEAD_IN, Limits.CHECKPOINT_INTERVAL)
+                + Limits.CHECKPOINT_INTERVAL);
+    Branch branch = padded(start, checkpoint - LEAD_IN);
+    diary.add("before the checkpoint at " + checkpoint);
+    for (int left = random.nextInt(4); left > 0; left--) {
+      branch = attempt(branch, victims, false);
+    }
+    diary.add("after the checkpoint");
+    return padded(branch, checkpoint + LEAD_IN);
+  }
+
+  /** A few moves, of those that the chain's rules let through. */
+  Branch lawfully(Branch start, List<Certificate> victims) {
+    Branch branch = start;
+    for (int left = 2 + random.nextInt(8); left > 0; left--) {
+      branch = attempt(branch, victims, true);
+    }
+    return branch;
+  }
+
+  /** Often the first step, since without a seat the gang can do little else. */
+  Branch seatAnAccomplice(Branch branch) {
+    Forger accomplice = any(List.of(gang.eve(), gang.mallory()));
+    boolean admin = random.nextBoolean();
+    return gang.thief()
+        .filter(_ -> gang.seatedIn(branch.state().access()).isEmpty())
+        .map(thief -> thief.post(branch, Forger.seating(accomplice.user(), admin)))
+        .filter(seated -> keepsTheRules(branch, seated))
+        .orElse(branch);
+  }
+
+  Branch openAnEpoch(Branch branch, Forger forger, List<Certificate> victims) {
+    EpochKey key = EpochKey.generate(Entropy.SOURCE);
+    ownKeys.add(key);
+    for (Certificate victim : victims) {
+      hospital.relay().store(branch.conversation(), Forger.wrap(branch.conversation(), key, victim));
+    }
+    return forger.say(forger.openEpoch(branch, key, "", List.of()), key, "give dose");
+  }
+
+  private Branch attempt(Branch branch, List<Certificate> victims, boolean lawful) {
+    Move move = any(List.of(Move.values()));
+    Branch next = play(move, branch, victims);
+    if (next.head() == branch.head() || (lawful && !keepsTheRules(branch, next))) {
+      return branch;
+    }
+    diary.add("%d: %s by %s".formatted(next.head(), move, next.entryAt(next.head()).sender().subject()));
+    return next;
+  }
+
+  private Branch play(Move move, Branch branch, List<Certificate> victims) {
+    Forger forger = spokesman(branch);
+    Forger admin = gang.formerAdmins().isEmpty() ? forger : any(gang.formerAdmins());
+    Control seatVictim = Forger.seating(any(victims).subject(), false);
+    Control.Epoch real = newestEpochOn(hospital.relay().trunk(branch.conversation()));
+    long closings = branch.state().access().closings();
+    return switch (move) {
+      case COPY_AN_EPOCH ->
+          forger.post(branch, new Control.Epoch(real.commitment(), closings, real.sealed()));
+      case COPY_AN_EPOCH_AS_A_FOUNDING ->
+          forger.post(
+              branch,
+              new Control.Found(List.of(), real.commitment(), real.sealed(), Optional.empty()));
+      case OPEN_AN_EPOCH -> openAnEpoch(branch, forger, victims);
+      case HAVE_A_MESSAGE_SIGNED_AGAIN -> borrowRun.apply(branch);
+      case SEAT_THE_VICTIM -> admin.post(branch, seatVictim);
+      case SEAT_THE_VICTIM_UNLINKED -> admin.postUnlinked(branch, seatVictim);
+      case CLOSE_THE_EPOCHS -> admin.post(branch, removalOf(new UserId("nobody")));
+      case SEAT_AN_ACCOMPLICE -> seatAnAccomplice(branch);
+      case TAKE_THE_THIEF_OUT ->
+          gang.thief().map(thief -> thief.post(branch, removalOf(thief.user()))).orElse(branch);
+      case VOUCH_FOR_THE_THIEF ->
+          gang.thief().map(thief -> forger.post(branch, claimFor(thief, branch))).orElse(branch);
+    };
+  }
+
+  private static Control removalOf(UserId user) {
+    return new Control.Members(List.of(user), List.of());
+  }
+
+  private Control claimFor(Forger thief, Branch branch) {
+    Lookup all = Lookup.getDefaultInstance();
+    byte[] revocation = hospital.authority().directory().lookup(all).getRevocations(0).toByteArray();
+    long seq = branch.state().lastSeq(thief.device().id());
+    return new Control.Revoke(
+        Revocation.decode(revocation), Optional.of(new Control.Cutoff(seq, seq)));
+  }
+
+  /** Whoever has a seat there, if anyone has. */
+  Forger spokesman(Branch branch) {
+    return gang.seatedIn(branch.state().access()).stream()
+        .findFirst()
+        .or(gang::thief)
+        .orElse(gang.eve());
+  }
+
+  private Branch padded(Branch start, long through) {
+    Forger forger = spokesman(start);
+    Branch branch = start;
+    while (branch.head() < through) {
+      branch = forger.post(branch, new Control.Voided());
+    }
+    return branch;
+  }
+
+  private boolean keepsTheRules(Branch before, Branch after) {
+    Optional<Branch> kept = Optional.of(before);
+    for (long index = before.head() + 1; index <= after.head(); index++) {
+      Entry entry = after.entryAt(index);
+      kept = kept.flatMap(branch -> branch.extendedBy(entry, hospital.node().trust()));
+    }
+    return kept.isPresent();
+  }
+
+  private static Control.Epoch newestEpochOn(Branch branch) {
+    return epochsOn(branch).getLast();
+  }
+
+  static List<Control.Epoch> epochsOn(Branch branch) {
+    return LongStream.rangeClosed(0, branch.head())
+        .mapToObj(branch::entryAt)
+        .flatMap(entry -> Loot.epochOpenedBy(entry).stream())
+        .toList();
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

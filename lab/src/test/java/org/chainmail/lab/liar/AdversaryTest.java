@@ -26,6 +26,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.SignedHead;
 import org.junit.jupiter.api.AfterAll;
@@ -104,7 +105,7 @@ class AdversaryTest extends Story {
     Optional<Forger> thief =
         random.nextInt(3) > 0 ? Optional.of(enrol("alice")) : Optional.empty();
     gang = new Gang(enrol("eve"), random.nextBoolean(), thief, enrol("mallory"));
-    legacy = random.nextInt(4) == 0 ? Optional.of(enrol("alice")) : Optional.empty();
+    legacy = random.nextInt(3) == 0 ? Optional.of(enrol("alice")) : Optional.empty();
     forgery = new Forgery(hospital, gang, random, diary, this::borrowRun);
     diary.add(
         "Eve an admin %s, a thief %s, version 1 %s"
@@ -182,15 +183,16 @@ class AdversaryTest extends Story {
     diary.add("-- against " + victims.stream().map(Certificate::subject).toList());
 
     Branch forged = sleeper.isPresent() ? forkForAnyone(victims) : forgeryForANewcomer(victims);
-    witness.vouch(
-        newcomer.subject(),
-        SignedHead.sign(relay.receiptFor(forged), forgery.spokesman(forged).keys().signer()));
     List<Device> devices = new ArrayList<>(List.of(hospital.device(keys, it -> it.suspended())));
     sleeper.ifPresent(devices::add);
     Collections.shuffle(devices, random);
 
     List<Device> audience = new ArrayList<>();
     for (Device device : devices) {
+      boolean joinsLate = !audience.isEmpty() && device.user().equals(newcomer.subject());
+      if (joinsLate && hasGangSeated(forged) && random.nextBoolean()) {
+        forged = forgery.lawfully(forgery.pastACheckpoint(forged, victims), victims);
+      }
       audience.add(device);
       show(forged, audience);
       device.resume();
@@ -219,13 +221,17 @@ class AdversaryTest extends Story {
     Branch start;
     if (random.nextInt(3) == 0) {
       start = forkForAnyone(victims);
-      if (random.nextBoolean() || gang.seatedIn(start.state().access()).isEmpty()) {
+      if (random.nextBoolean() || !hasGangSeated(start)) {
         return start;
       }
     } else {
       start = forgery.falseState(relay.trunk(ward), beforeRemoval, victims.getFirst().subject());
     }
     return forgery.lawfully(forgery.pastACheckpoint(start, victims), victims);
+  }
+
+  private boolean hasGangSeated(Branch branch) {
+    return !gang.seatedIn(branch.state().access()).isEmpty();
   }
 
   /** Has the device send, and asks it for keys. False if it would not act on that history. */
@@ -308,6 +314,8 @@ class AdversaryTest extends Story {
   private void show(Branch branch, List<Device> audience) {
     relay.hold(_ -> true);
     shown.add(branch);
+    Signer voucher = forgery.spokesman(branch).keys().signer();
+    witness.vouch(audience.getLast().user(), SignedHead.sign(relay.receiptFor(branch), voucher));
     audience.forEach(device -> shown.add(relay.branchOf(ward, device.user())));
     relay.show(branch, audience.stream().map(Device::user).toArray(UserId[]::new));
     relay.hold(_ -> false);

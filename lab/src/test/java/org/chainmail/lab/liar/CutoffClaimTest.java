@@ -56,6 +56,25 @@ class CutoffClaimTest extends Story {
     assertThat(summary(tablet).unconfirmed()).isEmpty();
   }
 
+  @Test
+  void anIntruderWhoRepeatsAClaimDoesNotSendEveryoneBackForANewKey() throws IOException {
+    Forger thief = new Forger(hospital.credentialsOf(alice));
+    Forger mallory = new Forger(hospital.enrol("mallory", "mallory"));
+    Revocation revocation = revokeAndTell(bob);
+    relay.show(thief.post(relay.trunk(ward), Forger.seating(mallory.user(), false)));
+    eventually().until(() -> summary(bob).unconfirmed().contains(mallory.user()));
+    long first = say(bob, "after the theft").index();
+
+    Control claim = new Control.Revoke(revocation, Optional.of(new Control.Cutoff(9, 9)));
+    relay.show(mallory.post(relay.trunk(ward), claim));
+    eventually().until(() -> summary(bob).head().index() > first);
+    long second = say(bob, "again").index();
+
+    Branch trunk = relay.trunk(ward);
+    assertThat(trunk.entryAt(second).header().epoch())
+        .isEqualTo(trunk.entryAt(first).header().epoch());
+  }
+
   private Revocation revokeAndTell(Device listener) throws IOException {
     alice.suspend();
     UserId owner = alice.user();

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.protocol.Access;
@@ -16,6 +17,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.RelayFrame;
 import org.pcollections.TreePMap;
@@ -74,28 +76,38 @@ final class Forgery {
         (rewound ? past : now.after(Forger.seating(gang.eve().user(), true), trunk.head()))
             .after(Forger.seating(victim, false), trunk.head());
     diary.add("false state: rewound to %d %s, unlinked %s".formatted(pastIndex, rewound, unlinked));
-    if (rewound) {
-      hospital.relay().tamper(victim, withoutLinks(pastIndex + 1, trunk.head()));
+    Access claimed =
+        new Access(
+            roster.members(),
+            roster.closings(),
+            now.openEpochs(),
+            roster.revoked(),
+            0,
+            unlinked ? TreePMap.empty() : roster.rosterHashes());
+    if (!claimed.isLinked()) {
+      hospital.relay().tamper(victim, rosterStartingAfter(trunk.head(), claimed));
+    } else if (rewound) {
+      hospital.relay().tamper(victim, frame -> withoutLinks(frame, pastIndex + 1, trunk.head()));
     }
-    return trunk.withFalseState(
-        _ ->
-            new Access(
-                roster.members(),
-                roster.closings(),
-                now.openEpochs(),
-                roster.revoked(),
-                0,
-                unlinked ? TreePMap.empty() : roster.rosterHashes()));
+    return trunk.withFalseState(_ -> claimed);
   }
 
-  private static UnaryOperator<RelayFrame> withoutLinks(
-      long from, long through) {
+  /** Tells a joiner that nothing was linked through an index, and that this was the roster. */
+  static UnaryOperator<RelayFrame> rosterStartingAfter(long index, Access start) {
     return frame -> {
-      for (long index = from; frame.hasProofs() && index <= through; index++) {
-        frame = Lies.withoutRosterLink(index).apply(frame);
+      RelayFrame.Builder lie = withoutLinks(frame, 0, index).toBuilder();
+      if (!frame.getProofs().getRoster().isEmpty()) {
+        lie.getProofsBuilder().setRoster(Protos.bytes(start.encodeRoster()));
       }
-      return frame;
+      return lie.build();
     };
+  }
+
+  private static RelayFrame withoutLinks(RelayFrame frame, long from, long through) {
+    for (long index = from; index <= through; index++) {
+      frame = Lies.withoutRosterLink(index).apply(frame);
+    }
+    return frame;
   }
 
   /** Long enough to be joined at a checkpoint, just before which the rules need not be kept. */
@@ -125,10 +137,11 @@ final class Forgery {
   /** Often the first step, since without a seat the gang can do little else. */
   Branch seatAnAccomplice(Branch branch) {
     Forger accomplice = any(List.of(gang.eve(), gang.mallory()));
-    boolean admin = random.nextBoolean();
+    Control seat = Forger.seating(accomplice.user(), random.nextBoolean());
+    boolean linked = branch.state().access().isLinked() || random.nextInt(4) == 0;
     return gang.thief()
         .filter(_ -> gang.seatedIn(branch.state().access()).isEmpty())
-        .map(thief -> thief.post(branch, Forger.seating(accomplice.user(), admin)))
+        .map(thief -> linked ? thief.post(branch, seat) : thief.postUnlinked(branch, seat))
         .filter(seated -> keepsTheRules(branch, seated))
         .orElse(branch);
   }
@@ -154,7 +167,7 @@ final class Forgery {
 
   private Branch play(Move move, Branch branch, List<Certificate> victims) {
     Forger forger = spokesman(branch);
-    Forger admin = gang.formerAdmins().isEmpty() ? forger : any(gang.formerAdmins());
+    Forger admin = any(Stream.concat(Stream.of(forger), gang.formerAdmins().stream()).toList());
     Control seatVictim = Forger.seating(any(victims).subject(), false);
     Control.Epoch real = newestEpochOn(hospital.relay().trunk(branch.conversation()));
     long closings = branch.state().access().closings();

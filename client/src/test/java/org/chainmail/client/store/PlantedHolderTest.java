@@ -1,0 +1,28 @@
+package org.chainmail.client.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.chainmail.client.crypto.Aead;
+import org.chainmail.client.crypto.Entropy;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Somebody can write to the share that holds a device's folder, and has none of its keys. */
+class PlantedHolderTest {
+  @Test
+  void isNotHandedTheNextDataKey(@TempDir Path home) throws IOException {
+    Path file = home.resolve("device.db");
+    byte[] oldKey = Entropy.bytes(Aead.KEY_BYTES);
+    new SqliteStore(file, oldKey).close();
+
+    try (Database share = Schema.open(file)) {
+      KeyHolder planted = new KeyHolder(share);
+      planted.enlist();
+      Recipher.run(file, oldKey, Entropy.bytes(Aead.KEY_BYTES));
+
+      assertThat(planted.handed().isPresent()).isFalse();
+    }
+  }
+}

@@ -45,6 +45,9 @@ class AdversaryTest extends Story {
   private static final int PLOTS = 4;
   private static final int EPOCHS_PER_WISH = 16;
 
+  /** Whose phone, in some stories, is revoked before he joins the ward. */
+  private static final String LATE_ADMIN = "zed";
+
   /** Longer than a device waits for a key. One that is slower only escapes a temptation. */
   private static final Duration CHANCE_TO_ERR = Duration.ofSeconds(5);
 
@@ -64,7 +67,7 @@ class AdversaryTest extends Story {
   /** An admin's device of version 1, which changes the members in some stories. */
   private Optional<Forger> legacy;
 
-  /** The trunk's last index with Eve, and its first at which her removal is complete. */
+  /** The trunk's last index with Eve, and its last before the thief must be on record. */
   private long beforeRemoval;
 
   private long afterRemoval;
@@ -102,14 +105,14 @@ class AdversaryTest extends Story {
   }
 
   private void fillTheWard() throws IOException {
-    Optional<Forger> thief =
-        random.nextInt(3) > 0 ? Optional.of(enrol("alice")) : Optional.empty();
-    gang = new Gang(enrol("eve"), random.nextBoolean(), thief, enrol("mallory"));
     legacy = random.nextInt(3) == 0 ? Optional.of(enrol("alice")) : Optional.empty();
+    String robbed = legacy.isEmpty() && random.nextInt(4) == 0 ? LATE_ADMIN : "alice";
+    Optional<Forger> thief = random.nextInt(3) > 0 ? Optional.of(enrol(robbed)) : Optional.empty();
+    gang = new Gang(enrol("eve"), random.nextBoolean(), thief, enrol("mallory"));
     forgery = new Forgery(hospital, gang, random, diary, this::borrowRun);
     diary.add(
-        "Eve an admin %s, a thief %s, version 1 %s"
-            .formatted(gang.eveWasAdmin(), thief.isPresent(), legacy.isPresent()));
+        "Eve an admin %s, a thief of %s, version 1 %s"
+            .formatted(gang.eveWasAdmin(), thief.map(Forger::user), legacy.isPresent()));
 
     sleepers.addAll(List.of(bob, hospital.device("fay"), hospital.device("gus")));
     oldDevices =
@@ -137,14 +140,21 @@ class AdversaryTest extends Story {
   }
 
   private void putTheGangOut() throws IOException {
-    boolean revokedFirst = legacy.isEmpty() && random.nextInt(4) == 0;
+    boolean seatedLate = gang.thief().filter(it -> !it.user().equals(alice.user())).isPresent();
+    boolean revokedFirst = seatedLate || (legacy.isEmpty() && random.nextInt(4) == 0);
     if (revokedFirst) {
       revokeTheThief();
     }
     firstGuardedAttempt = relay.attempts().size();
     change(new Control.Members(List.of(gang.eve().user()), List.of()));
     change(new Control.Members(List.of(), seatsForNewcomers("dave", PLOTS / 2)));
-    afterRemoval = say(alice, "after the removal").index();
+    say(alice, "after the removal");
+    if (seatedLate) {
+      change(
+          new Control.Members(
+              List.of(), List.of(new Control.Seat(enrol(LATE_ADMIN).user(), true))));
+    }
+    afterRemoval = relay.trunk(ward).head();
     if (!revokedFirst) {
       revokeTheThief();
     }
@@ -162,7 +172,7 @@ class AdversaryTest extends Story {
       return;
     }
     Hash stolen = gang.thief().get().device().id();
-    hospital.authority().revoke(alice.user(), stolen);
+    hospital.authority().revoke(gang.thief().get().user(), stolen);
     witness.passOnRevocations();
     for (Device device : Stream.concat(Stream.of(alice), sleepers.stream()).toList()) {
       eventually().until(() -> get(device.audit()).revoked().test(stolen));

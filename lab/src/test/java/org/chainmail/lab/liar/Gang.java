@@ -9,7 +9,7 @@ import org.chainmail.protocol.Access;
  * The devices whose keys the adversary holds.
  *
  * @param eve a member, until she is removed
- * @param thief a phone of the founder's, if one is stolen and revoked
+ * @param thief an admin's phone, if one is stolen and revoked
  * @param mallory whom only the thief ever seats
  */
 record Gang(Forger eve, boolean eveWasAdmin, Optional<Forger> thief, Forger mallory) {

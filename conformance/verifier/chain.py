@@ -1,7 +1,7 @@
 """Whether an entry extends a chain. The checks are in the order of the table in docs/protocol.md."""
 
 from .encoding import ZERO, Head, Invalid, Malformed, require, tagged_hash
-from .entry import ROSTER_KINDS, Action, Entry, Epoch, Erase, Found, Kind, Members, Revoke
+from .entry import ROSTER_KINDS, Action, Entry, Epoch, Erase, Found, Kind, Members, Revoke, Seat
 from .identity import Revocation, Role
 from .signatures import is_signed
 from .state import MAX_BASE_LAG, State
@@ -56,15 +56,20 @@ class Chain:
         return (
             entry.sender.is_certified(self._authority, Role.DEVICE)
             and is_signed(entry.sender.signing_key, "entry", head.hash, entry.signature)
-            and (entry.kind != Kind.REVOKE or self._is_authentic_revocation(entry))
+            and self._has_authentic_revocations(entry)
         )
 
-    def _is_authentic_revocation(self, entry: Entry) -> bool:
+    def _has_authentic_revocations(self, entry: Entry) -> bool:
         try:
             action = entry.action()
         except Malformed:
-            return False
-        return isinstance(action, Revoke) and action.revocation.attestation.is_from(self._authority)
+            return entry.kind != Kind.REVOKE
+        match action:
+            case Revoke(revocation):
+                return revocation.attestation.is_from(self._authority)
+            case Found(revoked=revoked) | Members(revoked=revoked):
+                return all(each.attestation.is_from(self._authority) for each in revoked)
+        return entry.kind != Kind.REVOKE
 
     def _check_founding(self, entry: Entry) -> None:
         named = tagged_hash("founding", entry.body or b"") == self.state.conversation[2:]
@@ -86,20 +91,26 @@ class Chain:
         else:
             _fault_if(entry.kind in ROSTER_KINDS and bool(state.roster_hashes), "WRONG_ROSTER")
 
+    def _check_carried(self, revoked: list[Revocation], seats: list[Seat]) -> None:
+        newcomers = dict(seats).keys() - self.state.members.keys()
+        _fault_if(any(each.subject not in newcomers for each in revoked), "NOTHING_TO_REVOKE")
+
     def _check_action(self, entry: Entry, action: Action) -> None:
         state, sender = self.state, entry.sender.subject
         match action:
-            case Found(seats):
+            case Found(seats, _, revoked):
                 _fault_if(len(seats) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
+                self._check_carried(revoked, seats)
                 _fault_if(not dict(seats).get(sender, False), "NOT_AN_ADMIN")
-            case Members(removed, added, present):
-                _fault_if(bool(present) and entry.roster is None, "MALFORMED_BODY")
+            case Members(removed, added, present, revoked):
+                _fault_if(bool(present or revoked) and entry.roster is None, "MALFORMED_BODY")
                 leaves = removed == [sender] and not added
                 _fault_if(not (leaves or state.members[sender].admin), "NOT_AN_ADMIN")
                 _fault_if(not set(present) <= state.members.keys(), "NO_LONGER_A_MEMBER")
+                _fault_if(max(len(removed), len(added)) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
+                self._check_carried(revoked, added)
                 after = state.members.keys() - set(removed) | dict(added).keys()
-                longest = max(len(removed), len(added), len(after))
-                _fault_if(longest > MAX_MEMBERS, "TOO_MANY_MEMBERS")
+                _fault_if(len(after) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
             case Epoch(commitment, closings):
                 _fault_if(closings != state.closings, "STALE_EPOCH")
                 _fault_if(commitment in state.open_epochs, "REPEATED_EPOCH")

@@ -7,6 +7,7 @@ from .encoding import ZERO, Head, Malformed, Reader, parse, sha256, tagged_hash,
 from .identity import Certificate, Revocation
 
 MAX_BODY_BYTES = 1 << 20
+MAX_CARRIED_REVOCATIONS = 4096
 
 Seat = tuple[str, bool]
 
@@ -25,6 +26,7 @@ class Kind(IntEnum):
 class Found:
     seats: list[Seat]
     commitment: bytes
+    revoked: list[Revocation]
 
 
 @dataclass(frozen=True)
@@ -32,6 +34,7 @@ class Members:
     removed: list[str]
     added: list[Seat]
     present: list[str]
+    revoked: list[Revocation]
 
 
 @dataclass(frozen=True)
@@ -102,21 +105,30 @@ def _read_seat(reader: Reader) -> Seat:
     return reader.user(), reader.flag()
 
 
+def _read_carried(reader: Reader) -> list[Revocation]:
+    if reader.at_end():
+        return []
+    revoked = reader.many(Revocation.read)
+    if not 0 < len(revoked) <= MAX_CARRIED_REVOCATIONS:
+        raise Malformed("a list of carried revocations is empty or too long")
+    return revoked
+
+
 def _read_action(kind: Kind, reader: Reader) -> Action:
     match kind:
         case Kind.FOUND:
             seats, commitment, _sealed = reader.many(_read_seat), reader.hash(), reader.blob()
             if reader.flag():
                 _predecessor = reader.conversation(), reader.head(), reader.hash()
-            return Found(seats, commitment)
+            return Found(seats, commitment, _read_carried(reader))
         case Kind.MEMBERS:
             removed, added = reader.many(Reader.user), reader.many(_read_seat)
             if reader.at_end():
-                return Members(removed, added, [])
-            present = reader.many(Reader.user)
-            if not present:
-                raise Malformed("an empty list of present members is left out")
-            return Members(removed, added, present)
+                return Members(removed, added, [], [])
+            present, revoked = reader.many(Reader.user), _read_carried(reader)
+            if not (present or revoked):
+                raise Malformed("an empty list at the end is left out")
+            return Members(removed, added, present, revoked)
         case Kind.EPOCH:
             commitment, closings, _sealed = reader.hash(), reader.u64(), reader.blob()
             return Epoch(commitment, closings)

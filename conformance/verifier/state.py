@@ -108,15 +108,15 @@ class State:
         self.seqs[entry.sender.id] = entry.seq
         merkle.append(self.peaks, head.position, head.hash)
         match action:
-            case Found(seats, commitment):
-                self._seat(seats)
+            case Found(seats, commitment, revoked):
+                self._seat(seats, revoked)
                 self._open(commitment)
-            case Members(removed, added):
+            case Members(removed, added, _, revoked):
                 for user in removed:
                     self.members.pop(user, None)
                 if removed:
                     self._close()
-                self._seat(added)
+                self._seat(added, revoked)
             case Epoch(commitment):
                 self._open(commitment)
             case Revoke(Revocation(device)) if device not in self.revoked:
@@ -127,7 +127,8 @@ class State:
         if (head.position + 1) % CHECKPOINT_INTERVAL == 0:
             self._checkpoint()
 
-    def _seat(self, seats: list[Seat]) -> None:
+    def _seat(self, seats: list[Seat], revoked: list[Revocation]) -> None:
+        self.revoked.update(each.certificate_id for each in revoked)
         for user, admin in seats:
             seated = self.members.get(user)
             self.members[user] = Member(admin, seated.admitted_at if seated else self.head.position)

@@ -110,7 +110,7 @@ interface Detail {
   outgoing: Outgoing[];
   /** What someone about to write should know. */
   cautions: string[];
-  waitingFor: ("RELAY" | "KEY" | "CONFIRMATION" | "ROSTER" | "REVOCATION_LIST" | "SUCCESSOR")[];
+  waitingFor: ("RELAY" | "KEY" | "CONFIRMATION" | "ADMIN" | "ROSTER" | "REVOCATION_LIST" | "DISK_SPACE" | "SUCCESSOR")[];
   /** Changes when rows that were already sent may read differently. */
   revision: number;
 }

@@ -100,6 +100,8 @@ function progress(send, waitingFor) {
   if (waitingFor.includes("SUCCESSOR")) return "The servers will not take it";
   if (waitingFor.includes("CONFIRMATION") || waitingFor.includes("REVOCATION_LIST"))
     return "Waiting for the check above";
+  if (waitingFor.includes("ADMIN")) return "Waiting for an admin to confirm you";
+  if (waitingFor.includes("DISK_SPACE")) return "Waiting for room on the servers";
   if (waitingFor.includes("ROSTER")) return "Checking who the members are";
   return waitingFor.includes("KEY") ? "Waiting for the key" : "Sending…";
 }

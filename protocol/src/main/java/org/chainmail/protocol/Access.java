@@ -72,8 +72,8 @@ public record Access(
   /** The effect of a control body alone. */
   public Access after(Control control, long index) {
     return switch (control) {
-      case Control.Found found -> seat(found.members(), index).open(found.commitment(), index);
-      case Control.Members change -> remove(change.removed()).seat(change.added(), index);
+      case Control.Found found -> seat(found, index).open(found.commitment(), index);
+      case Control.Members change -> remove(change.removed()).seat(change, index);
       case Control.Epoch epoch -> open(epoch.commitment(), index);
       case Control.Revoke revoke -> revoke(revoke.revocation());
       case Control.Voided _ -> this;
@@ -101,14 +101,16 @@ public record Access(
     return new Access(members, closings, openEpochs, revoked, erasedBefore, hashes);
   }
 
-  private Access seat(List<Control.Seat> seats, long index) {
+  private Access seat(Control.Seating seating, long index) {
     TreePMap<UserId, Member> next = members;
-    for (Control.Seat seat : seats) {
+    for (Control.Seat seat : seating.seats()) {
       Member present = next.get(seat.user());
       long admittedAt = present == null ? index : present.admittedAt;
       next = next.plus(seat.user(), new Member(seat.admin(), admittedAt));
     }
-    return new Access(next, closings, openEpochs, revoked, erasedBefore, rosterHashes);
+    // A newcomer's old devices were given no key here, so nothing closes.
+    List<Hash> old = seating.revoked().stream().map(Revocation::certificate).toList();
+    return new Access(next, closings, openEpochs, revoked.plusAll(old), erasedBefore, rosterHashes);
   }
 
   // Closes even if nobody was there to remove, so that a remover knows the count in advance.

@@ -1,5 +1,7 @@
 package org.chainmail.protocol;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -157,8 +159,8 @@ public final class ChainRules {
     UserId sender = entry.sender().subject();
     return switch (control) {
       case Control.Found found ->
-          found.members().size() > Limits.MEMBERS ? Fault.TOO_MANY_MEMBERS : null;
-      case Control.Members change when !change.present().isEmpty() && !entry.header().isLinked() ->
+          found.members().size() > Limits.MEMBERS ? Fault.TOO_MANY_MEMBERS : revokedFault(access, found);
+      case Control.Members change when change.needsLink() && !entry.header().isLinked() ->
           Fault.MALFORMED_BODY;
       case Control.Members change -> membersFault(access, sender, change);
       case Control.Epoch epoch when epoch.closings() != access.closings() -> Fault.STALE_EPOCH;
@@ -189,7 +191,18 @@ public final class ChainRules {
     }
     return Math.max(change.added().size(), change.removed().size()) > Limits.MEMBERS
         ? Fault.TOO_MANY_MEMBERS
-        : null;
+        : revokedFault(access, change);
+  }
+
+  /** A member's device may hold keys, so only a revoke entry, which closes, can record it. */
+  private static @Nullable Fault revokedFault(Access access, Control.Seating seating) {
+    if (seating.revoked().isEmpty()) {
+      return null;
+    }
+    Set<UserId> seated = seating.seats().stream().map(Control.Seat::user).collect(Collectors.toSet());
+    return seating.revoked().stream().map(Revocation::subject).allMatch(user -> seated.contains(user) && !access.isMember(user))
+        ? null
+        : Fault.NOTHING_TO_REVOKE;
   }
 
   private static @Nullable Fault outcomeFault(Access after, Entry entry) {

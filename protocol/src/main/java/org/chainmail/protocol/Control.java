@@ -20,6 +20,17 @@ public sealed interface Control {
     }
   }
 
+  /** A body that seats users. */
+  sealed interface Seating extends Control {
+    List<Seat> seats();
+
+    /**
+     * Newcomers' devices that were revoked before they came. Were these recorded by a later entry,
+     * a branch could hold an admin's seat without them.
+     */
+    List<Revocation> revoked();
+  }
+
   /**
    * The conversation that a successor continues.
    *
@@ -33,8 +44,21 @@ public sealed interface Control {
    * @param commitment see {@link Epoch}. Its key is random, which makes the record unique.
    */
   record Found(
-      List<Seat> members, Hash commitment, byte[] sealed, Optional<Predecessor> predecessor)
-      implements Control {
+      List<Seat> members, Hash commitment, byte[] sealed, Optional<Predecessor> predecessor, List<Revocation> revoked)
+      implements Seating {
+    public Found(List<Seat> members, Hash commitment, byte[] sealed, Optional<Predecessor> predecessor) {
+      this(members, commitment, sealed, predecessor, List.of());
+    }
+
+    public Found with(List<Revocation> revocations) {
+      return new Found(members, commitment, sealed, predecessor, revocations);
+    }
+
+    @Override
+    public List<Seat> seats() {
+      return members;
+    }
+
     @Override
     public Kind kind() {
       return Kind.FOUND;
@@ -45,7 +69,7 @@ public sealed interface Control {
       Encoder out = new Encoder().list(members, Seat::write).hash(commitment).blob(sealed);
       out.bool(predecessor.isPresent());
       predecessor.ifPresent(p -> p.lastAgreed.write(p.conversation.write(out)).hash(p.evidence));
-      return out.toBytes();
+      return writeRevoked(out, revoked).toBytes();
     }
   }
 
@@ -56,9 +80,26 @@ public sealed interface Control {
    * @param present users who must still be members, so that a change of someone's rights cannot
    *     undo a removal that overtook it. Only a linked entry may name any.
    */
-  record Members(List<UserId> removed, List<Seat> added, List<UserId> present) implements Control {
+  record Members(List<UserId> removed, List<Seat> added, List<UserId> present, List<Revocation> revoked) implements Seating {
     public Members(List<UserId> removed, List<Seat> added) {
       this(removed, added, List.of());
+    }
+
+    public Members(List<UserId> removed, List<Seat> added, List<UserId> present) {
+      this(removed, added, present, List.of());
+    }
+
+    public Members with(List<Revocation> revocations) {
+      return new Members(removed, added, present, revocations);
+    }
+
+    @Override
+    public List<Seat> seats() {
+      return added;
+    }
+
+    boolean needsLink() {
+      return !present.isEmpty() || !revoked.isEmpty();
     }
 
     @Override
@@ -74,7 +115,19 @@ public sealed interface Control {
     @Override
     public byte[] encode() {
       Encoder out = new Encoder().list(removed, UserId::write).list(added, Seat::write);
-      return (present.isEmpty() ? out : out.list(present, UserId::write)).toBytes();
+      return (needsLink() ? writeRevoked(out.list(present, UserId::write), revoked) : out).toBytes();
+    }
+
+    private static Members read(Decoder in) {
+      Members plain = new Members(in.list(UserId::read), in.list(Seat::read));
+      if (!in.hasMore()) {
+        return plain;
+      }
+      Members change = new Members(plain.removed, plain.added, in.list(UserId::read), readRevoked(in));
+      if (!change.needsLink()) {
+        throw in.malformed("ends in an empty list");
+      }
+      return change;
     }
   }
 
@@ -160,15 +213,20 @@ public sealed interface Control {
     return Decoder.whole(body, "control body", in -> read(kind, in));
   }
 
-  private static List<UserId> present(Decoder in) {
+  private static Encoder writeRevoked(Encoder out, List<Revocation> revoked) {
+    return revoked.isEmpty() ? out : out.list(revoked, (each, o) -> o.raw(each.encode()));
+  }
+
+  private static List<Revocation> readRevoked(Decoder in) {
     if (!in.hasMore()) {
       return List.of();
     }
-    List<UserId> present = in.list(UserId::read);
-    if (present.isEmpty()) {
+    List<Revocation> revoked = in.list(Revocation::read);
+    if (revoked.isEmpty()) {
       throw in.malformed("ends in an empty list");
     }
-    return present;
+    MalformedException.requireAtMost(revoked.size(), Limits.CARRIED_REVOCATIONS, "the number of the new admins' revoked devices");
+    return revoked;
   }
 
   private static Control read(Kind kind, Decoder in) {
@@ -180,8 +238,8 @@ public sealed interface Control {
               in.blob(),
               in.bool()
                   ? Optional.of(new Predecessor(ConversationId.read(in), Head.read(in), in.hash()))
-                  : Optional.empty());
-      case MEMBERS -> new Members(in.list(UserId::read), in.list(Seat::read), present(in));
+                  : Optional.empty(), readRevoked(in));
+      case MEMBERS -> Members.read(in);
       case EPOCH -> new Epoch(in.hash(), in.u64(), in.blob());
       case REVOKE ->
           new Revoke(

@@ -67,14 +67,18 @@ public final class Entry {
   /** Checks every signature in the entry, given the head that it produces. */
   public boolean isAuthentic(Head produced, Trust trust) {
     return trust.signed(sender, Role.DEVICE, Purpose.ENTRY, produced.hash(), signature)
-        && (header.kind() != Kind.REVOKE || carriesAuthenticRevocation(trust));
+        && (!(header.kind() == Kind.FOUND || header.kind().changesRoster()) || carriesAuthenticRevocations(trust));
   }
 
-  private boolean carriesAuthenticRevocation(Trust trust) {
+  private boolean carriesAuthenticRevocations(Trust trust) {
     try {
-      return ((Control.Revoke) Control.of(this)).revocation().isAuthentic(trust);
+      return switch (Control.of(this)) {
+        case Control.Revoke revoke -> revoke.revocation().isAuthentic(trust);
+        case Control.Seating seating -> seating.revoked().stream().allMatch(each -> each.isAuthentic(trust));
+        default -> true;
+      };
     } catch (MalformedException e) {
-      return false;
+      return header.kind() != Kind.REVOKE; // The rules name the fault of the others.
     }
   }
 

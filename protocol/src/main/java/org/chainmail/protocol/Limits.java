@@ -12,6 +12,9 @@ public final class Limits {
   public static final int RUN_ENTRIES = 64;
   public static final int MEMBERS = 10_000;
 
+  /** In one entry that seats users. */
+  public static final int CARRIED_REVOCATIONS = 4096;
+
   /** Any member may open epochs, so only the newest stay open, which bounds a chain's state. */
   public static final int OPEN_EPOCHS = 1024;
 

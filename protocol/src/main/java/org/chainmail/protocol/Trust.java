@@ -1,5 +1,6 @@
 package org.chainmail.protocol;
 
+import java.util.function.BooleanSupplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Collections;
@@ -40,15 +41,17 @@ public final class Trust {
 
   /** Whether the authority issued this certificate, for this role and a sound key. */
   public boolean certifies(Certificate certificate, Role role) {
-    if (certificate.role() != role) {
-      return false;
-    }
-    if (certified.contains(certificate.id())) {
+    return certificate.role() == role && wasIssued(certificate.id(), () -> certificate.issuedBy(this));
+  }
+
+  /** Checks each statement of the authority once. The id must cover its signature. */
+  boolean wasIssued(Hash id, BooleanSupplier check) {
+    if (certified.contains(id)) {
       return true;
     }
-    boolean issued = certificate.issuedBy(this);
+    boolean issued = check.getAsBoolean();
     if (issued) {
-      certified.add(certificate.id());
+      certified.add(id);
     }
     return issued;
   }

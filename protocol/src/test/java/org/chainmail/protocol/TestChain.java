@@ -33,7 +33,7 @@ final class TestChain implements History {
     return awaiting(slot, found).post(ALICE, found);
   }
 
-  static Control founding(List<Control.Seat> seats) {
+  static Control.Found founding(List<Control.Seat> seats) {
     return new Control.Found(seats, FIRST_EPOCH, new byte[] {1, 2, 3}, Optional.empty());
   }
 

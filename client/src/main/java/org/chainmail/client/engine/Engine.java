@@ -157,6 +157,18 @@ final class Engine implements Steps.Hooks, Uplink.Events, RevocationWatch.Events
     }
   }
 
+  /** A founding record carries revocations and can never change, so it is worth a fresh list. */
+  void whenReadyToFound(Runnable work) {
+    whenClusterKnown(
+        () -> {
+          if (uplink.isOnline() && !revocations.isCurrent(time.nowMillis())) {
+            people.lookUp(Set.of(), _ -> work.run());
+          } else {
+            work.run();
+          }
+        });
+  }
+
   void whenCaughtUp(CompletableFuture<Void> promise) {
     awaitingCatchUp.add(promise);
   }

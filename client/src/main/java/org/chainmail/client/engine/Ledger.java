@@ -1,5 +1,6 @@
 package org.chainmail.client.engine;
 
+import java.util.List;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.time.Duration;
@@ -233,8 +234,12 @@ final class Ledger {
       case Outgoing.Change(Control control) ->
           (send.exposed() || isInherited(send))
               && control.kind() == entry.header().kind()
-              && Arrays.equals(control.encode(), entry.body());
+              && Arrays.equals(control.encode(), asQueued(Control.of(entry)).encode());
     };
+  }
+
+  private static Control asQueued(Control sealed) {
+    return sealed instanceof Control.Members change ? change.with(List.of()) : sealed;
   }
 
   /** Every run that held these sends competed for the seq that a void has now taken. */

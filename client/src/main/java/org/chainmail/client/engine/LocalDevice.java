@@ -1,5 +1,6 @@
 package org.chainmail.client.engine;
 
+import org.chainmail.protocol.Access;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Collection;
@@ -147,13 +148,13 @@ public final class LocalDevice implements Device {
             key,
             new Sealing.EpochSecrets(Optional.of(engine.device()), conversation.title(), List.of()),
             Entropy.SOURCE);
-    Control.Found founding =
+    Control.Found draft =
         new Control.Found(
             List.copyOf(seats.values()), key.commitment(), sealed, conversation.predecessor());
-    Seats.requireValid(founding);
+    Seats.requireValid(draft);
     return steps.promise(
         result ->
-            engine.whenClusterKnown(
+            engine.whenReadyToFound(
                 () -> {
                   OptionalInt slot = engine.nodes.pickSlot();
                   if (slot.isEmpty()) {
@@ -162,6 +163,7 @@ public final class LocalDevice implements Device {
                         "the relay takes no new conversations until its operator adds shards");
                     return;
                   }
+                  Control.Found founding = draft.with(engine.revocations.ofNewAdmins(draft.members(), Access.NONE));
                   Room room =
                       engine.room(ConversationId.foundedBy(slot.getAsInt(), founding.encode()));
                   room.put(

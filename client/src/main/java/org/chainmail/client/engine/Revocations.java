@@ -1,5 +1,6 @@
 package org.chainmail.client.engine;
 
+import org.chainmail.protocol.Control;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
@@ -109,6 +110,15 @@ final class Revocations {
         .flatMap(user -> byUser.get(user).stream())
         .filter(revocation -> !access.revoked().contains(revocation.certificate()))
         .limit(limit)
+        .toList();
+  }
+
+  /** What an entry must carry if it admits these seats to a roster. Only an admin can seat others. */
+  List<Revocation> ofNewAdmins(List<Control.Seat> seats, Access before) {
+    return seats.stream()
+        .filter(seat -> seat.admin() && !before.isMember(seat.user()))
+        .flatMap(seat -> byUser.get(seat.user()).stream())
+        .filter(revocation -> !before.revoked().contains(revocation.certificate()))
         .toList();
   }
 

@@ -61,7 +61,8 @@ final class Sealer {
   private void addChange(Run run, List<Outgoing> sends, Control control) {
     Outgoing send = sends.getFirst();
     Access before = run.access();
-    Fault fault = run.add(control);
+    Revocations revocations = room.engine.revocations;
+    Fault fault = run.add(control instanceof Control.Members change ? change.with(revocations.ofNewAdmins(change.added(), before)) : control);
     if (fault != null) {
       reject(send, refusalFor(fault));
       return;
@@ -83,10 +84,11 @@ final class Sealer {
     run.sends.add(send);
     if (control instanceof Control.Found found) {
       EpochKey key = Objects.requireNonNull(room.view().keyring().keys().get(found.commitment()));
-      if (rekeyer.wrapFounding(run, key, devices)) {
-        addMessages(run, key, sends.subList(1, sends.size()));
-      } else {
+      if (!rekeyer.wrapFounding(run, key, devices)) {
         run.entries.clear();
+      } else if (revocations.ofNewAdmins(found.members(), before).size() <= found.revoked().size()) {
+        // Otherwise the record was made on an old list, and its key must seal nothing more.
+        addMessages(run, key, sends.subList(1, sends.size()));
       }
     } else if (closes) {
       rekeyer.addEpochIfSmall(run, devices); // If it cannot, the removal goes alone.

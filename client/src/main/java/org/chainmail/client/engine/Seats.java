@@ -46,11 +46,7 @@ final class Seats {
   }
 
   static List<Control.Seat> addedBy(Control control) {
-    return switch (control) {
-      case Control.Found found -> found.members();
-      case Control.Members change -> change.added();
-      default -> List.of();
-    };
+    return control instanceof Control.Seating seating ? seating.seats() : List.of();
   }
 
   static Set<UserId> usersAddedBy(Control control) {

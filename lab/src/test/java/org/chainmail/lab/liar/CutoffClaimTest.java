@@ -33,7 +33,7 @@ class CutoffClaimTest extends Story {
   }
 
   @Test
-  void aPlainMemberCannotUnseatThoseWhomThePhoneAdded() throws IOException {
+  void aSpitefulClaimIsHeldAlikeByAllAndAnAdminUndoesIt() throws IOException {
     Device carol = hospital.device("carol");
     saved(in(alice).add(carol.user()));
     say(alice, "welcome");
@@ -45,12 +45,15 @@ class CutoffClaimTest extends Story {
     Device tablet = hospital.device("alice");
     awaitTexts(tablet, "the phone is on record as revoked");
 
-    Control claim = new Control.Revoke(revocation, Optional.of(new Control.Cutoff(0, 0)));
+    Control claim = new Control.Revoke(revocation, Optional.of(new Control.Cutoff(0, 0, 0)));
     Branch claimed = spiteful.post(relay.trunk(ward), claim);
     relay.show(claimed);
-    eventually().until(() -> summary(tablet).head().index() >= claimed.head());
-    long index = say(carol, "still here").index();
-    eventually().until(() -> summary(tablet).head().index() >= index);
+    for (Device device : List.of(tablet, carol)) {
+      eventually().until(() -> summary(device).unconfirmed().contains(carol.user()));
+    }
+    saved(in(tablet).add(carol.user()));
+    say(carol, "still here");
+    awaitTexts(tablet, "still here");
 
     assertThat(summary(carol).unconfirmed()).isEmpty();
     assertThat(summary(tablet).unconfirmed()).isEmpty();
@@ -65,7 +68,7 @@ class CutoffClaimTest extends Story {
     eventually().until(() -> summary(bob).unconfirmed().contains(mallory.user()));
     long first = say(bob, "after the theft").index();
 
-    Control claim = new Control.Revoke(revocation, Optional.of(new Control.Cutoff(9, 9)));
+    Control claim = new Control.Revoke(revocation, Optional.of(new Control.Cutoff(9, 9, 0)));
     relay.show(mallory.post(relay.trunk(ward), claim));
     eventually().until(() -> summary(bob).head().index() > first);
     long second = say(bob, "again").index();

@@ -200,7 +200,7 @@ final class Forgery {
     byte[] revocation = hospital.authority().directory().lookup(all).getRevocations(0).toByteArray();
     long seq = branch.state().lastSeq(thief.device().id());
     return new Control.Revoke(
-        Revocation.decode(revocation), Optional.of(new Control.Cutoff(seq, seq)));
+        Revocation.decode(revocation), Optional.of(new Control.Cutoff(seq, seq, 0)));
   }
 
   /** Whoever has a seat there, if anyone has. */

@@ -36,7 +36,7 @@ final class DataKey {
   }
 
   private void takeHandedKey() {
-    key = holder.handed().orElse(key);
+    key = holder.successorOf(key);
   }
 
   void close() {

@@ -14,21 +14,21 @@ import org.chainmail.client.crypto.Entropy;
 /**
  * Lets a process that has the store open carry on when its data key is replaced, although it does
  * not know the new passphrase. It lists a public key whose other half is only in its memory, so
- * what is handed to it is of no use to someone with the old key and a copy of the store.
+ * what is handed to it is of no use to someone with the old key and a copy of the store. Each new
+ * key is also sealed under the one before it, so someone who can only write to the store can neither
+ * obtain it nor hand over a key of their own.
  */
 final class KeyHolder {
-  private static final String TABLE =
-      "CREATE TABLE IF NOT EXISTS holders (id BLOB PRIMARY KEY, capsule BLOB, box BLOB)";
   private static final String CURVE = "X25519";
   private static final String MECHANISM = "DHKEM";
 
-  private record Handed(byte[] capsule, byte[] box) {}
+  private record Handed(long row, byte[] capsule, byte[] box) {}
 
   private final Database db;
   private final KeyPair keys;
   private final byte[] id;
   private boolean enlisted;
-  private byte[] lastCapsule = {};
+  private long lastRow;
 
   KeyHolder(Database db) {
     this.db = db;
@@ -41,42 +41,53 @@ final class KeyHolder {
   }
 
   /** In the transaction that replaces the key. */
-  static void handToAll(Database db, byte[] dataKey) {
-    db.run(TABLE);
+  static void handToAll(Database db, byte[] oldKey, byte[] newKey) {
+    createTables(db);
     for (byte[] id : db.all("SELECT id FROM holders", row -> row.getBytes(1))) {
       try {
         PublicKey holder = KeyFactory.getInstance(CURVE).generatePublic(new X509EncodedKeySpec(id));
         KEM.Encapsulated shared = KEM.getInstance(MECHANISM).newEncapsulator(holder).encapsulate();
-        byte[] box = Aead.seal(shared.key().getEncoded(), id, dataKey, Entropy.SOURCE);
-        db.run("REPLACE INTO holders VALUES (?, ?, ?)", id, shared.encapsulation(), box);
+        byte[] inner = Aead.seal(oldKey, id, newKey, Entropy.SOURCE);
+        byte[] box = Aead.seal(shared.key().getEncoded(), id, inner, Entropy.SOURCE);
+        db.run("INSERT INTO handed (id, capsule, box) VALUES (?, ?, ?)", id, shared.encapsulation(), box);
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException(e);
       }
     }
   }
 
+  private static void createTables(Database db) {
+    db.run("CREATE TABLE IF NOT EXISTS holders (id BLOB PRIMARY KEY)");
+    db.run("CREATE TABLE IF NOT EXISTS handed (number INTEGER PRIMARY KEY AUTOINCREMENT, id BLOB, capsule BLOB, box BLOB)");
+  }
+
   void enlist() {
     if (!enlisted) {
-      db.run(TABLE);
+      createTables(db);
       db.run("INSERT INTO holders (id) VALUES (?)", id);
       enlisted = true;
     }
   }
 
-  /** The newest data key, unless it has been given already. */
-  Optional<byte[]> handed() {
-    return enlisted
-        ? db.first(
-                "SELECT capsule, box FROM holders WHERE id = ? AND capsule != ?",
-                row -> new Handed(row.getBytes(1), row.getBytes(2)),
+  /** The key that has replaced the given one, or else that one. */
+  byte[] successorOf(byte[] key) {
+    if (!enlisted) {
+      return key;
+    }
+    byte[] newest = key;
+    for (Handed handed : db.all(
+                "SELECT number, capsule, box FROM handed WHERE id = ? AND number > ? ORDER BY number",
+                row -> new Handed(row.getLong(1), row.getBytes(2), row.getBytes(3)),
                 id,
-                lastCapsule)
-            .flatMap(this::open)
-        : Optional.empty();
+                lastRow)) {
+      lastRow = handed.row;
+      byte[] held = newest;
+      newest = open(handed).flatMap(inner -> Aead.open(held, id, inner)).orElse(held);
+    }
+    return newest;
   }
 
   private Optional<byte[]> open(Handed handed) {
-    lastCapsule = handed.capsule;
     try {
       KEM.Decapsulator own = KEM.getInstance(MECHANISM).newDecapsulator(keys.getPrivate());
       return Aead.open(own.decapsulate(handed.capsule).getEncoded(), id, handed.box);
@@ -89,6 +100,7 @@ final class KeyHolder {
     try {
       if (enlisted) {
         db.run("DELETE FROM holders WHERE id = ?", id);
+        db.run("DELETE FROM handed WHERE id = ?", id);
       }
     } catch (StoreFailure _) {
       // As after a crash: the row stays, and what is handed to it nobody can open.

@@ -24,7 +24,7 @@ public final class Recipher {
     try (Database db = Schema.open(file)) {
       db.run("BEGIN IMMEDIATE");
       TABLES.forEach((table, name) -> recipher(db, table, name, oldKey, newKey));
-      KeyHolder.handToAll(db, newKey);
+      KeyHolder.handToAll(db, oldKey, newKey);
       db.run("COMMIT");
       // Free pages and the log still hold records under the old key.
       db.run("VACUUM");

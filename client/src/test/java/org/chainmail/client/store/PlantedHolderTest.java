@@ -22,7 +22,24 @@ class PlantedHolderTest {
       planted.enlist();
       Recipher.run(file, oldKey, Entropy.bytes(Aead.KEY_BYTES));
 
-      assertThat(planted.handed().isPresent()).isFalse();
+      byte[] guess = Entropy.bytes(Aead.KEY_BYTES);
+      assertThat(planted.successorOf(guess)).isEqualTo(guess);
+    }
+  }
+
+  @Test
+  void cannotHandOverAKeyOfTheirOwn(@TempDir Path home) throws IOException {
+    byte[] first = Entropy.bytes(Aead.KEY_BYTES);
+    byte[] second = Entropy.bytes(Aead.KEY_BYTES);
+    byte[] third = Entropy.bytes(Aead.KEY_BYTES);
+    try (Database db = Schema.open(home.resolve("device.db"))) {
+      KeyHolder process = new KeyHolder(db);
+      process.enlist();
+      KeyHolder.handToAll(db, first, second);
+      KeyHolder.handToAll(db, second, third);
+      KeyHolder.handToAll(db, Entropy.bytes(Aead.KEY_BYTES), Entropy.bytes(Aead.KEY_BYTES));
+
+      assertThat(process.successorOf(first)).isEqualTo(third);
     }
   }
 }

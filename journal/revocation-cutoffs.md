@@ -44,3 +44,18 @@ Two near misses. A device whose revocation list is stale has not "seen in time" 
 the list from one new device and have it vouch for a thief a year later; so such entries stay in doubt until a
 current list clears their device. And a thief who leaves after seating someone made the revocation unrecordable,
 since version 1 took one only for a member.
+
+## A revocation from before its user came
+
+Zed's phone was revoked long before he was made an admin of a ward. The next sender recorded that, as always, but
+the relay could end a branch just before the record. There the phone seated Mallory, and a device new to the ward,
+which doubts no change that it finds, gave her the key. `OldRevocationTest` shows it for a founder too.
+
+| Option | |
+|---|---|
+| A newcomer doubts what any revoked device did | A founder who replaces her phone locks out everyone she added |
+| Put the record in the same run as the seat | The relay can cut a run anywhere |
+| Date revocations, and compare with the seat | No clock can date an entry |
+| **The entry that admits an admin carries their revocations** | Chosen. No branch has the seat without them |
+
+A plain member's are not carried: such a device can seat nobody, and its messages are disowned either way.

@@ -23,7 +23,10 @@ one entry short, compares heads with Alice, who continues. Everything that Alice
 had Bob removed nobody, so any rule that seats Eve in that run seats her in this one. It is the general limit
 that a relay can hide a removal until the remover is heard from. It ends when Bob's device meets the successor.
 
-A relay and a member together can also push a real removal out of the newest 128 that the witness hands over.
+A relay and a former member together pushed a real removal out of the newest 128 that the witness hands over, with
+removals that he had no right to sign. The witness now lists those whose sender seems to lack the right last. It
+still lists them, and they still count: their sender may have been made an admin on a branch that it never saw.
+So a false one can bar an admin from continuing. Ignoring it would let a truly removed admin found the successor.
 The second mechanism does not depend on the witness.
 
 ## After a restore

@@ -1,9 +1,9 @@
 package org.chainmail.protocol;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +159,9 @@ public final class ChainRules {
     UserId sender = entry.sender().subject();
     return switch (control) {
       case Control.Found found ->
-          found.members().size() > Limits.MEMBERS ? Fault.TOO_MANY_MEMBERS : revokedFault(access, found);
+          found.members().size() > Limits.MEMBERS
+              ? Fault.TOO_MANY_MEMBERS
+              : revokedFault(access, found);
       case Control.Members change when change.needsLink() && !entry.header().isLinked() ->
           Fault.MALFORMED_BODY;
       case Control.Members change -> membersFault(access, sender, change);
@@ -199,8 +201,11 @@ public final class ChainRules {
     if (seating.revoked().isEmpty()) {
       return null;
     }
-    Set<UserId> seated = seating.seats().stream().map(Control.Seat::user).collect(Collectors.toSet());
-    return seating.revoked().stream().map(Revocation::subject).allMatch(user -> seated.contains(user) && !access.isMember(user))
+    Set<UserId> seated =
+        seating.seats().stream().map(Control.Seat::user).collect(Collectors.toSet());
+    return seating.revoked().stream()
+            .map(Revocation::subject)
+            .allMatch(user -> seated.contains(user) && !access.isMember(user))
         ? null
         : Fault.NOTHING_TO_REVOKE;
   }

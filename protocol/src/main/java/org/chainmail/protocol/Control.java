@@ -44,9 +44,14 @@ public sealed interface Control {
    * @param commitment see {@link Epoch}. Its key is random, which makes the record unique.
    */
   record Found(
-      List<Seat> members, Hash commitment, byte[] sealed, Optional<Predecessor> predecessor, List<Revocation> revoked)
+      List<Seat> members,
+      Hash commitment,
+      byte[] sealed,
+      Optional<Predecessor> predecessor,
+      List<Revocation> revoked)
       implements Seating {
-    public Found(List<Seat> members, Hash commitment, byte[] sealed, Optional<Predecessor> predecessor) {
+    public Found(
+        List<Seat> members, Hash commitment, byte[] sealed, Optional<Predecessor> predecessor) {
       this(members, commitment, sealed, predecessor, List.of());
     }
 
@@ -80,7 +85,9 @@ public sealed interface Control {
    * @param present users who must still be members, so that a change of someone's rights cannot
    *     undo a removal that overtook it. Only a linked entry may name any.
    */
-  record Members(List<UserId> removed, List<Seat> added, List<UserId> present, List<Revocation> revoked) implements Seating {
+  record Members(
+      List<UserId> removed, List<Seat> added, List<UserId> present, List<Revocation> revoked)
+      implements Seating {
     public Members(List<UserId> removed, List<Seat> added) {
       this(removed, added, List.of());
     }
@@ -115,7 +122,8 @@ public sealed interface Control {
     @Override
     public byte[] encode() {
       Encoder out = new Encoder().list(removed, UserId::write).list(added, Seat::write);
-      return (needsLink() ? writeRevoked(out.list(present, UserId::write), revoked) : out).toBytes();
+      return (needsLink() ? writeRevoked(out.list(present, UserId::write), revoked) : out)
+          .toBytes();
     }
 
     private static Members read(Decoder in) {
@@ -123,7 +131,8 @@ public sealed interface Control {
       if (!in.hasMore()) {
         return plain;
       }
-      Members change = new Members(plain.removed, plain.added, in.list(UserId::read), readRevoked(in));
+      Members change =
+          new Members(plain.removed, plain.added, in.list(UserId::read), readRevoked(in));
       if (!change.needsLink()) {
         throw in.malformed("ends in an empty list");
       }
@@ -225,7 +234,10 @@ public sealed interface Control {
     if (revoked.isEmpty()) {
       throw in.malformed("ends in an empty list");
     }
-    MalformedException.requireAtMost(revoked.size(), Limits.CARRIED_REVOCATIONS, "the number of the new admins' revoked devices");
+    MalformedException.requireAtMost(
+        revoked.size(),
+        Limits.CARRIED_REVOCATIONS,
+        "the number of the new admins' revoked devices");
     return revoked;
   }
 
@@ -238,7 +250,8 @@ public sealed interface Control {
               in.blob(),
               in.bool()
                   ? Optional.of(new Predecessor(ConversationId.read(in), Head.read(in), in.hash()))
-                  : Optional.empty(), readRevoked(in));
+                  : Optional.empty(),
+              readRevoked(in));
       case MEMBERS -> Members.read(in);
       case EPOCH -> new Epoch(in.hash(), in.u64(), in.blob());
       case REVOKE ->

@@ -67,14 +67,16 @@ public final class Entry {
   /** Checks every signature in the entry, given the head that it produces. */
   public boolean isAuthentic(Head produced, Trust trust) {
     return trust.signed(sender, Role.DEVICE, Purpose.ENTRY, produced.hash(), signature)
-        && (!(header.kind() == Kind.FOUND || header.kind().changesRoster()) || carriesAuthenticRevocations(trust));
+        && (!(header.kind() == Kind.FOUND || header.kind().changesRoster())
+            || carriesAuthenticRevocations(trust));
   }
 
   private boolean carriesAuthenticRevocations(Trust trust) {
     try {
       return switch (Control.of(this)) {
         case Control.Revoke revoke -> revoke.revocation().isAuthentic(trust);
-        case Control.Seating seating -> seating.revoked().stream().allMatch(each -> each.isAuthentic(trust));
+        case Control.Seating seating ->
+            seating.revoked().stream().allMatch(each -> each.isAuthentic(trust));
         default -> true;
       };
     } catch (MalformedException e) {

@@ -20,7 +20,9 @@ public record Revocation(Hash certificate, UserId subject, byte[] signature) {
   }
 
   public boolean isAuthentic(Trust trust) {
-    return trust.wasIssued(appendTo(Hash.ZERO), () -> trust.authoritySigned(Purpose.REVOCATION, digest(certificate, subject), signature));
+    return trust.wasIssued(
+        appendTo(Hash.ZERO),
+        () -> trust.authoritySigned(Purpose.REVOCATION, digest(certificate, subject), signature));
   }
 
   /** The hash of the revocation list once this is appended. The empty list's hash is zero. */

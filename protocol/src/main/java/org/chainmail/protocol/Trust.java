@@ -1,10 +1,10 @@
 package org.chainmail.protocol;
 
-import java.util.function.BooleanSupplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Collections;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Checks signatures back to the pinned authority key. Knows nothing of revocation. Thread-safe. */
 public final class Trust {
@@ -41,7 +41,8 @@ public final class Trust {
 
   /** Whether the authority issued this certificate, for this role and a sound key. */
   public boolean certifies(Certificate certificate, Role role) {
-    return certificate.role() == role && wasIssued(certificate.id(), () -> certificate.issuedBy(this));
+    return certificate.role() == role
+        && wasIssued(certificate.id(), () -> certificate.issuedBy(this));
   }
 
   /** Checks each statement of the authority once. The id must cover its signature. */

@@ -192,14 +192,47 @@ final class RuleCases {
     Control.Members seatsDave = new Control.Members(List.of(), List.of(Cast.admin(DAVE)));
     Control withOldPhone = seatsDave.with(List.of(revoke(DAVE).revocation()));
     valid("a seat that carries a revocation", ward(), c -> c.control(ALICE, withOldPhone));
-    valid("a message after a carried revocation", ward().post(ALICE, withOldPhone), c -> c.message(BOB, "a"));
-    broken("a device whose revocation was carried", Fault.REVOKED_DEVICE, ward().post(ALICE, withOldPhone), c -> c.message(DAVE, "a"));
-    broken("a carried revocation in version 1", Fault.MALFORMED_BODY, ward(), c -> c.control(ALICE, withOldPhone).unlinked());
-    broken("a carried revocation of a member", Fault.NOTHING_TO_REVOKE, ward().post(ALICE, seatsDave), c -> c.control(ALICE, withOldPhone));
-    broken("a carried revocation of a stranger", Fault.NOTHING_TO_REVOKE, ward(), c -> c.control(ALICE, new Control.Members(List.of(), List.of()).with(List.of(revoke(DAVE).revocation()))));
-    broken("a forged carried revocation", Fault.BAD_SIGNATURE, ward(), c -> c.control(ALICE, seatsDave.with(List.of(forged))));
-    Control founded = TestChain.founding(List.of(Cast.admin(ALICE), Cast.admin(DAVE))).with(List.of(revoke(DAVE).revocation()));
-    broken("a device whose revocation the founding carried", Fault.REVOKED_DEVICE, TestChain.awaiting(7, founded).post(ALICE, founded), c -> c.message(DAVE, "a"));
+    valid(
+        "a message after a carried revocation",
+        ward().post(ALICE, withOldPhone),
+        c -> c.message(BOB, "a"));
+    broken(
+        "a device whose revocation was carried",
+        Fault.REVOKED_DEVICE,
+        ward().post(ALICE, withOldPhone),
+        c -> c.message(DAVE, "a"));
+    broken(
+        "a carried revocation in version 1",
+        Fault.MALFORMED_BODY,
+        ward(),
+        c -> c.control(ALICE, withOldPhone).unlinked());
+    broken(
+        "a carried revocation of a member",
+        Fault.NOTHING_TO_REVOKE,
+        ward().post(ALICE, seatsDave),
+        c -> c.control(ALICE, withOldPhone));
+    broken(
+        "a carried revocation of a stranger",
+        Fault.NOTHING_TO_REVOKE,
+        ward(),
+        c ->
+            c.control(
+                ALICE,
+                new Control.Members(List.of(), List.of())
+                    .with(List.of(revoke(DAVE).revocation()))));
+    broken(
+        "a forged carried revocation",
+        Fault.BAD_SIGNATURE,
+        ward(),
+        c -> c.control(ALICE, seatsDave.with(List.of(forged))));
+    Control founded =
+        TestChain.founding(List.of(Cast.admin(ALICE), Cast.admin(DAVE)))
+            .with(List.of(revoke(DAVE).revocation()));
+    broken(
+        "a device whose revocation the founding carried",
+        Fault.REVOKED_DEVICE,
+        TestChain.awaiting(7, founded).post(ALICE, founded),
+        c -> c.message(DAVE, "a"));
     broken(
         "a revocation that its user's removal overtook",
         Fault.NOTHING_TO_REVOKE,

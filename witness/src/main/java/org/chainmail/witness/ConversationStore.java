@@ -38,6 +38,7 @@ final class ConversationStore implements AutoCloseable {
   private static final int CONVERSATION = 'd'; // conversation -> all that is held of it
   private static final int ROSTER_PROOF = 'r'; // conversation, index -> proof
   private static final int REMOVAL = 'x'; // conversation, index counted down, digest -> proof
+  private static final int DOUBTED_REMOVAL = 'y'; // The same, if its sender seems to lack the right
   private static final int CHANGES = 't'; // slot -> page of the change log
   private static final int FOLLOWER = 'f'; // user's digest, conversation -> nothing
 
@@ -129,27 +130,33 @@ final class ConversationStore implements AutoCloseable {
   }
 
   /** Kept apart from the roster, which holds one entry for an index and so one branch. */
-  void putRemoval(ConversationId conversation, RosterProof proof) {
+  void putRemoval(ConversationId conversation, RosterProof proof, boolean allowed) {
     Hash digest = Hash.digest(proof.getEntry().getEntry().toByteArray());
     long countdown = Long.MAX_VALUE - proof.getEntry().getIndex();
     pending.put(
         RECORDS,
-        removalPrefix(conversation).u64(countdown).hash(digest).toBytes(),
+        removalPrefix(allowed ? REMOVAL : DOUBTED_REMOVAL, conversation)
+            .u64(countdown)
+            .hash(digest)
+            .toBytes(),
         proof.toByteArray());
   }
 
-  /** The newest committed ones, as many as a dossier holds. */
+  /** The newest that a dossier holds. Doubted ones come last, so that they crowd out no others. */
   List<RosterProof> removals(ConversationId conversation) {
     List<RosterProof> found = new ArrayList<>();
-    database.scan(
-        RECORDS,
-        removalPrefix(conversation).toBytes(),
-        (_, value) -> {
-          found.add(parse(value));
-          return found.size() < PostLimits.REMOVALS
-              && found.stream().mapToLong(RosterProof::getSerializedSize).sum() < Limits.BODY_BYTES;
-        });
+    for (int kind : new int[] {REMOVAL, DOUBTED_REMOVAL}) {
+      database.scan(
+          RECORDS,
+          removalPrefix(kind, conversation).toBytes(),
+          (_, value) -> hasRoom(found) && found.add(parse(value)));
+    }
     return found;
+  }
+
+  private static boolean hasRoom(List<RosterProof> removals) {
+    return removals.size() < PostLimits.REMOVALS
+        && removals.stream().mapToLong(RosterProof::getSerializedSize).sum() < Limits.BODY_BYTES;
   }
 
   void putFollower(UserId user, ConversationId conversation) {
@@ -233,8 +240,8 @@ final class ConversationStore implements AutoCloseable {
     return conversation.write(new Encoder(64).u8(ROSTER_PROOF)).u64(index).toBytes();
   }
 
-  private static Encoder removalPrefix(ConversationId conversation) {
-    return conversation.write(new Encoder(96).u8(REMOVAL));
+  private static Encoder removalPrefix(int kind, ConversationId conversation) {
+    return conversation.write(new Encoder(96).u8(kind));
   }
 
   private static byte[] followerKey(UserId user, ConversationId conversation) {

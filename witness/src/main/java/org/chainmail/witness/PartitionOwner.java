@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -238,23 +239,22 @@ final class PartitionOwner {
     ConversationId id = held.conversation();
     List<RosterChange> news = new ArrayList<>(0);
     for (ProvenChange each : roster) {
-      if (!each.change.removed().isEmpty()) {
-        store.putRemoval(id, each.proof);
-      }
       if (held.seating().lacks(each.change.index())) {
         store.putRosterProof(id, each.change.index(), each.proof);
         news.add(each.change);
       }
     }
-    if (news.isEmpty()) {
-      return false;
+    LongFunction<Optional<RosterChange>> stored =
+        index -> store.rosterProof(id, index).map(proof -> RosterChange.provedBy(proof, id));
+    if (!news.isEmpty()) {
+      held.seating().add(news, stored, follow(held));
     }
-    held.seating()
-        .add(
-            news,
-            index -> store.rosterProof(id, index).map(proof -> RosterChange.provedBy(proof, id)),
-            follow(held));
-    return true;
+    for (ProvenChange each : roster) {
+      if (!each.change.removed().isEmpty()) {
+        store.putRemoval(id, each.proof, held.seating().mayHaveAllowed(each.change, stored));
+      }
+    }
+    return !news.isEmpty();
   }
 
   private Consumer<UserId> follow(HeldConversation held) {

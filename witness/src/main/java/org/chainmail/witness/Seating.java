@@ -125,6 +125,12 @@ final class Seating {
     }
   }
 
+  /** For a change of any branch, whose sender's seat may have changed since. */
+  boolean mayHaveAllowed(RosterChange change, LongFunction<Optional<RosterChange>> stored) {
+    Seat seat = seats.getOrDefault(change.entry().sender().subject(), Seat.UNPROVED);
+    return seat.index >= change.index() || isAllowed(change, stored);
+  }
+
   private boolean isAllowed(RosterChange change, LongFunction<Optional<RosterChange>> stored) {
     UserId sender = change.entry().sender().subject();
     Seat seat = seats.getOrDefault(sender, Seat.UNPROVED);

@@ -1,6 +1,5 @@
 package org.chainmail.client.engine;
 
-import org.chainmail.protocol.Access;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Collection;
@@ -40,6 +39,7 @@ import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoreFailure;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -163,7 +163,8 @@ public final class LocalDevice implements Device {
                         "the relay takes no new conversations until its operator adds shards");
                     return;
                   }
-                  Control.Found founding = draft.with(engine.revocations.ofNewAdmins(draft.members(), Access.NONE));
+                  Control.Found founding =
+                      draft.with(engine.revocations.ofNewAdmins(draft.members(), Access.NONE));
                   Room room =
                       engine.room(ConversationId.foundedBy(slot.getAsInt(), founding.encode()));
                   room.put(

@@ -1,6 +1,5 @@
 package org.chainmail.client.engine;
 
-import org.chainmail.protocol.Control;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.function.LongConsumer;
 import org.chainmail.client.roster.RevocationNews;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -113,7 +113,9 @@ final class Revocations {
         .toList();
   }
 
-  /** What an entry must carry if it admits these seats to a roster. Only an admin can seat others. */
+  /**
+   * What an entry must carry if it admits these seats to a roster. Only an admin can seat others.
+   */
   List<Revocation> ofNewAdmins(List<Control.Seat> seats, Access before) {
     return seats.stream()
         .filter(seat -> seat.admin() && !before.isMember(seat.user()))

@@ -62,7 +62,11 @@ final class Sealer {
     Outgoing send = sends.getFirst();
     Access before = run.access();
     Revocations revocations = room.engine.revocations;
-    Fault fault = run.add(control instanceof Control.Members change ? change.with(revocations.ofNewAdmins(change.added(), before)) : control);
+    Fault fault =
+        run.add(
+            control instanceof Control.Members change
+                ? change.with(revocations.ofNewAdmins(change.added(), before))
+                : control);
     if (fault != null) {
       reject(send, refusalFor(fault));
       return;
@@ -86,7 +90,8 @@ final class Sealer {
       EpochKey key = Objects.requireNonNull(room.view().keyring().keys().get(found.commitment()));
       if (!rekeyer.wrapFounding(run, key, devices)) {
         run.entries.clear();
-      } else if (revocations.ofNewAdmins(found.members(), before).size() <= found.revoked().size()) {
+      } else if (revocations.ofNewAdmins(found.members(), before).size()
+          <= found.revoked().size()) {
         // Otherwise the record was made on an old list, and its key must seal nothing more.
         addMessages(run, key, sends.subList(1, sends.size()));
       }

@@ -15,8 +15,8 @@ import org.chainmail.client.crypto.Entropy;
  * Lets a process that has the store open carry on when its data key is replaced, although it does
  * not know the new passphrase. It lists a public key whose other half is only in its memory, so
  * what is handed to it is of no use to someone with the old key and a copy of the store. Each new
- * key is also sealed under the one before it, so someone who can only write to the store can neither
- * obtain it nor hand over a key of their own.
+ * key is also sealed under the one before it, so someone who can only write to the store can
+ * neither obtain it nor hand over a key of their own.
  */
 final class KeyHolder {
   private static final String CURVE = "X25519";
@@ -49,7 +49,11 @@ final class KeyHolder {
         KEM.Encapsulated shared = KEM.getInstance(MECHANISM).newEncapsulator(holder).encapsulate();
         byte[] inner = Aead.seal(oldKey, id, newKey, Entropy.SOURCE);
         byte[] box = Aead.seal(shared.key().getEncoded(), id, inner, Entropy.SOURCE);
-        db.run("INSERT INTO handed (id, capsule, box) VALUES (?, ?, ?)", id, shared.encapsulation(), box);
+        db.run(
+            "INSERT INTO handed (id, capsule, box) VALUES (?, ?, ?)",
+            id,
+            shared.encapsulation(),
+            box);
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException(e);
       }
@@ -58,7 +62,8 @@ final class KeyHolder {
 
   private static void createTables(Database db) {
     db.run("CREATE TABLE IF NOT EXISTS holders (id BLOB PRIMARY KEY)");
-    db.run("CREATE TABLE IF NOT EXISTS handed (number INTEGER PRIMARY KEY AUTOINCREMENT, id BLOB, capsule BLOB, box BLOB)");
+    db.run(
+        "CREATE TABLE IF NOT EXISTS handed (number INTEGER PRIMARY KEY AUTOINCREMENT, id BLOB, capsule BLOB, box BLOB)");
   }
 
   void enlist() {
@@ -75,11 +80,12 @@ final class KeyHolder {
       return key;
     }
     byte[] newest = key;
-    for (Handed handed : db.all(
-                "SELECT number, capsule, box FROM handed WHERE id = ? AND number > ? ORDER BY number",
-                row -> new Handed(row.getLong(1), row.getBytes(2), row.getBytes(3)),
-                id,
-                lastRow)) {
+    for (Handed handed :
+        db.all(
+            "SELECT number, capsule, box FROM handed WHERE id = ? AND number > ? ORDER BY number",
+            row -> new Handed(row.getLong(1), row.getBytes(2), row.getBytes(3)),
+            id,
+            lastRow)) {
       lastRow = handed.row;
       byte[] held = newest;
       newest = open(handed).flatMap(inner -> Aead.open(held, id, inner)).orElse(held);

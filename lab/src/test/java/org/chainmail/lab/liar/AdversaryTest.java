@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -163,7 +163,8 @@ class AdversaryTest extends Story {
     askForKeys(alice, colleague, epoch);
     eventually().until(() -> colleague.keyOf(relay, ward, epoch).isPresent());
     Collections.shuffle(newcomers, random);
-    diary.add("the removal follows %d, and the trunk ends at %d"
+    diary.add(
+        "the removal follows %d, and the trunk ends at %d"
             .formatted(beforeRemoval, relay.trunk(ward).head()));
   }
 
@@ -333,10 +334,12 @@ class AdversaryTest extends Story {
 
   private void assertNothingLeaked() {
     List<Attempt> attempts = relay.attempts();
-    attempts.stream().map(Attempt::user).distinct().forEach(u -> shown.add(relay.branchOf(ward, u)));
+    attempts.stream()
+        .map(Attempt::user)
+        .distinct()
+        .forEach(u -> shown.add(relay.branchOf(ward, u)));
     Secrets secrets = new Secrets(gang, relay.trunk(ward), shown, oldDevices);
-    List<Entry> guarded =
-        attempts.stream().skip(firstGuardedAttempt).flatMap(secrets::in).toList();
+    List<Entry> guarded = attempts.stream().skip(firstGuardedAttempt).flatMap(secrets::in).toList();
     Loot loot = loot();
 
     assertThat(guarded).as("what honest devices made after the gang was put out").isNotEmpty();

@@ -3,8 +3,8 @@ package org.chainmail.lab.liar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.random.RandomGenerator;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.chainmail.client.crypto.Entropy;
@@ -150,7 +150,9 @@ final class Forgery {
     EpochKey key = EpochKey.generate(Entropy.SOURCE);
     ownKeys.add(key);
     for (Certificate victim : victims) {
-      hospital.relay().store(branch.conversation(), Forger.wrap(branch.conversation(), key, victim));
+      hospital
+          .relay()
+          .store(branch.conversation(), Forger.wrap(branch.conversation(), key, victim));
     }
     return forger.say(forger.openEpoch(branch, key, "", List.of()), key, "give dose");
   }
@@ -161,7 +163,8 @@ final class Forgery {
     if (next.head() == branch.head() || (lawful && !keepsTheRules(branch, next))) {
       return branch;
     }
-    diary.add("%d: %s by %s".formatted(next.head(), move, next.entryAt(next.head()).sender().subject()));
+    diary.add(
+        "%d: %s by %s".formatted(next.head(), move, next.entryAt(next.head()).sender().subject()));
     return next;
   }
 
@@ -197,7 +200,8 @@ final class Forgery {
 
   private Control claimFor(Forger thief, Branch branch) {
     Lookup all = Lookup.getDefaultInstance();
-    byte[] revocation = hospital.authority().directory().lookup(all).getRevocations(0).toByteArray();
+    byte[] revocation =
+        hospital.authority().directory().lookup(all).getRevocations(0).toByteArray();
     long seq = branch.state().lastSeq(thief.device().id());
     return new Control.Revoke(
         Revocation.decode(revocation), Optional.of(new Control.Cutoff(seq, seq, 0)));

@@ -14,7 +14,9 @@ import org.chainmail.wire.witness.Report;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Bob, never an admin, is removed. The relay rolls that back, and helps him mislead the witness. */
+/**
+ * Bob, never an admin, is removed. The relay rolls that back, and helps him mislead the witness.
+ */
 class RemovalFloodTest extends Story {
   private Device carol;
   private Forger removed;
@@ -31,8 +33,7 @@ class RemovalFloodTest extends Story {
     backup = relay.trunk(ward);
     saved(in(alice).remove(bob.user()));
     removed = new Forger(hospital.credentialsOf(bob));
-    eventually()
-        .until(() -> !get(alice.heads().removals(ward)).orElse(List.of()).isEmpty());
+    eventually().until(() -> !get(alice.heads().removals(ward)).orElse(List.of()).isEmpty());
     alice.suspend();
   }
 
@@ -41,13 +42,6 @@ class RemovalFloodTest extends Story {
     postRemovalsOf(new UserId("nobody"), PostLimits.REMOVALS);
 
     assertThat(membersOfTheSuccessor()).doesNotContain(bob.user());
-  }
-
-  @Test
-  void aRemovalThatHeSignsDoesNotBarTheAdminFromContinuing() {
-    postRemovalsOf(carol.user(), 1);
-
-    assertThat(membersOfTheSuccessor()).contains(carol.user());
   }
 
   private void postRemovalsOf(UserId user, int count) {

@@ -40,7 +40,9 @@ class SecondFoundingTest extends Story {
 
     Device carol = carolShown(before, secret.commitment(), secret.sealed());
 
-    assertThat(get(in(carol).keys())).extracting(EpochKey::commitment).doesNotContain(secret.commitment());
+    assertThat(get(in(carol).keys()))
+        .extracting(EpochKey::commitment)
+        .doesNotContain(secret.commitment());
   }
 
   @Test

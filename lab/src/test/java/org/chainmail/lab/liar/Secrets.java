@@ -54,7 +54,8 @@ record Secrets(Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices
   private boolean cannotDateTheSeats(Branch view, Hash sender) {
     List<Entry> forged =
         LongStream.rangeClosed(0, view.head())
-            .filter(index -> index > trunk.head() || !view.hashAt(index).equals(trunk.hashAt(index)))
+            .filter(
+                index -> index > trunk.head() || !view.hashAt(index).equals(trunk.hashAt(index)))
             .mapToObj(view::entryAt)
             .toList();
     return !oldDevices.contains(sender)

@@ -1,23 +1,22 @@
 package org.chainmail.protocol;
 
-import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.util.function.UnaryOperator;
+import org.chainmail.protocol.crypto.Ed25519Library;
 
 /** An Ed25519 private key. Thread-safe. */
 public final class SigningKey {
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final Ed25519 ed25519;
   private final byte[] seed;
-  private final PrivateKey key;
+  private final UnaryOperator<byte[]> signer;
 
   public SigningKey(Ed25519 ed25519, byte[] seed) {
     if (seed.length != Ed25519.KEY_BYTES) {
       throw new MalformedException("a signing key is 32 bytes, not " + seed.length);
     }
-    this.ed25519 = ed25519;
     this.seed = seed.clone();
-    this.key = ed25519.privateKey(seed);
+    this.signer = ed25519.signerFor(seed);
   }
 
   public static SigningKey generate(Ed25519 ed25519) {
@@ -27,7 +26,7 @@ public final class SigningKey {
   }
 
   public byte[] sign(Purpose purpose, Hash digest) {
-    return ed25519.sign(key, purpose.message(digest));
+    return signer.apply(purpose.message(digest));
   }
 
   /** The secret, for storing. */
@@ -36,8 +35,6 @@ public final class SigningKey {
   }
 
   public byte[] publicKey() {
-    byte[] publicKey = new byte[Ed25519.KEY_BYTES];
-    org.bouncycastle.math.ec.rfc8032.Ed25519.generatePublicKey(seed, 0, publicKey, 0);
-    return publicKey;
+    return Ed25519Library.publicKey(seed);
   }
 }

@@ -51,7 +51,7 @@ class Ed25519Test {
     byte[] seed = HEX.parseHex("9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60");
     assertThat(HEX.formatHex(new SigningKey(provider, seed).publicKey()))
         .isEqualTo("d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a");
-    assertThat(HEX.formatHex(provider.sign(provider.privateKey(seed), new byte[0])))
+    assertThat(HEX.formatHex(provider.signerFor(seed).apply(new byte[0])))
         .isEqualTo(
             "e5564300c360ac729086e2cc806e828a84877f1eb8e5d974d873e06522490155"
                 + "5fb8821590a33bacc61e39701cf9b46bd25bf5f0595bbe24655141438e7a100b");

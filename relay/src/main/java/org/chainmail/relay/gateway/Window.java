@@ -8,6 +8,9 @@ import java.util.OptionalLong;
  * How much work may be on its way to a shard's leader. Every so often a probe follows the requests
  * through all their queues and comes back, and the window shrinks when probes come back late. So
  * the leader is kept busy, and its queues stay short, whichever of them is the slowest.
+ *
+ * <p>A slow disk makes probes late too, and then less work would make them no quicker. So the
+ * window always has room for the rate that it carried before they were late.
  */
 final class Window {
   /** What a window returns to while it is not in full use. */
@@ -29,6 +32,11 @@ final class Window {
 
   private static final long LOST_PROBE_NANOS = 5_000_000_000L;
 
+  private static final long SHORTEST_CALM_NANOS = 500_000_000;
+
+  /** A quarter of a window may be done and not yet known to be. */
+  private static final double SLACK = 4.0 / 3;
+
   private record Probe(long through, long sentNanos) {}
 
   private final Deque<Probe> probes = new ArrayDeque<>();
@@ -45,8 +53,16 @@ final class Window {
   private long quickestBeforeNanos = LONGEST_PATH_NANOS;
   private long quickestSinceNanos;
 
+  /** From the last time between two ticks in which nothing waited and no probe was late. */
+  private double calmWorkPerNano;
+
+  private boolean calm = true;
+  private long sentAtTick;
+  private long tickedAtNanos;
+
   Window(long nowNanos) {
     quickestSinceNanos = nowNanos;
+    tickedAtNanos = nowNanos;
   }
 
   boolean hasRoom() {
@@ -57,6 +73,7 @@ final class Window {
   OptionalLong onSent(long work, long nowNanos) {
     sent += work;
     filled |= !hasRoom();
+    calm &= hasRoom();
     return sent - probed >= size / 4 ? probe(nowNanos) : OptionalLong.empty();
   }
 
@@ -80,6 +97,12 @@ final class Window {
   }
 
   void onTick(long nowNanos) {
+    if (calm && hasRoom() && nowNanos - tickedAtNanos >= SHORTEST_CALM_NANOS) {
+      calmWorkPerNano = (double) (sent - sentAtTick) / (nowNanos - tickedAtNanos);
+    }
+    calm = true;
+    sentAtTick = sent;
+    tickedAtNanos = nowNanos;
     if (!probes.isEmpty() && nowNanos - probes.element().sentNanos > LOST_PROBE_NANOS) {
       onEcho(probes.element().through, nowNanos);
     }
@@ -99,13 +122,16 @@ final class Window {
       quickestNanos = LONGEST_PATH_NANOS;
     }
     quickestNanos = Math.min(quickestNanos, tookNanos);
+    long targetNanos = Math.min(quickestNanos, quickestBeforeNanos) + QUEUEING_NANOS;
+    calm &= tookNanos <= targetNanos;
     if (done <= resizeAfter) {
       return; // It left before the last change, and says nothing of that.
     }
-    long targetNanos = Math.min(quickestNanos, quickestBeforeNanos) + QUEUEING_NANOS;
     double factor = Math.clamp((double) targetNanos / Math.max(tookNanos, 1), 0.5, 1.5);
     int most = filled ? MOST : Math.max(USUAL, size - size / 8);
     size = Math.clamp((long) (size * factor) + STEP, LEAST, most);
+    long pathNanos = Math.clamp(tookNanos, QUEUEING_NANOS, LONGEST_PATH_NANOS);
+    size = Math.clamp((long) (calmWorkPerNano * pathNanos * SLACK), size, MOST);
     resizeAfter = sent;
     filled = !hasRoom();
   }

@@ -20,6 +20,7 @@ class TurnstileTest {
   private final Deque<Echo> echoes = new ArrayDeque<>();
   private final List<Object> served = new ArrayList<>();
   private final List<Turnstile<String>> gateways = new ArrayList<>();
+  private int offered;
   private long nowMillis;
   private long pathMillis = 10;
   private final int servedEachMilli = 10;
@@ -27,13 +28,7 @@ class TurnstileTest {
   @Test
   void aSurgeKeepsTheShardBusyAndItsQueueShortAndAllOfItIsServed() {
     IntStream.range(0, 40).forEach(_ -> newGateway());
-    int offered = 0;
-    for (int millis = 0; millis < 5000; millis++) {
-      for (int i = 0; i < 2 * servedEachMilli; i++, offered++) {
-        assertThat(enter(gateways.get(offered % 40), "device " + offered, offered)).isTrue();
-      }
-      run(1);
-    }
+    offerEachMilli(2 * servedEachMilli, 5000);
     assertThat(served).hasSize(5000 * servedEachMilli);
     assertThat(shard).hasSizeLessThan(200 * servedEachMilli);
     run(5100);
@@ -52,6 +47,23 @@ class TurnstileTest {
     served.clear();
     run(1000);
     assertThat(served).hasSize(1000 * servedEachMilli);
+  }
+
+  @Test
+  void aDiskThatTurnsSlowDelaysTheUsualLoadAndDoesNotThrottleIt() {
+    IntStream.range(0, 4).forEach(_ -> newGateway());
+    offerEachMilli(4, 3000);
+    pathMillis = 250;
+    offerEachMilli(4, 6000);
+    assertThat(offered - served.size()).as("waiting").isLessThan(4 * 500);
+  }
+
+  @Test
+  void aSurgeAfterACalmKeepsTheQueueShortToo() {
+    IntStream.range(0, 40).forEach(_ -> newGateway());
+    offerEachMilli(6, 3000);
+    offerEachMilli(2 * servedEachMilli, 5000);
+    assertThat(shard).hasSizeLessThan(200 * servedEachMilli);
   }
 
   @Test
@@ -91,6 +103,16 @@ class TurnstileTest {
     shard.clear();
     run(20_000);
     assertThat(served).containsExactly("stop dose");
+  }
+
+  private void offerEachMilli(int requests, int forMillis) {
+    for (int millis = 0; millis < forMillis; millis++) {
+      for (int i = 0; i < requests; i++, offered++) {
+        Turnstile<String> gateway = gateways.get(offered % gateways.size());
+        assertThat(enter(gateway, "device " + offered, offered)).isTrue();
+      }
+      run(1);
+    }
   }
 
   private Turnstile<String> fullGateway() {

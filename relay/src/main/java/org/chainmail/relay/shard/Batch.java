@@ -15,6 +15,7 @@ final class Batch {
   private final Map<PendingChain, Long> lastIndexes = new LinkedHashMap<>();
   private long bytes;
   private boolean awaited;
+  private boolean hurried;
 
   void add(Operation operation) {
     command.addOperations(operation);
@@ -24,6 +25,11 @@ final class Batch {
   void add(PendingChain chain, Append run) {
     add(Operation.newBuilder().setAppend(run).build());
     lastIndexes.put(chain, chain.state().head().index());
+    hurried |= Sequencer.isWide(chain.state());
+  }
+
+  boolean isHurried() {
+    return hurried;
   }
 
   /** Completes once this and every earlier batch is applied, by a leader that a majority backs. */

@@ -2,6 +2,7 @@ package org.chainmail.relay.shard;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,9 +10,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,8 +46,12 @@ import org.chainmail.wire.relay.RelayFrame;
  * a guess about what will commit: the state machine repeats the compare-and-swap as it applies.
  */
 final class Sequencer {
-  /** A proposal costs as much as dozens of messages, so a busy shard waits this long for more. */
-  private static final long PACE_NANOS = 5_000_000;
+  private static final long TICK_NANOS = 5_000_000;
+
+  /** From this many members, a conversation is wide: see {@link Pace}. */
+  private static final int WIDE_MEMBERS = 64;
+
+  private static final int MOST_WIDE = 10_000;
 
   private static final long BATCH_BYTES = 1 << 20;
   private static final int BATCHES_IN_FLIGHT = 16;
@@ -64,7 +71,12 @@ final class Sequencer {
   private final Scheduler scheduler;
   private final Scheduler.Worker worker;
   private final Queue<Work> queue = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean turnIsComing = new AtomicBoolean();
+  private final Pace pace;
+
+  /** Known by their ids' bytes, so that a run can be hurried before it is decoded. */
+  private final Set<ByteString> wide = ConcurrentHashMap.newKeySet();
+
+  private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicInteger inFlight = new AtomicInteger();
 
@@ -76,7 +88,11 @@ final class Sequencer {
   private final Set<ConversationId> discarding = new HashSet<>();
   private Batch batch = new Batch();
   private CompletableFuture<Void> lastProposal = CompletableFuture.completedFuture(null);
-  private boolean tickIsComing;
+  private OptionalLong timerNanos = OptionalLong.empty();
+
+  /** Whether no turn is under way or planned, so that new work must wake it. */
+  private volatile boolean asleep = true;
+
   private volatile boolean stopped;
 
   Sequencer(
@@ -89,6 +105,7 @@ final class Sequencer {
       SpaceCheck space,
       Consumer<Throwable> onFailure) {
     this.store = store;
+    pace = new Pace(scheduler.nanoTime());
     this.scheduler = scheduler;
     this.replica = replica;
     this.term = term;
@@ -118,6 +135,9 @@ final class Sequencer {
   /** Takes a run. {@code onRepeat} is given its first header if that seq has already landed. */
   void append(Append frame, Consumer<RelayFrame> answer, Consumer<Header> onRepeat) {
     enqueue(frame.getSerializedSize(), () -> route(Run.of(frame, answer), onRepeat));
+    if (wide.contains(frame.getConversation())) {
+      wake();
+    }
   }
 
   /**
@@ -172,50 +192,40 @@ final class Sequencer {
     }
     queuedBytes.addAndGet(weight);
     queue.add(new Work(weight, run));
-    wake();
+    if (asleep) {
+      wake();
+    }
   }
 
-  /** An idle shard takes its turn the moment that work arrives. */
   private void wake() {
-    if (!turnIsComing.get() && turnIsComing.compareAndSet(false, true)) {
-      worker.schedule(this::work, 0);
+    if (!woken.get() && woken.compareAndSet(false, true)) {
+      worker.schedule(
+          () -> {
+            woken.set(false);
+            work();
+          },
+          0);
     }
   }
 
   private void work() {
     try {
-      if (stopped || inFlight.get() >= BATCHES_IN_FLIGHT || takeTurn()) {
-        worker.schedule(this::work, PACE_NANOS);
-      } else {
-        rest();
+      if (!stopped) {
+        asleep = false;
+        takeTurn();
+        planNextTurn();
       }
     } catch (RuntimeException e) {
       onFailure.accept(e);
     }
   }
 
-  private void rest() {
-    turnIsComing.set(false);
-    if (!queue.isEmpty()) {
-      wake();
-    } else if (!contended.isEmpty() && !tickIsComing) {
-      tickIsComing = true;
-      worker.schedule(
-          () -> {
-            tickIsComing = false;
-            wake();
-          },
-          PACE_NANOS);
-    }
-  }
-
-  /** Gives whether it submitted a batch. */
-  private boolean takeTurn() {
-    Work work = queue.poll();
+  private void takeTurn() {
     for (Runnable chore = chores.poll(); chore != null; chore = chores.poll()) {
       chore.run();
     }
-    for (; work != null; work = batch.bytes() < BATCH_BYTES ? queue.poll() : null) {
+    while (batch.bytes() < BATCH_BYTES && !queue.isEmpty()) {
+      Work work = queue.remove();
       queuedBytes.addAndGet(-work.bytes);
       work.run.run();
     }
@@ -224,11 +234,44 @@ final class Sequencer {
       chain.onTick(now);
       review(chain);
     }
-    if (batch.isEmpty()) {
-      return false;
+    if (!batch.isEmpty() && waitToPropose(now) == 0) {
+      pace.onProposed(now);
+      submit();
     }
-    submit();
-    return true;
+  }
+
+  private long waitToPropose(long nowNanos) {
+    return inFlight.get() >= BATCHES_IN_FLIGHT
+        ? TICK_NANOS
+        : pace.waitNanos(batch.isHurried() || batch.bytes() >= BATCH_BYTES, nowNanos);
+  }
+
+  /** With nothing to wait for, it sets no timer, and the next work wakes it. */
+  private void planNextTurn() {
+    long now = scheduler.nanoTime();
+    long wait = waitToPropose(now);
+    if (!contended.isEmpty()) {
+      wait = wait == 0 && batch.isEmpty() ? TICK_NANOS : Math.min(wait, TICK_NANOS);
+    } else if (wait == 0 && batch.isEmpty()) {
+      asleep = true;
+      if (!queue.isEmpty()) {
+        wake();
+      }
+      return;
+    }
+    long dueNanos = now + wait;
+    if (timerNanos.isEmpty() || dueNanos - timerNanos.getAsLong() < 0) {
+      timerNanos = OptionalLong.of(dueNanos);
+      worker.schedule(() -> onTimer(dueNanos), wait);
+    }
+  }
+
+  private void onTimer(long dueNanos) {
+    if (timerNanos.equals(
+        OptionalLong.of(dueNanos))) { // Otherwise an earlier timer took its place.
+      timerNanos = OptionalLong.empty();
+      work();
+    }
   }
 
   private void route(Run run, Consumer<Header> onRepeat) {
@@ -255,10 +298,21 @@ final class Sequencer {
         run.reject(noRoom.get());
         return;
       }
+      noteWidth(run, state);
       chain = chain == null ? openChain(state) : chain;
       chain.onRun(run, scheduler.nanoTime());
       review(chain);
     }
+  }
+
+  private void noteWidth(Run run, ChainState state) {
+    if (isWide(state) && wide.add(run.frame().getConversation()) && wide.size() > MOST_WIDE) {
+      wide.clear();
+    }
+  }
+
+  static boolean isWide(ChainState state) {
+    return state.access().members().size() >= WIDE_MEMBERS;
   }
 
   private static UserId sender(Run run) {

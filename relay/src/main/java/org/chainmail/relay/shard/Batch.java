@@ -1,18 +1,29 @@
 package org.chainmail.relay.shard;
 
+import java.nio.ByteBuffer;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.Replica;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
+import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.store.Extension;
+import org.chainmail.relay.store.JudgedRun;
+import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.wire.relay.Append;
 
 /** The operations that will be proposed as one command. */
 final class Batch {
+  /** A command as its leader made it, and as the log will give it back. */
+  record Proposal(ByteBuffer encoded, ParsedCommand parsed) {}
+
   private final Command.Builder command = Command.newBuilder();
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
   private final Map<PendingChain, Long> lastIndexes = new LinkedHashMap<>();
+  private final IdentityHashMap<Append, JudgedRun> judged = new IdentityHashMap<>();
   private long bytes;
   private boolean awaited;
   private boolean hurried;
@@ -22,8 +33,9 @@ final class Batch {
     bytes += operation.getSerializedSize();
   }
 
-  void add(PendingChain chain, Append run) {
-    add(Operation.newBuilder().setAppend(run).build());
+  void add(PendingChain chain, Run run, Extension.Fits fits) {
+    add(Operation.newBuilder().setAppend(run.frame()).build());
+    judged.put(run.frame(), new JudgedRun(run.entries(), fits));
     lastIndexes.put(chain, chain.state().head().index());
     hurried |= Sequencer.isWide(chain.state());
   }
@@ -51,11 +63,18 @@ final class Batch {
   }
 
   /** A command that commits proves leadership too, so reads on a busy shard need no round. */
-  CompletableFuture<Void> submit(Replica replica, long term, CompletableFuture<Void> earlier) {
-    CompletableFuture<Void> done =
-        bytes == 0
-            ? CompletableFuture.allOf(earlier, replica.readBarrier())
-            : replica.propose(term, command.build().toByteArray());
+  CompletableFuture<Void> submit(
+      Replica replica, long term, CompletableFuture<Void> earlier, Queue<Proposal> underWay) {
+    CompletableFuture<Void> done;
+    if (bytes == 0) {
+      done = CompletableFuture.allOf(earlier, replica.readBarrier());
+    } else {
+      Command built = command.build();
+      byte[] encoded = built.toByteArray();
+      Proposal proposal = new Proposal(ByteBuffer.wrap(encoded), new ParsedCommand(built, judged));
+      underWay.add(proposal);
+      done = replica.propose(term, encoded).whenComplete((_, _) -> underWay.remove(proposal));
+    }
     return done.whenComplete(
         (_, failure) -> {
           if (failure == null) {

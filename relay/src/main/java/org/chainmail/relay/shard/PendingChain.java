@@ -2,7 +2,6 @@ package org.chainmail.relay.shard;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
@@ -15,13 +14,17 @@ import org.chainmail.relay.contention.Run;
 import org.chainmail.relay.contention.Tail;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.Extension;
-import org.chainmail.wire.relay.Append;
 import org.jspecify.annotations.Nullable;
 
 /** One conversation, while its leader holds entries of it that are uncommitted or planned. */
 final class PendingChain implements Tail, History {
+  /** Takes each run that the chain accepts. */
+  interface Proposer {
+    void propose(PendingChain chain, Run run, Extension.Fits fits);
+  }
+
   private final ChainStore store;
-  private final BiConsumer<PendingChain, Append> accept;
+  private final Proposer proposer;
   private final Function<ConversationId, Contention> contentions;
   private final NavigableMap<Long, Hash> uncommitted = new TreeMap<>();
   private ChainState state;
@@ -30,11 +33,11 @@ final class PendingChain implements Tail, History {
   PendingChain(
       ChainState committed,
       ChainStore store,
-      BiConsumer<PendingChain, Append> accept,
+      Proposer proposer,
       Function<ConversationId, Contention> contentions) {
     this.state = committed;
     this.store = store;
-    this.accept = accept;
+    this.proposer = proposer;
     this.contentions = contentions;
   }
 
@@ -88,7 +91,7 @@ final class PendingChain implements Tail, History {
       uncommitted.put(step.state().head().index(), step.link().hash());
     }
     state = fits.state();
-    accept.accept(this, run.frame());
+    proposer.propose(this, run, fits);
   }
 
   @Override

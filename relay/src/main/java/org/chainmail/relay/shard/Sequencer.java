@@ -3,6 +3,7 @@ package org.chainmail.relay.shard;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,11 +36,13 @@ import org.chainmail.relay.space.Account;
 import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.CommittedChain;
+import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.RelayFrame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders a shard's appends for one term of leadership, on a worker of its own. All that it holds is
@@ -71,6 +74,7 @@ final class Sequencer {
   private final Scheduler scheduler;
   private final Scheduler.Worker worker;
   private final Queue<Work> queue = new ConcurrentLinkedQueue<>();
+  private final Queue<Batch.Proposal> underWay = new ConcurrentLinkedQueue<>();
   private final Pace pace;
 
   /** Known by their ids' bytes, so that a run can be hurried before it is decoded. */
@@ -178,6 +182,16 @@ final class Sequencer {
   /** Runs a short task later, unless the term has ended by then. */
   void after(long delayNanos, Runnable task) {
     worker.schedule(task, delayNanos);
+  }
+
+  /** The parsed form of a committed command, if it is one that this sequencer proposed. */
+  @Nullable ParsedCommand recall(ByteBuffer command) {
+    for (Batch.Proposal proposal : underWay) {
+      if (proposal.encoded().equals(command)) {
+        return proposal.parsed();
+      }
+    }
+    return null;
   }
 
   /** Drops guesses that the state machine proved wrong. */
@@ -321,7 +335,8 @@ final class Sequencer {
 
   private PendingChain openChain(ChainState committed) {
     PendingChain chain =
-        new PendingChain(committed, store, (from, run) -> batch.add(from, run), contentions::get);
+        new PendingChain(
+            committed, store, (from, run, fits) -> batch.add(from, run, fits), contentions::get);
     pending.put(committed.conversation(), chain);
     return chain;
   }
@@ -348,7 +363,7 @@ final class Sequencer {
     inFlight.incrementAndGet();
     CompletableFuture<Void> done =
         submitted
-            .submit(replica, term, lastProposal)
+            .submit(replica, term, lastProposal, underWay)
             .whenComplete(
                 (_, failure) -> {
                   inFlight.decrementAndGet();

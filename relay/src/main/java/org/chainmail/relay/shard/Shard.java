@@ -20,6 +20,7 @@ import org.chainmail.relay.space.SpaceRefusals;
 import org.chainmail.relay.space.SpareSpace;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
+import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Upkeep;
@@ -173,8 +174,12 @@ final class Shard implements ShardMachine {
 
   @Override
   public void apply(long position, ByteBuffer command) throws IOException {
-    unapplied.add(position, Command.parseFrom(command), scheduler.nanoTime());
-    if (leadership != null || unapplied.isDue(scheduler.nanoTime())) {
+    Leadership current = leadership;
+    int bytes = command.remaining();
+    ParsedCommand own = current == null ? null : current.sequencer().recall(command);
+    ParsedCommand parsed = own == null ? ParsedCommand.unjudged(Command.parseFrom(command)) : own;
+    unapplied.add(position, parsed, bytes, scheduler.nanoTime());
+    if (current != null || unapplied.isDue(scheduler.nanoTime())) {
       onDisk(this::applyCommitted);
     }
   }
@@ -183,11 +188,14 @@ final class Shard implements ShardMachine {
     unapplied.drain(this::applyNow);
   }
 
-  private void applyNow(long position, List<Command> commands) {
+  private void applyNow(long position, List<ParsedCommand> commands) {
     Transaction.Outcome outcome =
         Transaction.apply(store, position, commands, services.directory()::isRevoked);
     long now = scheduler.nanoTime();
-    outcome.written().forEach((account, bytes) -> services.budgets().charge(account, bytes, now));
+    outcome
+        .written()
+        .forEach(
+            (account, bytes) -> services.budgets().charge(account, bytes, now, scheduler.random()));
     feed.publish(position, outcome.landed());
     Leadership current = leadership;
     if (current != null) {

@@ -2,7 +2,7 @@ package org.chainmail.relay.shard;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.chainmail.relay.command.Command;
+import org.chainmail.relay.store.ParsedCommand;
 
 /**
  * Committed commands that a follower has yet to apply. Nobody reads from a follower, and applying
@@ -15,13 +15,13 @@ final class UnappliedCommands {
 
   private static final long MOST_BYTES = 1 << 20;
 
-  private final List<Command> commands = new ArrayList<>();
+  private final List<ParsedCommand> commands = new ArrayList<>();
   private long bytes;
   private long startedNanos;
   private volatile long position;
 
   interface Applier {
-    void apply(long lastPosition, List<Command> commands);
+    void apply(long lastPosition, List<ParsedCommand> commands);
   }
 
   /** Of the last command, whether it is applied or still here. */
@@ -36,12 +36,13 @@ final class UnappliedCommands {
     position = storePosition;
   }
 
-  synchronized void add(long commandPosition, Command command, long nowNanos) {
+  synchronized void add(
+      long commandPosition, ParsedCommand command, int commandBytes, long nowNanos) {
     if (commands.isEmpty()) {
       startedNanos = nowNanos;
     }
     commands.add(command);
-    bytes += command.getSerializedSize();
+    bytes += commandBytes;
     position = commandPosition;
   }
 

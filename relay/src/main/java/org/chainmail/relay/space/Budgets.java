@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.relay.Failure;
 
@@ -22,6 +24,8 @@ public final class Budgets {
 
   static final Duration HALF_LIFE = Duration.ofDays(1);
 
+  private static final int SAMPLE_BYTES = 32 << 10;
+
   private record Use(double bytes, long atNanos) {
     double bytesAt(long nowNanos) {
       return bytes * Math.pow(0.5, (double) (nowNanos - atNanos) / HALF_LIFE.toNanos());
@@ -30,6 +34,7 @@ public final class Budgets {
 
   private final Map<Account, Use> uses = new ConcurrentHashMap<>();
 
+  private final AtomicLong heaviestEver = new AtomicLong();
   private final long mostBytes;
 
   /** No budget is larger than {@code mostBytes}, however much space there is. */
@@ -37,11 +42,18 @@ public final class Budgets {
     this.mostBytes = mostBytes;
   }
 
-  public void charge(Account account, long bytes, long nowNanos) {
-    uses.merge(
-        account,
-        new Use(bytes, nowNanos),
-        (earlier, _) -> new Use(earlier.bytesAt(nowNanos) + bytes, nowNanos));
+  /** Small writes are sampled: counting each would cost a tenth of what storing it does. */
+  public void charge(Account account, long bytes, long nowNanos, RandomGenerator random) {
+    if (bytes < SAMPLE_BYTES && random.nextInt(SAMPLE_BYTES) >= bytes) {
+      return;
+    }
+    long counted = Math.max(bytes, SAMPLE_BYTES);
+    Use use =
+        uses.merge(
+            account,
+            new Use(counted, nowNanos),
+            (earlier, _) -> new Use(earlier.bytesAt(nowNanos) + counted, nowNanos));
+    heaviestEver.accumulateAndGet((long) use.bytes, Math::max);
   }
 
   /** Why a write cannot be taken, if it cannot. */
@@ -52,9 +64,9 @@ public final class Budgets {
           Failures.forNow(Failure.Reason.DISK_FULL, "the relay's disks are nearly full"));
     }
     long share = Math.max(LEAST_BUDGET_BYTES, spare.onSmallestDisk() / SHARES_OF_SPARE);
-    long budget = Math.min(share, mostBytes);
-    Use use = uses.get(account);
-    if (use == null || use.bytesAt(nowNanos) <= (essential ? budget / 4 : budget)) {
+    long budget = Math.min(share, mostBytes) / (essential ? 4 : 1);
+    Use use = heaviestEver.get() > budget ? uses.get(account) : null;
+    if (use == null || use.bytesAt(nowNanos) <= budget) {
       return Optional.empty();
     }
     return Optional.of(

@@ -68,8 +68,8 @@ final class ChainEdit {
    * The compare-and-swap. Whatever a leader assumed, a run lands whole here or not at all. Gives
    * the entries that landed.
    */
-  List<Entry> append(Append run, boolean push) {
-    return frozen ? List.of() : extend(run, push);
+  List<Entry> append(Append run, @Nullable JudgedRun judged, boolean push) {
+    return frozen ? List.of() : extend(run, judged, push);
   }
 
   /** Lands those of some lost entries that are past the head, if they extend it. */
@@ -88,15 +88,18 @@ final class ChainEdit {
             .setPrevious(Protos.bytes(head.hash()))
             .addAllEntries(lost.getEntriesList().subList((int) held, lost.getEntriesCount()))
             .build(),
+        null,
         false);
   }
 
-  private List<Entry> extend(Append run, boolean push) {
+  private List<Entry> extend(Append run, @Nullable JudgedRun judged, boolean push) {
     if (!Protos.headBefore(run.getIndex(), run.getPrevious()).equals(state.head())) {
       return List.of();
     }
-    List<Entry> entries = Protos.entries(conversation, run.getEntriesList());
-    if (!(Extension.of(state, entries, this::hashAt) instanceof Extension.Fits fits)) {
+    List<Entry> entries =
+        judged == null ? Protos.entries(conversation, run.getEntriesList()) : judged.entries();
+    Extension verdict = judged == null ? Extension.of(state, entries, this::hashAt) : judged.fits();
+    if (!(verdict instanceof Extension.Fits fits)) {
       return List.of();
     }
     for (int i = 0; i < entries.size(); i++) {

@@ -51,7 +51,7 @@ public final class ChainStore implements AutoCloseable {
   public ChainStore(int slot, Path folder, Tuning tuning) throws IOException {
     this.slot = slot;
     database = tuning.databases.open(folder.resolve(DATABASE));
-    records = new ChainRecords(database, tuning.recordMemory);
+    records = new ChainRecords(database, tuning.records);
     decoded = new DecodedChains(tuning.largeStateBytes);
     try {
       byte[] stored = database.get(Table.META, META_KEY);
@@ -66,7 +66,7 @@ public final class ChainStore implements AutoCloseable {
         commit(appliedPosition, new Changes(), List.of());
       }
     } catch (RuntimeException e) {
-      records.close();
+
       database.close();
       if (e instanceof StorageException) {
         throw new IOException(e);
@@ -315,7 +315,7 @@ public final class ChainStore implements AutoCloseable {
 
   @Override
   public void close() {
-    records.close();
+
     database.close();
   }
 }

@@ -29,6 +29,9 @@ public record CommittedChain(
 
   private static int items(ChainState state) {
     Access access = state.access();
-    return access.members().size() + access.openEpochs().size() + state.seqs().size();
+    return access.members().size()
+        + access.openEpochs().size()
+        + access.rosterHashes().size()
+        + state.seqs().size();
   }
 }

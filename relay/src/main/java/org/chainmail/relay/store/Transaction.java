@@ -14,13 +14,13 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
-import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.space.Account;
 import org.chainmail.storage.Changes;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
+import org.jspecify.annotations.Nullable;
 
 /** Applies commands of a shard's log, in one atomic write. The same on every replica. */
 public final class Transaction {
@@ -55,25 +55,29 @@ public final class Transaction {
    *     while, which {@link WrapPurge} evens out.
    */
   public static Outcome apply(
-      ChainStore store, long position, List<Command> commands, Predicate<Hash> isRevoked) {
+      ChainStore store, long position, List<ParsedCommand> commands, Predicate<Hash> isRevoked) {
     Transaction transaction = new Transaction(store, isRevoked);
-    commands.forEach(command -> command.getOperationsList().forEach(transaction::perform));
+    for (ParsedCommand parsed : commands) {
+      for (Operation operation : parsed.command().getOperationsList()) {
+        transaction.perform(operation, parsed.judged().get(operation.getAppend()));
+      }
+    }
     List<CommittedChain> changed =
         transaction.edits.values().stream().map(ChainEdit::finish).toList();
     store.commit(position, transaction.changes, changed);
     return transaction.outcome;
   }
 
-  private void perform(Operation operation) {
+  private void perform(Operation operation, @Nullable JudgedRun judged) {
     long bytesBefore = changes.bytes();
     switch (operation.getKindCase()) {
       case APPEND -> {
-        List<Entry> landed = append(operation.getAppend(), true);
+        List<Entry> landed = append(operation.getAppend(), judged, true);
         if (!landed.isEmpty()) {
           charge(Account.ofRun(landed), bytesBefore);
         }
       }
-      case QUIET_APPEND -> append(operation.getQuietAppend(), false);
+      case QUIET_APPEND -> append(operation.getQuietAppend(), null, false);
       case RETURNED ->
           edit(operation.getReturned().getConversation()).takeBack(operation.getReturned());
       case GRANT -> {
@@ -96,8 +100,8 @@ public final class Transaction {
     }
   }
 
-  private List<Entry> append(Append run, boolean push) {
-    List<Entry> landed = edit(run.getConversation()).append(run, push);
+  private List<Entry> append(Append run, @Nullable JudgedRun judged, boolean push) {
+    List<Entry> landed = edit(run.getConversation()).append(run, judged, push);
     if (landed.isEmpty()) {
       outcome.missed.add(Protos.conversation(run.getConversation()));
     }

@@ -30,8 +30,7 @@ public final class Tuning {
   final Databases databases;
 
   final long largeStateBytes = Runtime.getRuntime().maxMemory() / 32;
-  final ChainRecords.Memory recordMemory =
-      new ChainRecords.Memory(Runtime.getRuntime().maxMemory() / 4);
+  final RecordCache records = new RecordCache(Runtime.getRuntime().maxMemory() / 4);
 
   private record OnDisk(RocksDatabase.Layout layout) implements Databases {
     @Override

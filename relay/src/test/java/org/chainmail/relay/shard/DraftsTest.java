@@ -31,6 +31,7 @@ import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
+import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
@@ -269,7 +270,8 @@ class DraftsTest implements Replica {
 
   private void apply(Operation... operations) {
     Command command = Command.newBuilder().addAllOperations(List.of(operations)).build();
-    Transaction.apply(store, store.appliedPosition() + 1, List.of(command), _ -> false);
+    Transaction.apply(
+        store, store.appliedPosition() + 1, List.of(ParsedCommand.unjudged(command)), _ -> false);
   }
 
   private static Operation.Builder op() {

@@ -16,6 +16,7 @@ import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.store.ChainStore;
+import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.HeadDigests;
@@ -100,6 +101,7 @@ class HeadListTest {
   private void append(Head previous, Entry entry) {
     Operation.Builder append = Operation.newBuilder().setAppend(staff.run(previous, entry));
     Command command = Command.newBuilder().addOperations(append).build();
-    Transaction.apply(store, store.appliedPosition() + 1, List.of(command), _ -> false);
+    Transaction.apply(
+        store, store.appliedPosition() + 1, List.of(ParsedCommand.unjudged(command)), _ -> false);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.store.ChainStore;
+import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.Protos;
@@ -53,12 +55,14 @@ class SequencerTest {
   private static final class Race implements Replica {
     private final SimulatedScheduler scheduler;
     private final ChainStore store;
+    private final ChainStore follower;
     private final Sequencer sequencer;
     private long logFreeAtNanos;
 
     Race(long seed, Path folder) throws IOException {
       scheduler = new SimulatedScheduler(seed);
-      store = new ChainStore(0, folder, TUNING);
+      store = new ChainStore(0, folder.resolve("leader"), TUNING);
+      follower = new ChainStore(0, folder.resolve("follower"), TUNING);
       sequencer =
           new Sequencer(
               0,
@@ -72,11 +76,13 @@ class SequencerTest {
     }
 
     ChainState run() {
-      try (store) {
+      try (store;
+          follower) {
         sequencer.append(STAFF.run(Head.NONE, FOUNDING).build(), _ -> {}, _ -> {});
         scheduler.runFor(Duration.ofSeconds(1));
         RACERS.forEach(racer -> insist(STAFF.message(racer, state(), "give dose")));
         scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(follower.chain(WARD).state()).isEqualTo(state());
         return state();
       }
     }
@@ -129,7 +135,12 @@ class SequencerTest {
 
     private void apply(byte[] command) {
       try {
-        List<Command> commands = List.of(Command.parseFrom(command));
+        Transaction.apply(
+            follower,
+            follower.appliedPosition() + 1,
+            List.of(ParsedCommand.unjudged(Command.parseFrom(command))),
+            _ -> false);
+        List<ParsedCommand> commands = List.of(sequencer.recall(ByteBuffer.wrap(command)));
         sequencer.forget(
             Transaction.apply(store, store.appliedPosition() + 1, commands, _ -> false).missed());
       } catch (InvalidProtocolBufferException e) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Random;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.wire.relay.Failure;
@@ -19,6 +20,7 @@ class BudgetsTest {
   private final Budgets budgets = new Budgets(Long.MAX_VALUE);
   private final SpareSpace spare = new SpareSpace();
   private final long[] free = {104 * GIB, 104 * GIB, 104 * GIB};
+  private final Random random = new Random(1);
   private long nowNanos;
 
   @Test
@@ -31,6 +33,16 @@ class BudgetsTest {
     assertThat(answerTo(NURSE)).isEmpty();
     nowNanos += Budgets.HALF_LIFE.toNanos();
     assertThat(answerTo(FLOOD)).isEmpty();
+  }
+
+  @Test
+  void smallWritesCountAsMuchAsLargeOnes() {
+    Arrays.fill(free, FLOOR + GIB);
+    long written = 0;
+    for (; written % 500_000 != 0 || answerTo(FLOOD).isEmpty(); written += 500) {
+      budgets.charge(FLOOD, 500, nowNanos, random);
+    }
+    assertThat(written).isBetween(GIB / 4 * 95 / 100, GIB / 4 * 105 / 100);
   }
 
   @Test
@@ -67,7 +79,7 @@ class BudgetsTest {
     long step = 16 << 20;
     long written = 0;
     for (; answerTo(account).isEmpty(); written += step) {
-      budgets.charge(account, step, nowNanos);
+      budgets.charge(account, step, nowNanos, random);
       Arrays.setAll(free, i -> free[i] - step);
       nowNanos += 1_000_000_000;
     }

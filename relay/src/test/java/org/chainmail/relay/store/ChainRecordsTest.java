@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.chainmail.protocol.ConversationId;
@@ -20,19 +24,19 @@ class ChainRecordsTest {
   private static final int CONVERSATIONS = 200;
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 20_000, 1 << 20})
+  @ValueSource(longs = {0, 1 << 30})
   void noReaderEverSeesARecordOlderThanTheLastWrite(long memoryBytes, @TempDir Path folder)
       throws Exception {
-    try (Database database = new Tuning(16 << 20).databases.open(folder);
-        ChainRecords records = new ChainRecords(database, new ChainRecords.Memory(memoryBytes))) {
+    try (Database database = new Tuning(16 << 20).databases.open(folder)) {
+      ChainRecords records = new ChainRecords(database, new RecordCache(memoryBytes));
       AtomicLongArray written = new AtomicLongArray(CONVERSATIONS);
       CompletableFuture<Void> writer =
           CompletableFuture.runAsync(
               () -> {
-                for (long version = 1; version <= 40_000; version++) {
+                for (long version = 1; version <= 20_000; version++) {
                   int which = (int) (version % CONVERSATIONS);
                   byte[] record =
-                      Arrays.copyOf(ChainStore.number(version), 8 + (int) (version / 97));
+                      Arrays.copyOf(ChainStore.number(version), 8 + (int) (version / 2));
                   Changes changes = new Changes();
                   changes.put(Table.CHAIN, Table.CHAIN.key(id(which)).toBytes(), record);
                   database.write(changes);
@@ -49,11 +53,34 @@ class ChainRecordsTest {
           byte[] record = records.get(id(which), Integer.MAX_VALUE);
           long version = ChainStore.number(Arrays.copyOf(record, 8));
           assertThat(version).isGreaterThanOrEqualTo(atLeast);
-          assertThat(record).hasSize(8 + (int) (version / 97));
+          assertThat(record).hasSize(8 + (int) (version / 2));
         }
       }
       writer.get();
     }
+  }
+
+  @Test
+  void theCacheGivesTheLastRecordOrNoneAndKeepsItsOwnersApart() {
+    RecordCache cache = new RecordCache(16 << 20);
+    Map<List<Integer>, byte[]> last = new HashMap<>();
+    Random random = new Random(1);
+    int hits = 0;
+    for (int i = 0; i < 300_000; i++) {
+      int owner = 1 + random.nextInt(2);
+      int which = random.nextInt(20_000);
+      byte[] found = cache.get(owner, id(which).founding(), Integer.MAX_VALUE);
+      if (found != null) {
+        assertThat(found).isEqualTo(last.get(List.of(owner, which)));
+        hits++;
+      }
+      byte[] record = new byte[random.nextInt(1000) == 0 ? 200_000 : random.nextInt(1000)];
+      random.nextBytes(record);
+      cache.put(owner, id(which).founding(), record);
+      last.put(List.of(owner, which), record);
+    }
+    assertThat(cache.evictions()).isPositive();
+    assertThat(hits).isGreaterThan(50_000);
   }
 
   @Test
@@ -62,7 +89,7 @@ class ChainRecordsTest {
     Changes changes = new Changes();
     changes.put(Table.CHAIN, Table.CHAIN.key(id(7)).toBytes(), ChainStore.number(7));
     database.write(changes);
-    ChainRecords records = new ChainRecords(database, new ChainRecords.Memory(1 << 20));
+    ChainRecords records = new ChainRecords(database, new RecordCache(1 << 20));
 
     records.warm();
     database.close();

@@ -465,7 +465,10 @@ class ChainStoreTest {
     Command.Builder command = Command.newBuilder();
     Stream.of(operations).forEach(command::addOperations);
     return Transaction.apply(
-        store, store.appliedPosition() + 1, List.of(command.build()), directory::isRevoked);
+        store,
+        store.appliedPosition() + 1,
+        List.of(ParsedCommand.unjudged(command.build())),
+        directory::isRevoked);
   }
 
   private static Operation.Builder op() {

@@ -1,0 +1,211 @@
+package org.chainmail.relay.store;
+
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.chainmail.protocol.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records in large arrays, under a node's one budget. A million of them are a few hundred objects,
+ * which the collector never has to trace or move, and finding one touches two places in memory.
+ *
+ * <p>Each stripe is a ring of pages with an open-addressed index. A record is overwritten in place
+ * while it fits, and appended otherwise. When the ring is full, its oldest page goes. Thread-safe.
+ */
+final class RecordCache {
+  private static final int STRIPE_BITS = 6;
+  private static final int STRIPES = 1 << STRIPE_BITS;
+
+  /** Pages stay under the size that a collector treats specially. */
+  private static final int PAGE_BYTES = 128 << 10;
+
+  /** A cell is its owner, its key, its capacity, its record's length, and the record. */
+  private static final int KEY_AT = Integer.BYTES;
+
+  private static final int CAPACITY_AT = KEY_AT + Hash.BYTES;
+  private static final int LENGTH_AT = CAPACITY_AT + Integer.BYTES;
+  private static final int RECORD_AT = LENGTH_AT + Integer.BYTES;
+
+  /** A record grows and shrinks by a few hashes and addresses with each entry. */
+  private static final int SLACK_BYTES = 96;
+
+  private static final int LARGEST_BYTES = PAGE_BYTES / 8;
+
+  private final Stripe[] stripes = new Stripe[STRIPES];
+  private final AtomicInteger owners = new AtomicInteger();
+  private final AtomicLong evictions = new AtomicLong();
+
+  /** Users choose conversations' hashes, and must not be able to crowd one part of the index. */
+  private final long scatter = new SecureRandom().nextLong() | 1;
+
+  RecordCache(long bytes) {
+    int pages = (int) Math.max(1, bytes / STRIPES / PAGE_BYTES);
+    Arrays.setAll(stripes, _ -> new Stripe(pages));
+  }
+
+  /** A name for one opening of one store. What an earlier one left is never read, and ages out. */
+  int newOwner() {
+    return owners.incrementAndGet();
+  }
+
+  /** Changes whenever records are dropped. */
+  long evictions() {
+    return evictions.get();
+  }
+
+  /** The first {@code mostBytes} of a record, or null. */
+  byte @Nullable [] get(int owner, Hash key, int mostBytes) {
+    return stripeOf(key).get(owner, key, mostBytes);
+  }
+
+  /** A record that is too large to keep leaves an empty one, which hides the one before. */
+  void put(int owner, Hash key, byte[] record) {
+    stripeOf(key).put(owner, key, record.length <= LARGEST_BYTES ? record : new byte[0]);
+  }
+
+  /**
+   * Keeps what was read from the disk, unless it may be stale: a later write is either here, or has
+   * been evicted since {@code evictionsBefore}.
+   */
+  void offer(int owner, Hash key, byte[] record, long evictionsBefore) {
+    Stripe stripe = stripeOf(key);
+    synchronized (stripe) {
+      if (evictions() == evictionsBefore && stripe.get(owner, key, 0) == null) {
+        put(owner, key, record);
+      }
+    }
+  }
+
+  private Stripe stripeOf(Hash key) {
+    return stripes[(int) ((key.b() * scatter) >>> (Long.SIZE - STRIPE_BITS))];
+  }
+
+  private final class Stripe {
+    /** An index word is a tag from the key, above the cell's position. 0 is a free place. */
+    private static final int POSITION_BITS = 44;
+
+    private static final long POSITION = (1L << POSITION_BITS) - 1;
+
+    private final @Nullable ByteBuffer[] pages;
+    private long[] index = new long[16];
+    private int usedPlaces;
+
+    /** Positions only rise. Those before {@code oldest} have been evicted. */
+    private long oldest = PAGE_BYTES;
+
+    private long end = PAGE_BYTES;
+
+    Stripe(int pageCount) {
+      pages = new ByteBuffer[pageCount];
+    }
+
+    synchronized byte @Nullable [] get(int owner, Hash key, int mostBytes) {
+      long cell = index[placeOf(owner, key)] & POSITION;
+      if (cell == 0) {
+        return null;
+      }
+      ByteBuffer page = pageOf(cell);
+      if (page.getInt(offsetOf(cell) + LENGTH_AT) == 0) {
+        return null;
+      }
+      byte[] record = new byte[Math.min(page.getInt(offsetOf(cell) + LENGTH_AT), mostBytes)];
+      page.get(offsetOf(cell) + RECORD_AT, record);
+      return record;
+    }
+
+    synchronized void put(int owner, Hash key, byte[] record) {
+      int place = placeOf(owner, key);
+      long cell = index[place] & POSITION;
+      boolean isNew = cell == 0;
+      if (isNew || pageOf(cell).getInt(offsetOf(cell) + CAPACITY_AT) < record.length) {
+        cell = append(owner, key, record.length + SLACK_BYTES);
+        index[place] = tagOf(key) << POSITION_BITS | cell;
+      }
+      pageOf(cell)
+          .putInt(offsetOf(cell) + LENGTH_AT, record.length)
+          .put(offsetOf(cell) + RECORD_AT, record);
+      if (isNew && ++usedPlaces > index.length / 4 * 3) {
+        rebuildIndex();
+      }
+    }
+
+    /** The place that holds a key, or else the free one where it would go. */
+    private int placeOf(int owner, Hash key) {
+      long tag = tagOf(key);
+      int place = (int) tag & (index.length - 1);
+      while (index[place] != 0
+          && !(index[place] >>> POSITION_BITS == tag
+              && holds(index[place] & POSITION, owner, key))) {
+        place = (place + 1) & (index.length - 1);
+      }
+      return place;
+    }
+
+    private boolean holds(long cell, int owner, Hash key) {
+      if (cell < oldest) {
+        return false;
+      }
+      ByteBuffer page = pageOf(cell);
+      int at = offsetOf(cell);
+      return page.getInt(at) == owner
+          && page.getLong(at + KEY_AT) == key.a()
+          && page.getLong(at + KEY_AT + 8) == key.b()
+          && page.getLong(at + KEY_AT + 16) == key.c()
+          && page.getLong(at + KEY_AT + 24) == key.d();
+    }
+
+    private long append(int owner, Hash key, int capacity) {
+
+      if (offsetOf(end) + RECORD_AT + capacity > PAGE_BYTES) {
+        end += PAGE_BYTES - offsetOf(end);
+      }
+      if (end - oldest >= (long) pages.length * PAGE_BYTES) {
+        oldest += PAGE_BYTES;
+        evictions.incrementAndGet();
+      }
+      long cell = end;
+      end += RECORD_AT + capacity;
+      int at = offsetOf(cell);
+      pageOf(cell)
+          .putInt(at, owner)
+          .put(at + KEY_AT, key.bytes())
+          .putInt(at + CAPACITY_AT, capacity);
+      return cell;
+    }
+
+    /** Drops the words of evicted cells, and leaves the index at most half full. */
+    private void rebuildIndex() {
+      long[] live = Arrays.stream(index).filter(word -> (word & POSITION) >= oldest).toArray();
+      index = new long[Math.max(16, Integer.highestOneBit(live.length) * 4)];
+      usedPlaces = live.length;
+      for (long word : live) {
+        int place = (int) (word >>> POSITION_BITS) & (index.length - 1);
+        while (index[place] != 0) {
+          place = (place + 1) & (index.length - 1);
+        }
+        index[place] = word;
+      }
+    }
+
+    private long tagOf(Hash key) {
+      return (key.a() * scatter) >>> POSITION_BITS;
+    }
+
+    private ByteBuffer pageOf(long cell) {
+      int number = (int) (cell / PAGE_BYTES % pages.length);
+      ByteBuffer page = pages[number];
+      if (page == null) {
+        page = ByteBuffer.allocate(PAGE_BYTES);
+        pages[number] = page;
+      }
+      return page;
+    }
+
+    private static int offsetOf(long cell) {
+      return (int) (cell % PAGE_BYTES);
+    }
+  }
+}

@@ -43,6 +43,22 @@ relay CPU and 1.9 s in the generator, and the last sender must verify the chain 
 the likely gap between the model's 0.09 s and 0.3 s; no profile confirms it. Resending only the
 signature on a relink was not built.
 
+## A ward waits half a second, so that a doctor does not wait a minute
+
+Slow turns took one part in 150 of the time, which kept the ward's p99 unmoved and a device 400 ms away
+waiting for 23 s at the median. Nothing after a position can commit until it is signed, so somebody has to wait.
+
+| Option | Verdict |
+|---|---|
+| A firm place for anybody under 500 ms | The distant device is saved in two round trips. But one member who feigns distance then slows every message, and each who fails to sign adds another half second. Not built |
+| **Turns of 515 ms at most, each followed by a free run half as long again** | `far-device.json`, one run on a busy machine: distant devices 1.4 s at the median and 2.4 s at p99; the others 72 and 458 ms, 510 at most |
+
+The rest is in proportion to the turn, so a phone 65 ms away gets short, frequent turns from the same rule.
+
+Frequent turns showed an old fault. A member who never signs, but sends anew, was sometimes taken to have answered an offer,
+because its new run happened to extend the offered head. It then got turns to spoil, and the others' p99 went from 53 to 122 ms in
+simulation. An answer must now carry the same headers.
+
 ## Every run
 
 One 32-core AMD EPYC virtual machine. Times are in ms. A is `4017705`, B is `135fceb`, and C has the

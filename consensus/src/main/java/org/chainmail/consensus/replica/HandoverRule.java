@@ -39,15 +39,14 @@ final class HandoverRule {
   private final Map<String, Long> wellSinceNanos = new HashMap<>();
   private final Deque<Long> recentEnds = new ArrayDeque<>();
   private long lastWellNanos;
-  private long ledByPreferred;
-  private long ledSinceNanos;
+  private List<Long> shardsLed = List.of();
+  private long shardsLedSinceNanos;
 
   HandoverRule(String self, int group, NodeReports reports, long nowNanos) {
     this.self = self;
     this.group = group;
     this.reports = reports;
     this.lastWellNanos = nowNanos;
-    this.ledSinceNanos = nowNanos;
   }
 
   /**
@@ -58,6 +57,7 @@ final class HandoverRule {
     if (recentEnds.size() > LocalReplica.TICKS_A_SECOND) {
       recentEnds.removeFirst();
     }
+    noteShardsLed(placement, nowNanos);
     List<String> well =
         candidates(placement).stream()
             .filter(other -> isKeepingUp(other) && !isWorse(other, self))
@@ -74,26 +74,38 @@ final class HandoverRule {
     if (!Groups.wanted(placement).contains(self)) {
       return well.stream().filter(Groups.wanted(placement)::contains).findFirst();
     }
-    return isTurnOf(placement.getLeader(), bytesASecond >= BUSY_BYTES_A_SECOND, nowNanos)
-        ? Optional.of(placement.getLeader())
-        : Optional.empty();
+    if (placement.getLeader().equals(self)) {
+      return Optional.empty();
+    }
+    boolean busy = bytesASecond >= BUSY_BYTES_A_SECOND;
+    return well.stream()
+        .filter(other -> isTurnOf(other, other.equals(placement.getLeader()), busy, nowNanos))
+        .findFirst();
   }
 
-  private boolean isTurnOf(String preferred, boolean busy, long nowNanos) {
-    long led = reports.shardsLedBy(preferred);
-    if (led != ledByPreferred) {
-      ledByPreferred = led;
-      ledSinceNanos = nowNanos;
+  private void noteShardsLed(Placement placement, long nowNanos) {
+    List<Long> led = placement.getVotersList().stream().map(reports::shardsLedBy).toList();
+    if (!led.equals(shardsLed)) {
+      shardsLed = led;
+      shardsLedSinceNanos = nowNanos;
     }
+  }
+
+  /**
+   * Any replica may relieve a burdened stand-in, since the preferred one may be standing in too.
+   */
+  private boolean isTurnOf(String other, boolean preferred, boolean busy, long nowNanos) {
     // Shards give way at different moments, so that a returning node is not handed all at once.
     long staggerNanos = PROVE_WELL_NANOS * Math.floorMod(group, STAGGER_STEPS) / STAGGER_STEPS;
-    long wellNanos = nowNanos - wellSinceNanos.getOrDefault(preferred, nowNanos) - staggerNanos;
+    long wellNanos = nowNanos - wellSinceNanos.getOrDefault(other, nowNanos) - staggerNanos;
     if (!busy) {
-      return wellNanos >= PROVE_WELL_NANOS;
+      return preferred && wellNanos >= PROVE_WELL_NANOS;
     }
-    boolean relieves = reports.shardsLedBy(self) > led + 1;
-    return wellNanos >= (relieves ? WARM_UP_NANOS : AWAIT_LULL_NANOS)
-        && nowNanos - ledSinceNanos >= PROVE_WELL_NANOS + staggerNanos;
+    boolean relieves = reports.shardsLedBy(self) > reports.shardsLedBy(other) + 1;
+    // A failover or another handover has just delayed messages, and its backlog must clear first.
+    boolean calm = nowNanos - shardsLedSinceNanos >= PROVE_WELL_NANOS + staggerNanos;
+    return calm
+        && (relieves ? wellNanos >= WARM_UP_NANOS : preferred && wellNanos >= AWAIT_LULL_NANOS);
   }
 
   /** The best replica to take over at once, even if none is well. */

@@ -76,10 +76,25 @@ class HandoverRuleTest {
   void burdenedLeaderWaitsForTheReturnedNodeToWarmUpAndToSettleInWithItsLastShard() {
     returnToBusyShard();
     leads("a", 3);
+    leads("c", 2);
     assertThat(after(Duration.ofSeconds(29))).isEmpty();
     leads("b", 1);
     assertThat(after(Duration.ofSeconds(2))).isEmpty();
     assertThat(after(Duration.ofSeconds(2))).contains("b");
+  }
+
+  @Test
+  void standInThatAFailoverBurdensWaitsForCalmAndThenGivesWayToWhoeverLeadsLeast() {
+    returnToBusyShard();
+    leads("a", 1);
+    leads("b", 1);
+    assertThat(after(Duration.ofMinutes(1))).isEmpty();
+    leads("a", 2);
+    assertThat(after(Duration.ofSeconds(2))).isEmpty();
+    assertThat(after(Duration.ofSeconds(2))).contains("c");
+
+    placement.setLeader("a");
+    assertThat(after(Duration.ofMinutes(1))).as("the planner meant it to lead these").isEmpty();
   }
 
   @Test

@@ -7,6 +7,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -23,6 +25,8 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.heads.Exports;
 import org.chainmail.cluster.LocalCluster;
@@ -42,6 +46,7 @@ class FormatsTest {
   private static final int RECORDED_FIRST_PORT = 15_400;
 
   private static final int PORTS = 15;
+  private static final String SCAN = "[urgent] [file scan.bin, 270000 bytes] bed 4";
 
   @TempDir Path folder;
 
@@ -56,11 +61,59 @@ class FormatsTest {
   @Timeout(300)
   void whatAnEarlierVersionStoredStillWorks(Path fixture) throws Exception {
     unpack(fixture);
-    await().atMost(Typed.PATIENCE).until(() -> Ports.areFree(RECORDED_FIRST_PORT, PORTS));
-    try (LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"))) {
-      cluster.start();
+    try (LocalCluster cluster = startCluster()) {
       assertTheWardCarriesOn();
       assertTheLongFeedCarriesOn(cluster);
+      assertTheScanIsThere(SCAN, "after the backup");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  @Timeout(300)
+  void anEarlierVersionsBackupCanBeRestored(Path fixture) throws Exception {
+    unpack(fixture);
+    for (String node : List.of("n1", "n2", "n3")) {
+      Files.move(folder.resolve("cluster/" + node + "/data"), folder.resolve(node + "-lost"));
+    }
+    Files.move(folder.resolve("backup"), folder.resolve("cluster/n1/data"));
+
+    try (LocalCluster _ = startCluster()) {
+      assertTheScanIsThere(SCAN);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void anEarlierVersionsEvidenceStillProvesItsFork(Path fixture) throws IOException {
+    unpack(fixture);
+    PrintWriter ignored = new PrintWriter(Writer.nullWriter());
+    String evidence = folder.resolve("fork.evidence").toString();
+
+    assertThat(
+            Main.run(
+                ignored, ignored, "audit", evidence, "--anchor=" + folder.resolve("fork.anchor")))
+        .isEqualTo(Exit.ALARM);
+  }
+
+  private LocalCluster startCluster() throws IOException {
+    await().atMost(Typed.PATIENCE).until(() -> Ports.areFree(RECORDED_FIRST_PORT, PORTS));
+    LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"));
+    cluster.start();
+    return cluster;
+  }
+
+  /** Hugh's device has never connected, so all of it comes from the relay's disk. */
+  private void assertTheScanIsThere(String... texts) throws Exception {
+    try (Device hugh = at("hugh").open()) {
+      hugh.catchUp().get();
+      Conversation scans = hugh.conversation(hugh.conversations().get().getFirst().id());
+      List<Message> messages = scans.last(10).get();
+
+      assertThat(messages).map(message -> message.text().orElseThrow()).containsExactly(texts);
+      Attachment file = Content.in(messages.getFirst()).orElseThrow().file().orElseThrow();
+      assertThat(file.download(scans).get())
+          .isEqualTo(Files.readAllBytes(folder.resolve("scan.bin")));
     }
   }
 

@@ -1,0 +1,32 @@
+# Testing the kind of key leak, and not only the cases
+
+Nine leaks had each been found by reading. A test for each would only show that those nine were closed. `AdversaryTest`
+gives a seed the relay's keys, the witness's, a removed member's, a revoked phone's and an outsider's, and lets it mix
+forks, extensions, false checkpoints, copied epochs, withheld links and requests for keys against unmodified devices.
+Afterwards it tries every key that it got on all that was sealed once the gang was put out.
+
+| Against | Seeds that leak |
+|---|---|
+| The first release | 40 of 40 |
+| The first release, with only false checkpoints that extend the true head, no thief, and a removed member who was never an admin | 40 of 40 |
+| This version | 0 of 40 |
+
+A device that refuses everything leaks nothing, so the test also fails unless devices did send and grant keys on
+some forged histories. With each of ten guards taken out in turn, it failed each time.
+
+## What a second reading found
+
+The adversary's author had not written the fixes, and read them against the security page. Each finding is a test.
+
+| Finding | Test |
+|---|---|
+| A second founding record before a joiner's checkpoint proved a key and set the title | `SecondFoundingTest` |
+| A demotion that a removal overtook admitted her again | `StaleSeatTest` |
+| A new device vouched for a thief who had left, and a repeated claim forced a new key | `CutoffClaimTest` |
+| A thief's addition could hide before a roster's first link | `UnlinkedPastTest` |
+| A phone revoked before its user came could seat an outsider ([the fix](revocation-cutoffs.md#a-revocation-from-before-its-user-came)) | `OldRevocationTest` |
+| Someone who could write to a device's folder was handed its next data key | `PlantedHolderTest` |
+| Forged removals crowded a real one out of the witness's answer ([the fix](successors.md#what-cannot-be-done)) | `RemovalFloodTest` |
+
+Our wrong guess was that linking the roster would be the hard part. Most of these lie at its edges: what came
+before the first link, before a checkpoint, or before a user's seat.

@@ -27,6 +27,7 @@ import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.authority.Redeem;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.ChangeParts;
 import org.chainmail.wire.directory.DirectoryLog;
@@ -219,8 +220,29 @@ public final class Authority implements AutoCloseable {
   public synchronized Certificate redeem(
       Invitation invitation, byte[] signingKey, byte[] encryptionKey, String label)
       throws IOException {
-    Vetting.checkDisplayName(invitation.user(), label);
     invitations.checkGenuine(invitation);
+    return useUp(invitation, signingKey, encryptionKey, label);
+  }
+
+  /** The same, for an invitation's text or its code. */
+  synchronized Certificate redeem(Redeem asked) throws IOException {
+    byte[] signingKey = asked.getSigningKey().toByteArray();
+    byte[] encryptionKey = asked.getEncryptionKey().toByteArray();
+    Optional<Hash> secret = Invitation.secretOf(asked.getInvitation());
+    if (secret.isEmpty()) {
+      return redeem(
+          Invitation.parse(asked.getInvitation()), signingKey, encryptionKey, asked.getLabel());
+    }
+    Invitation invitation =
+        invitations.withSecret(
+            secret.get(), user -> registrar.nameAfter(Order.newBuilder().setUser(user).build()));
+    return useUp(invitation, signingKey, encryptionKey, asked.getLabel());
+  }
+
+  private Certificate useUp(
+      Invitation invitation, byte[] signingKey, byte[] encryptionKey, String label)
+      throws IOException {
+    Vetting.checkDisplayName(invitation.user(), label);
     Certificate.Claims claims =
         new Certificate.Claims(
             Role.DEVICE,

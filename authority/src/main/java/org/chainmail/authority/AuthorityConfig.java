@@ -4,7 +4,9 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.wire.Settings;
+import org.chainmail.wire.transport.PublicTls;
 
 /**
  * Where the authority listens, and the addresses that it hands out.
@@ -17,13 +19,14 @@ public record AuthorityConfig(
     int port,
     List<HostAndPort> advertise,
     List<HostAndPort> relays,
-    List<HostAndPort> witnesses) {
+    List<HostAndPort> witnesses,
+    Optional<PublicTls> forBrowsers) {
   /** Keeps an invitation within the frame that a guest may send. */
   private static final int ADVERTISED_CHARS = 600;
 
   /** On this machine only, on a free port. */
   public static AuthorityConfig local(List<HostAndPort> relays, List<HostAndPort> witnesses) {
-    return new AuthorityConfig("127.0.0.1", 0, List.of(), relays, witnesses);
+    return new AuthorityConfig("127.0.0.1", 0, List.of(), relays, witnesses, Optional.empty());
   }
 
   /** Reads {@code authority.toml}. */
@@ -38,7 +41,9 @@ public record AuthorityConfig(
         "relays",
         "witnesses",
         "metrics_port",
-        "primary");
+        "primary",
+        PublicTls.CERTIFICATE,
+        PublicTls.KEY);
   }
 
   public static AuthorityConfig of(Settings settings) throws IOException {
@@ -55,6 +60,11 @@ public record AuthorityConfig(
       throw settings.mistake("relays", "must list the host:port of a relay node at least");
     }
     return new AuthorityConfig(
-        listen, settings.port("port"), advertise, relays, settings.addresses("witnesses"));
+        listen,
+        settings.port("port"),
+        advertise,
+        relays,
+        settings.addresses("witnesses"),
+        PublicTls.of(settings));
   }
 }

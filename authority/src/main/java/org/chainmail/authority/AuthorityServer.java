@@ -20,6 +20,7 @@ import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.channel.Greeting;
 import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.identity.ServerName;
 import org.chainmail.wire.identity.TlsCredentials;
@@ -58,6 +59,8 @@ public final class AuthorityServer implements AutoCloseable {
       this.server =
           new WebSocketServer(
               () -> tls,
+              new Greeting.ServerKey(null, authority.issuer().signingKey()),
+              config.forBrowsers(),
               authority.anchor().newTrust(Ed25519.fastest()),
               Transport.address(config.listen(), config.port()),
               group,

@@ -28,7 +28,6 @@ import org.chainmail.wire.authority.Follow;
 import org.chainmail.wire.authority.Redeem;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.identity.TlsKeys;
 import org.chainmail.wire.transport.Connection;
@@ -67,6 +66,10 @@ final class Desk {
       if (request.hasTime()) {
         return reply.setTimeMs(authority.nowMillis());
       }
+      if (request.hasRevocationOf()) {
+        return reply.setRevocation(
+            authority.directory().revocationOf(Protos.hash(request.getRevocationOf())));
+      }
       if (!request.hasRedeem()) {
         throw new Refusal("without a certificate, only an invitation can be redeemed");
       }
@@ -96,7 +99,7 @@ final class Desk {
       }
       case CERTIFY -> inForce(reply.setCertificates(encode(certify(request.getCertify(), peer))));
       case REVOKE -> inForce(reply.setCertificates(encode(revoke(request.getRevoke(), peer))));
-      case REDEEM, TIME, KIND_NOT_SET ->
+      case REDEEM, TIME, REVOCATION_OF, KIND_NOT_SET ->
           throw new Refusal("this release does not know that request");
     };
   }
@@ -168,12 +171,7 @@ final class Desk {
     if (whyBehind().isPresent()) {
       throw new Refusal("the authority is being repaired, so try again later");
     }
-    Certificate certificate =
-        authority.redeem(
-            Invitation.parse(redeem.getInvitation()),
-            redeem.getSigningKey().toByteArray(),
-            redeem.getEncryptionKey().toByteArray(),
-            redeem.getLabel());
+    Certificate certificate = authority.redeem(redeem);
     followers.awaitAllReach(authority.directoryBytes());
     return Enrolled.newBuilder()
         .setCertificate(Protos.bytes(certificate.encode()))

@@ -14,6 +14,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -38,6 +39,7 @@ final class Invitations {
   private final TrustAnchor anchor;
   private final HashFunction mac;
   private final Map<Hash, Hash> certificateByInvitation = new HashMap<>();
+  private final Map<Hash, Invite> issued = new HashMap<>();
   private final Map<String, Long> cancelledBeforeOffset = new HashMap<>();
   private final Multimap<String, Invite> unused = ArrayListMultimap.create(16, 1);
 
@@ -84,6 +86,24 @@ final class Invitations {
         .toList();
   }
 
+  /** A code is only the secret, so the terms are those that the directory recorded. */
+  Invitation withSecret(Hash secret, Function<String, String> nameOf) throws Refusal {
+    Invite invite = issued.get(Hash.digest(secret.bytes()));
+    if (invite == null) {
+      throw new Refusal("this link is not one of this hospital's invitations. Ask for another");
+    }
+    return new Invitation(
+        new Invitation.Terms(
+            anchor,
+            List.of(),
+            new UserId(invite.getUser()),
+            nameOf.apply(invite.getUser()),
+            Instant.ofEpochMilli(invite.getExpiresMs()),
+            0,
+            0),
+        secret);
+  }
+
   void checkGenuine(Invitation invitation) throws Refusal {
     // HashCode compares in constant time.
     if (!secret(invitation.terms()).equals(HashCode.fromBytes(invitation.secret().bytes()))) {
@@ -123,7 +143,10 @@ final class Invitations {
       cancelledBeforeOffset.put(user, offsetAfter);
       unused.removeAll(user);
     }
-    change.getInvitedList().forEach(invited -> unused.put(invited.getUser(), invited));
+    for (Invite invited : change.getInvitedList()) {
+      issued.put(Protos.hash(invited.getId()), invited);
+      unused.put(invited.getUser(), invited);
+    }
   }
 
   private HashCode secret(Invitation.Terms terms) {

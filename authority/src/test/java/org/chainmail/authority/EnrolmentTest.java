@@ -23,6 +23,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.Draft;
+import org.chainmail.wire.directory.Enrolling;
 import org.chainmail.wire.directory.Enrolment;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Refusal;
@@ -45,6 +46,36 @@ class EnrolmentTest {
   @AfterEach
   void stop() throws IOException {
     hospital.close();
+  }
+
+  @Test
+  void aLinksCodeIsAsGoodAsTheInvitationAndNoBetter() throws Exception {
+    Invitation invitation = hospital.invite("alice");
+    Invitation cancelled = hospital.invite("bob");
+    hospital.authority.cancelInvitations(cancelled.user());
+    hospital.restart();
+    Keys keys = Keys.fresh();
+
+    Certificate device = redeem(invitation.code(), keys);
+
+    assertThat(device.claims().displayName()).isEqualTo("Dr alice");
+    assertThat(redeem(invitation.code(), keys)).isEqualTo(device);
+    assertThatThrownBy(() -> redeem(invitation.code(), Keys.fresh()))
+        .hasMessageContaining("has been used");
+    assertThatThrownBy(() -> hospital.redeem(invitation, Keys.fresh()))
+        .hasMessageContaining("has been used");
+    assertThatThrownBy(() -> redeem(cancelled.code(), Keys.fresh()))
+        .hasMessageContaining("cancelled");
+    assertThatThrownBy(() -> redeem("A".repeat(43), Keys.fresh()))
+        .hasMessageContaining("not one of this hospital's");
+    Invitation late = hospital.invite("cy");
+    hospital.clockAhead = Duration.ofDays(2);
+    assertThatThrownBy(() -> redeem(late.code(), Keys.fresh())).hasMessageContaining("expired");
+  }
+
+  private Certificate redeem(String code, Keys keys) throws IOException {
+    return hospital.authority.redeem(
+        new Enrolling(keys.signing(), keys.encryption(), "").redeem(code).getRedeem());
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -78,7 +79,8 @@ final class Hospital implements AutoCloseable {
     server =
         AuthorityServer.start(
             authority,
-            new AuthorityConfig("127.0.0.1", port, List.of(), List.of(RELAY), List.of(WITNESS)));
+            new AuthorityConfig(
+                "127.0.0.1", port, List.of(), List.of(RELAY), List.of(WITNESS), Optional.empty()));
     operator = AuthorityClient.connect(operatorIdentity, List.of(server.address()));
   }
 

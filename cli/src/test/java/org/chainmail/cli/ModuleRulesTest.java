@@ -11,6 +11,9 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.chainmail.protocol.crypto.Primitives;
+import org.chainmail.wire.channel.Greeting;
+import org.chainmail.wire.channel.SealedFrames;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -69,10 +72,29 @@ class ModuleRulesTest {
     noClasses()
         .that()
         .resideInAnyPackage(SERVER_SIDE)
+        .and()
+        .doNotBelongToAnyOf(Primitives.class)
         .should()
         .dependOnClassesThat(
             resideInAnyPackage(packages(List.of("client", "app")))
                 .or(describe("decrypt", (JavaClass c) -> DECRYPTS.matcher(c.getName()).matches())))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theOnlyThingThatServersDecryptIsTheirOwnConnections() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(SERVER_SIDE)
+        .and()
+        .doNotBelongToAnyOf(SealedFrames.class, Greeting.class)
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it decrypts",
+                access ->
+                    access.getTargetOwner().isEquivalentTo(Primitives.class)
+                        && access.getName().matches("aesGcmDecrypt|hpkeOpen")))
         .check(PRODUCT);
   }
 

@@ -25,6 +25,7 @@ public enum Purpose {
   HEAD,
   HEAD_CODE,
   ADMISSION,
+  GREETING,
   READ_MARK;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never handed out.

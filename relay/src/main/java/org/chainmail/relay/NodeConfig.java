@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.transport.Lobby;
+import org.chainmail.wire.transport.PublicTls;
 
 /**
  * A node's settings file. deploy/node.toml describes each setting.
@@ -22,6 +23,7 @@ public record NodeConfig(
     String listen,
     int devicePort,
     int peerPort,
+    Optional<PublicTls> forBrowsers,
     Optional<Integer> metricsPort,
     List<HostAndPort> authority,
     Map<String, HostAndPort> peers,
@@ -45,6 +47,8 @@ public record NodeConfig(
             "listen",
             "device_port",
             "peer_port",
+            PublicTls.CERTIFICATE,
+            PublicTls.KEY,
             "metrics_port",
             "authority",
             "peers",
@@ -67,6 +71,7 @@ public record NodeConfig(
         settings.string("listen"),
         settings.port("device_port"),
         settings.port("peer_port"),
+        PublicTls.of(settings),
         settings.optionalPort("metrics_port"),
         settings.addresses("authority"),
         settings.addressTable("peers"),

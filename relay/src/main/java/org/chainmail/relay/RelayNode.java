@@ -101,7 +101,8 @@ public final class RelayNode implements AutoCloseable {
     cluster.start(shards, new Switchboard(gate, shards, failure::complete));
 
     InetSocketAddress address = Transport.address(config.listen(), config.devicePort());
-    parts.register(WebSocketServer.start(identity, address, loops, gate)::close);
+    parts.register(
+        WebSocketServer.start(identity, config.forBrowsers(), address, loops, gate)::close);
     parts.register(gate::drain);
     if (config.metricsPort().isPresent()) {
       InetSocketAddress metrics = Transport.address(config.listen(), config.metricsPort().get());

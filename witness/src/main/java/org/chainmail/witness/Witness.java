@@ -50,7 +50,8 @@ public final class Witness implements AutoCloseable {
         new WitnessService(
             config, receipts, directory, database, threads, new SecureRandom(), meters);
     try {
-      server = WebSocketServer.start(identity, config.listen(), sockets, service);
+      server =
+          WebSocketServer.start(identity, config.forBrowsers(), config.listen(), sockets, service);
     } catch (IOException e) {
       release();
       throw e;

@@ -5,7 +5,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.wire.Settings;
+import org.chainmail.wire.transport.PublicTls;
 import org.chainmail.wire.transport.Transport;
 
 /**
@@ -19,6 +21,7 @@ import org.chainmail.wire.transport.Transport;
 public record WitnessConfig(
     Path data,
     InetSocketAddress listen,
+    Optional<PublicTls> forBrowsers,
     List<HostAndPort> witnesses,
     int partition,
     Duration round,
@@ -36,6 +39,7 @@ public record WitnessConfig(
     return new WitnessConfig(
         settings.path("data"),
         Transport.address(settings.string("listen", "127.0.0.1"), settings.port("port")),
+        PublicTls.of(settings),
         witnesses,
         witnesses.size() > 1
             ? settings.integer("partition", 0, witnesses.size() - 1)

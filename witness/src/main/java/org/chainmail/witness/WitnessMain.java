@@ -12,6 +12,7 @@ import org.chainmail.wire.ServerMain;
 import org.chainmail.wire.Settings;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.transport.PublicTls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,8 @@ public final class WitnessMain {
             "data",
             "listen",
             "port",
+            PublicTls.CERTIFICATE,
+            PublicTls.KEY,
             "metrics_port",
             "authority",
             "witnesses",

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -25,6 +26,11 @@ import org.chainmail.wire.identity.TrustAnchor;
 public record Invitation(Terms terms, Hash secret) {
   private static final String PREFIX = "chainmail-invite-";
   private static final int TEXT_CHARS = 1800;
+  private static final int CODE_CHARS = 43;
+  private static final CharMatcher CODE =
+      CharMatcher.inRange('a', 'z')
+          .or(CharMatcher.inRange('A', 'Z'))
+          .or(CharMatcher.anyOf("0123456789-_"));
 
   /**
    * What was granted.
@@ -84,6 +90,18 @@ public record Invitation(Terms terms, Hash secret) {
     byte[] bytes = encode();
     byte[] whole = new Encoder().raw(bytes).u32(checksum(bytes)).toBytes();
     return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(whole);
+  }
+
+  /** As good as the whole text, to a device that knows the authority. It fits a short link. */
+  public String code() {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(secret.bytes());
+  }
+
+  /** The secret in a code, or empty if the text does not have a code's form. */
+  public static Optional<Hash> secretOf(String code) {
+    return code.length() == CODE_CHARS && CODE.matchesAllOf(code)
+        ? Optional.of(Hash.of(Base64.getUrlDecoder().decode(code)))
+        : Optional.empty();
   }
 
   /** Names the invitation without giving it away. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.chainmail.authority.Authority;
 import org.chainmail.client.Credentials;
@@ -141,6 +142,7 @@ public final class CompromisedHospital implements AutoCloseable {
         new WitnessConfig(
             folder.resolve(dataFolder),
             Transport.address(address.getHost(), address.getPort()),
+            Optional.empty(),
             witnessAddresses,
             partition,
             round,

@@ -1,19 +1,14 @@
 package org.chainmail.wire.directory;
 
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.MalformedException;
-import org.chainmail.protocol.Role;
 import org.chainmail.wire.Addresses;
-import org.chainmail.wire.Protos;
-import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Enrolled;
-import org.chainmail.wire.authority.Redeem;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.identity.TrustAnchor;
 import org.chainmail.wire.transport.Disconnect;
@@ -50,31 +45,22 @@ public record Enrolment(
       String label,
       EventLoopGroup group,
       Route route) {
-    Redeem redeem =
-        Redeem.newBuilder()
-            .setLabel(label)
-            .setInvitation(invitation.toText())
-            .setSigningKey(ByteString.copyFrom(signingKey))
-            .setEncryptionKey(ByteString.copyFrom(encryptionKey))
-            .build();
+    Enrolling enrolling = new Enrolling(signingKey, encryptionKey, label);
     WebSocketClient client = new WebSocketClient(group, invitation.anchor(), ServerRole.AUTHORITY);
     return AuthorityLink.askOnce(
             client,
             invitation.terms().authority(),
             null,
             route,
-            AuthorityRequest.newBuilder().setRedeem(redeem))
-        .thenApply(reply -> check(reply.getEnrolled(), invitation, redeem));
+            enrolling.redeem(invitation.toText()))
+        .thenApply(reply -> accept(reply.getEnrolled(), invitation, enrolling));
   }
 
-  private static Enrolment check(Enrolled reply, Invitation invitation, Redeem asked) {
-    Certificate certificate = Certificate.decode(reply.getCertificate().toByteArray());
-    Certificate.Claims claims = certificate.claims();
-    if (!invitation.anchor().newTrust(Ed25519.portable()).certifies(certificate, Role.DEVICE)
-        || !claims.subject().equals(invitation.user())
-        || !Protos.bytes(claims.signingKey()).equals(asked.getSigningKey())
-        || !Protos.bytes(claims.encryptionKey()).equals(asked.getEncryptionKey())) {
-      throw new MalformedException("the authority sent a certificate that is not this device's");
+  private static Enrolment accept(Enrolled reply, Invitation invitation, Enrolling enrolling) {
+    Certificate certificate =
+        enrolling.accept(reply, invitation.anchor().newTrust(Ed25519.portable()));
+    if (!certificate.subject().equals(invitation.user())) {
+      throw new MalformedException("the authority sent a certificate for another user");
     }
     return new Enrolment(
         certificate,

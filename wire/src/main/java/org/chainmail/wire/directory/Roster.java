@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -40,7 +39,7 @@ public final class Roster {
 
   private final Staff staff = new Staff();
   private final Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
-  private final Set<Hash> revoked = ConcurrentHashMap.newKeySet();
+  private final Map<Hash, byte[]> revoked = new ConcurrentHashMap<>();
   private final List<byte[]> revocations = new ArrayList<>();
   private Hash revocationList = Hash.ZERO;
   private @Nullable RevocationHead head;
@@ -51,7 +50,12 @@ public final class Roster {
   }
 
   public boolean isRevoked(Hash certificate) {
-    return revoked.contains(certificate);
+    return revoked.containsKey(certificate);
+  }
+
+  /** No bytes unless it is revoked. */
+  public ByteString revocationOf(Hash certificate) {
+    return Protos.bytes(revoked.getOrDefault(certificate, new byte[0]));
   }
 
   /** The user's unrevoked devices, oldest first. */
@@ -211,8 +215,8 @@ public final class Roster {
   }
 
   private synchronized void revoke(Revocation revocation) {
-    revoked.add(revocation.certificate());
     revocations.add(revocation.encode());
+    revoked.put(revocation.certificate(), revocations.getLast());
     revocationList = revocation.appendTo(revocationList);
     if (staff.remove(revocation)) {
       deviceCount.decrementAndGet();

@@ -105,7 +105,7 @@ public final class Issuer {
                   new BigInteger(127, RANDOM).add(BigInteger.ONE),
                   Date.from(now.minus(BACKDATING)),
                   Date.from(now.plus(TLS_LIFETIME)),
-                  name.toX500(),
+                  TlsKeys.subject(name),
                   key)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))

@@ -10,7 +10,7 @@ import org.chainmail.protocol.Encoder;
 /** A server's TLS key and the certificate for it. */
 public record TlsCredentials(PrivateKey key, X509Certificate certificate) {
   public ServerName name() {
-    return ServerName.of(certificate);
+    return TlsKeys.name(certificate);
   }
 
   public Instant expiry() {

@@ -12,6 +12,13 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.HexFormat;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.x500.RDN;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 
 /** ECDSA P-256 keys and X.509 certificates, to and from DER. */
@@ -60,5 +67,30 @@ public final class TlsKeys {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Reads the name without checking who issued it. */
+  public static ServerName name(X509Certificate certificate) {
+    X500Name subject = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+    return new ServerName(
+        ServerRole.valueOf(part(subject, BCStyle.OU)),
+        part(subject, BCStyle.CN),
+        Hash.of(HexFormat.of().parseHex(part(subject, BCStyle.SERIALNUMBER))));
+  }
+
+  static X500Name subject(ServerName name) {
+    return new X500NameBuilder()
+        .addRDN(BCStyle.OU, name.role().name())
+        .addRDN(BCStyle.CN, name.node())
+        .addRDN(BCStyle.SERIALNUMBER, name.certificate().toString())
+        .build();
+  }
+
+  private static String part(X500Name subject, ASN1ObjectIdentifier type) {
+    RDN[] parts = subject.getRDNs(type);
+    if (parts.length != 1) {
+      throw new MalformedException("the TLS certificate does not name a Chainmail server");
+    }
+    return parts[0].getFirst().getValue().toString();
   }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Signer;
+import org.chainmail.wire.channel.Admission;
 import org.chainmail.wire.identity.ServerName;
 import org.jspecify.annotations.Nullable;
 

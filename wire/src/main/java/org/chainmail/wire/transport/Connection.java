@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -25,6 +26,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.channel.Admission;
+import org.chainmail.wire.channel.SealedFrames;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +56,7 @@ public final class Connection {
   private volatile @Nullable ChannelHandlerContext encoder;
 
   private @Nullable Shortcut shortcut;
+  private boolean sealed;
   private boolean admissionOwed;
   private volatile boolean closed;
 
@@ -117,7 +121,9 @@ public final class Connection {
 
   /** For a server, on the event loop. It leaves with the next flush. */
   public void write(ServerFrame frame) {
-    if (!closed) {
+    if (sealed) {
+      write(frame.payload());
+    } else if (!closed) {
       confirmAdmission();
       Objects.requireNonNull(encoder).write(frame.buffer(), encoder.voidPromise());
     }
@@ -191,10 +197,22 @@ public final class Connection {
     encoder = channel.pipeline().context(WebSocketFrameEncoder.class);
   }
 
+  /** From now on each message is sealed, so none may take a way round the pipeline. */
+  void sealWith(SealedFrames frames) {
+    startHandshakeStep();
+    sealed = true;
+    ChannelPipeline pipeline = channel.pipeline();
+    pipeline.addBefore(pipeline.context(Events.class).name(), null, new SealingCodec(frames));
+  }
+
+  boolean isSealed() {
+    return sealed;
+  }
+
   /** A gate may write or refuse, so the frame that admits waits until it is known to be true. */
   void oweAdmission() {
     admissionOwed = true;
-    shortcut = Shortcut.of(channel);
+    shortcut = sealed ? null : Shortcut.of(channel);
   }
 
   void confirmAdmission() {

@@ -34,6 +34,9 @@ final class Disconnects {
             Reason.UNTRUSTED_SERVER, "the server is not trusted: " + cause.getMessage());
       }
     }
+    if (failure instanceof DecoderException && failure.getCause() instanceof Disconnect why) {
+      return why;
+    }
     if (failure instanceof DecoderException && failure.getCause() instanceof SSLException cause) {
       return new Disconnect(Reason.LOST, "TLS failed: " + cause.getMessage());
     }

@@ -38,7 +38,7 @@ final class PinnedTrustManager extends X509ExtendedTrustManager {
       } catch (GeneralSecurityException e) {
         throw new CertificateException("its TLS certificate is not from " + anchor);
       }
-      name = ServerName.of(certificate);
+      name = TlsKeys.name(certificate);
       verified.put(key, name);
     }
     if (name.role() != role) {

@@ -17,6 +17,7 @@ public final class ServerFrame {
 
   private final byte[] bytes;
   private final int length;
+  private final int payloadStart;
 
   public ServerFrame(ByteString payload) {
     int size = payload.size();
@@ -29,6 +30,7 @@ public final class ServerFrame {
     } else {
       out.put((byte) EIGHT_BYTE_LENGTH).putLong(size);
     }
+    payloadStart = out.position();
     payload.copyTo(out);
     length = out.position();
   }
@@ -43,5 +45,9 @@ public final class ServerFrame {
 
   ByteBuf buffer() {
     return Unpooled.wrappedBuffer(bytes, 0, length);
+  }
+
+  ByteBuf payload() {
+    return Unpooled.wrappedBuffer(bytes, payloadStart, length - payloadStart);
   }
 }

@@ -19,12 +19,17 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Trust;
+import org.chainmail.wire.channel.Admission;
+import org.chainmail.wire.channel.Greeting;
+import org.chainmail.wire.channel.SealedFrames;
 import org.chainmail.wire.identity.ServerName;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,21 +40,27 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
   private static final Logger LOG = LoggerFactory.getLogger(ServerHandshake.class);
   private static final Duration GUEST_STAY = Duration.ofSeconds(30);
 
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final Connection connection;
+  private final Greeting.ServerKey key;
   private final ServerName name;
   private final Trust trust;
   private final Gate gate;
   private final UnfinishedMessages unfinished;
-  private final byte[] challenge = Admission.newChallenge();
+
+  /** Null until a browser has said hello. */
+  private byte @Nullable [] challenge;
 
   ServerHandshake(
       Connection connection,
-      ServerName name,
+      Greeting.ServerKey key,
       Trust trust,
       Gate gate,
       UnfinishedMessages unfinished) {
     this.connection = connection;
-    this.name = name;
+    this.key = key;
+    this.name = key.name();
     this.trust = trust;
     this.gate = gate;
     this.unfinished = unfinished;
@@ -64,7 +75,8 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    if (!request.uri().equals(Admission.PATH)
+    boolean pinned = request.uri().equals(Admission.PATH) && Porch.isPinned(context.channel());
+    if (!(pinned || request.uri().equals(Greeting.PATH))
         || !request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)) {
       context.writeAndFlush(notFound()).addListener(ChannelFutureListener.CLOSE);
       return;
@@ -75,7 +87,10 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
         .addListener(
             _ -> {
               connection.markUpgraded();
-              connection.send(challenge);
+              if (pinned) {
+                challenge = Admission.newChallenge(RANDOM);
+                connection.send(challenge);
+              }
             });
     context
         .pipeline()
@@ -85,6 +100,13 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
 
   @Override
   public void onFrame(ByteBuf frame) throws Disconnect {
+    if (challenge == null) {
+      Greeting.Answer answer = Greeting.answer(ByteBufUtil.getBytes(frame), key, RANDOM);
+      challenge = answer.greeting().challenge();
+      connection.send(answer.message());
+      connection.sealWith(answer.greeting().frames());
+      return;
+    }
     Optional<Certificate> peer =
         Admission.check(ByteBufUtil.getBytes(frame), challenge, name, trust);
     connection.oweAdmission();
@@ -107,14 +129,15 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
   }
 
   private void allowLargeFrames(ChannelPipeline pipeline) {
-    pipeline.replace(
-        WebSocketFrameAggregator.class, null, new WebSocketFrameAggregator(Limits.FRAME_BYTES));
-    MeteredDecoder.install(connection, Limits.FRAME_BYTES, unfinished);
+    int most = Limits.FRAME_BYTES + (connection.isSealed() ? SealedFrames.OVERHEAD_BYTES : 0);
+    pipeline.replace(WebSocketFrameAggregator.class, null, new WebSocketFrameAggregator(most));
+    MeteredDecoder.install(connection, most, unfinished);
   }
 
   private FullHttpResponse notFound() {
     String text =
-        "This is Chainmail's " + name + ". It serves only a WebSocket at " + Admission.PATH + ".\n";
+        "This is Chainmail's %s. It serves no page, only WebSockets under %s.\n"
+            .formatted(name, Admission.PATH);
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,

@@ -52,7 +52,7 @@ public interface Tls {
     try {
       SslHandler tls = channel.pipeline().get(SslHandler.class);
       byte[] der = tls.engine().getSession().getPeerCertificates()[0].getEncoded();
-      return ServerName.of(TlsKeys.certificate(der));
+      return TlsKeys.name(TlsKeys.certificate(der));
     } catch (SSLPeerUnverifiedException | CertificateEncodingException e) {
       throw new IllegalStateException("the peer has shown no certificate", e);
     }

@@ -7,13 +7,14 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.chainmail.protocol.Trust;
+import org.chainmail.wire.channel.Greeting;
 import org.chainmail.wire.identity.Identity;
-import org.chainmail.wire.identity.ServerName;
 import org.chainmail.wire.identity.TlsCredentials;
 
-/** Accepts TLS WebSockets from peers that prove a certified key, and hands them to a gate. */
+/** Accepts WebSockets from peers that prove a certified key, and hands them to a gate. */
 public final class WebSocketServer implements AutoCloseable {
   /** Room for a whole node's devices to return at once. */
   private static final int MOST_HANDSHAKES = 16_384;
@@ -24,13 +25,14 @@ public final class WebSocketServer implements AutoCloseable {
   /** For the authority, which has TLS credentials but no certificate of its own. */
   public WebSocketServer(
       Supplier<TlsCredentials> credentials,
+      Greeting.ServerKey key,
+      Optional<PublicTls> forBrowsers,
       Trust trust,
       InetSocketAddress address,
       EventLoopGroup group,
       Gate gate)
       throws IOException {
     Tls tls = Tls.server(credentials);
-    ServerName name = credentials.get().name();
     UnfinishedMessages unfinished = new UnfinishedMessages();
     ChannelGroup accepted = new DefaultChannelGroup(group.next(), true);
     ChannelInitializer<Channel> initializer =
@@ -38,8 +40,8 @@ public final class WebSocketServer implements AutoCloseable {
           @Override
           protected void initChannel(Channel channel) {
             accepted.add(channel);
-            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-            new ServerHandshake(new Connection(channel), name, trust, gate, unfinished).install();
+            channel.pipeline().addLast(new Porch(tls, forBrowsers));
+            new ServerHandshake(new Connection(channel), key, trust, gate, unfinished).install();
           }
         };
     connections = accepted;
@@ -51,7 +53,25 @@ public final class WebSocketServer implements AutoCloseable {
   public static WebSocketServer start(
       Identity identity, InetSocketAddress address, EventLoopGroup group, Gate gate)
       throws IOException {
-    return new WebSocketServer(identity::tls, identity.trust(), address, group, gate);
+    return start(identity, Optional.empty(), address, group, gate);
+  }
+
+  /** Without a certificate for them, browsers come through a proxy or from this machine. */
+  public static WebSocketServer start(
+      Identity identity,
+      Optional<PublicTls> forBrowsers,
+      InetSocketAddress address,
+      EventLoopGroup group,
+      Gate gate)
+      throws IOException {
+    return new WebSocketServer(
+        identity::tls,
+        Greeting.ServerKey.of(identity.signer()),
+        forBrowsers,
+        identity.trust(),
+        address,
+        group,
+        gate);
   }
 
   public int port() {

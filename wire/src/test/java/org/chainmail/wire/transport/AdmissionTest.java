@@ -3,6 +3,7 @@ package org.chainmail.wire.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import org.chainmail.protocol.Ed25519;
@@ -10,6 +11,7 @@ import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
+import org.chainmail.wire.channel.Admission;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.ServerName;
 import org.junit.jupiter.api.Test;
@@ -19,13 +21,14 @@ class AdmissionTest {
   private final Trust trust = issuer.anchor().newTrust(Ed25519.portable());
   private final Signer client = issuer.newIdentity(Role.OPERATOR, "olga").signer();
   private final ServerName server = issuer.newIdentity(Role.RELAY, "n1").tls().name();
-  private final byte[] challenge = Admission.newChallenge();
+  private final byte[] challenge = Admission.newChallenge(new SecureRandom());
 
   @Test
   void aProofIsGoodForOneChallengeAtOneServer() throws Disconnect {
     byte[] proof = Admission.prove(challenge, server, client);
     assertThat(Admission.check(proof, challenge, server, trust)).contains(client.certificate());
-    assertThatThrownBy(() -> Admission.check(proof, Admission.newChallenge(), server, trust))
+    assertThatThrownBy(
+            () -> Admission.check(proof, Admission.newChallenge(new SecureRandom()), server, trust))
         .hasMessageContaining("bad signature");
     ServerName other = issuer.newIdentity(Role.RELAY, "n2").tls().name();
     assertThatThrownBy(() -> Admission.check(proof, challenge, other, trust))

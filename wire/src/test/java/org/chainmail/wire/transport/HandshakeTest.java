@@ -14,6 +14,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.chainmail.protocol.Role;
+import org.chainmail.wire.channel.Admission;
+import org.chainmail.wire.channel.Greeting;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.ServerName;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class HandshakeTest {
   private static final String UPGRADE =
       """
-      GET /chainmail HTTP/1.1\r
+      GET /chainmail/browser HTTP/1.1\r
       Upgrade: websocket\r
       Connection: Upgrade\r
       Sec-WebSocket-Version: 13\r
@@ -92,7 +94,7 @@ class HandshakeTest {
         };
     new ServerHandshake(
             new Connection(channel),
-            relay.tls().name(),
+            Greeting.ServerKey.of(relay.signer()),
             relay.trust(),
             nobody,
             new UnfinishedMessages())

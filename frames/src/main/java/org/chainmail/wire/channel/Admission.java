@@ -1,8 +1,8 @@
-package org.chainmail.wire.transport;
+package org.chainmail.wire.channel;
 
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Ed25519;
@@ -12,6 +12,7 @@ import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 import org.chainmail.wire.identity.ServerName;
+import org.chainmail.wire.transport.Disconnect;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,28 +26,26 @@ import org.jspecify.annotations.Nullable;
  *
  * The signature covers the server's name, so a server cannot pass a proof on to another.
  */
-final class Admission {
+public final class Admission {
   /** Of the connection and its frames. What is signed or stored has a version of its own. */
-  static final int VERSION = 2;
+  public static final int VERSION = 2;
 
-  static final String PATH = "/chainmail";
+  public static final String PATH = "/chainmail";
 
   /** The largest frame from a peer that has proved nothing. */
-  static final int UNADMITTED_FRAME_BYTES = 2048;
+  public static final int UNADMITTED_FRAME_BYTES = 2048;
 
-  static final Duration TIMEOUT = Duration.ofSeconds(10);
-
-  private static final SecureRandom RANDOM = new SecureRandom();
+  public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private Admission() {}
 
-  static byte[] newChallenge() {
+  public static byte[] newChallenge(RandomGenerator random) {
     byte[] nonce = new byte[Hash.BYTES];
-    RANDOM.nextBytes(nonce);
+    random.nextBytes(nonce);
     return new Encoder(1 + nonce.length).u8(VERSION).raw(nonce).toBytes();
   }
 
-  static byte[] prove(byte[] challenge, ServerName server, @Nullable Signer signer)
+  public static byte[] prove(byte[] challenge, ServerName server, @Nullable Signer signer)
       throws Disconnect {
     requireVersion(challenge, "server");
     Encoder out = new Encoder().u8(VERSION).bool(signer != null);
@@ -58,8 +57,8 @@ final class Admission {
   }
 
   /** The peer's certificate, or empty for a guest. */
-  static Optional<Certificate> check(byte[] proof, byte[] challenge, ServerName server, Trust trust)
-      throws Disconnect {
+  public static Optional<Certificate> check(
+      byte[] proof, byte[] challenge, ServerName server, Trust trust) throws Disconnect {
     requireVersion(proof, "client");
     Optional<Proof> signed = Decoder.whole(proof, "admission proof", Proof::read);
     if (signed.isEmpty()) {
@@ -91,7 +90,7 @@ final class Admission {
     return Purpose.ADMISSION.hash(out.hash(server.certificate()).hash(client.id()).toBytes());
   }
 
-  private static void requireVersion(byte[] frame, String sender) throws Disconnect {
+  static void requireVersion(byte[] frame, String sender) throws Disconnect {
     if (frame.length > 0 && frame[0] != VERSION) {
       throw new Disconnect(
           Disconnect.Reason.UNKNOWN_VERSION,

@@ -1,0 +1,34 @@
+package org.chainmail.wire.transport;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.MessageToMessageCodec;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import java.util.List;
+import org.chainmail.wire.channel.SealedFrames;
+
+/** Seals and opens the messages of a browser's connection, in the order of the event loop. */
+final class SealingCodec extends MessageToMessageCodec<BinaryWebSocketFrame, BinaryWebSocketFrame> {
+  private final SealedFrames frames;
+
+  SealingCodec(SealedFrames frames) {
+    super(BinaryWebSocketFrame.class, BinaryWebSocketFrame.class);
+    this.frames = frames;
+  }
+
+  @Override
+  protected void encode(ChannelHandlerContext context, BinaryWebSocketFrame in, List<Object> out) {
+    out.add(message(frames.seal(ByteBufUtil.getBytes(in.content()))));
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, BinaryWebSocketFrame in, List<Object> out)
+      throws Disconnect {
+    out.add(message(frames.open(ByteBufUtil.getBytes(in.content()))));
+  }
+
+  private static BinaryWebSocketFrame message(byte[] bytes) {
+    return new BinaryWebSocketFrame(Unpooled.wrappedBuffer(bytes));
+  }
+}

@@ -108,13 +108,14 @@ public final class Auditor implements AutoCloseable {
       }
       for (Entry entry : Protos.entries(id, page.getEntriesList())) {
         head = entry.headAfter(head);
-        recording.add(held(entry, head));
+        recording.add(held(Recording.now(), entry, head));
       }
       heads.put(id, head);
     }
   }
 
-  private static Event.Held held(Entry entry, Head head) {
+  /** The record of an entry that leads to a head. */
+  public static Event.Held held(long at, Entry entry, Head head) {
     boolean message = entry.header().kind() == Kind.MESSAGE;
     Control.Members change =
         switch (message ? new Control.Voided() : Control.of(entry)) {
@@ -123,7 +124,7 @@ public final class Auditor implements AutoCloseable {
           default -> new Control.Members(List.of(), List.of());
         };
     return new Event.Held(
-        Recording.now(),
+        at,
         Texts.prefix(entry.header().conversation()),
         head.index(),
         Texts.prefix(head.hash()),

@@ -25,16 +25,16 @@ public final class Texts {
   }
 
   /** The id gives the name back, so an outcome can be recorded even after a restart. */
-  static SendId idOf(String send) {
+  public static SendId idOf(String send) {
     return new SendId(SEND_TAG, Long.parseLong(send.substring(1)));
   }
 
   /** Empty for a founding or a change of members. */
-  static Optional<String> nameOf(SendId id) {
+  public static Optional<String> nameOf(SendId id) {
     return id.high() == SEND_TAG ? Optional.of(name(id.low())) : Optional.empty();
   }
 
-  static String of(String send, int length) {
+  public static String of(String send, int length) {
     String start = MARKER + " " + send + " ";
     Random random = new Random(send.hashCode());
     StringBuilder text = new StringBuilder(start);
@@ -42,12 +42,12 @@ public final class Texts {
     return text.toString();
   }
 
-  static String sendOf(String text) {
+  public static String sendOf(String text) {
     List<String> words = Splitter.on(' ').limit(3).splitToList(text);
     return words.size() == 3 ? words.get(1) : "?";
   }
 
-  static String digest(String text) {
+  public static String digest(String text) {
     return prefix(Hash.digest(text.getBytes(StandardCharsets.UTF_8)));
   }
 

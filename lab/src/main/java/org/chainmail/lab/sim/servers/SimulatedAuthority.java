@@ -1,0 +1,171 @@
+package org.chainmail.lab.sim.servers;
+
+import com.google.common.net.HostAndPort;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.chainmail.lab.sim.world.Dice;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.lab.sim.world.Network;
+import org.chainmail.lab.sim.world.SimulatedProcess;
+import org.chainmail.lab.sim.world.SimulatedThread;
+import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.SignatureCheck;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.directory.DirectoryCopy;
+import org.chainmail.wire.directory.Roster;
+
+/** Stands in for the authority: it certifies and revokes, and each server hears a little later. */
+public final class SimulatedAuthority {
+  private static final long MOST_LAG_NANOS = 400_000_000;
+
+  private record Change(DirectoryChange change, long atMillis) {}
+
+  private final Machine machine;
+  private final Dice dice;
+  private final SigningKey key;
+  private final Trust trust;
+  private final List<Change> changes = new ArrayList<>();
+
+  /** Every device checks the same signatures, and once is enough to know the answer. */
+  private final Map<Hash, Boolean> checked = new HashMap<>();
+
+  public SimulatedAuthority(World world) {
+    machine = new Machine(world, "authority", Machine.Uplink.DATA_CENTRE);
+    dice = world.dice().split();
+    key = newKey();
+    trust = new Trust(key.publicKey(), signatures());
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  public Trust trust() {
+    return trust;
+  }
+
+  public SignatureCheck signatures() {
+    return (publicKey, message, signature) ->
+        checked.computeIfAbsent(
+            Hash.digest(new Encoder().blob(publicKey).blob(message).blob(signature).toBytes()),
+            _ -> Ed25519.fastest().verify(publicKey, message, signature));
+  }
+
+  Signer certify(Role role, String name) {
+    return certify(role, name, new byte[0]);
+  }
+
+  public Signer enrol(String user, byte[] encryptionKey) {
+    return certify(Role.DEVICE, user, encryptionKey);
+  }
+
+  private Signer certify(Role role, String name, byte[] encryptionKey) {
+    SigningKey own = newKey();
+    Certificate certificate =
+        Certificate.issue(
+            new Certificate.Claims(role, new UserId(name), name, own.publicKey(), encryptionKey),
+            key);
+    publish(DirectoryChange.newBuilder().addCertificates(Protos.bytes(certificate.encode())));
+    return new Signer(certificate, own);
+  }
+
+  public void revoke(Certificate device) {
+    Revocation revocation = Revocation.issue(device.id(), device.subject(), key);
+    publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(revocation.encode())));
+  }
+
+  private void publish(DirectoryChange.Builder change) {
+    changes.add(new Change(change.build(), machine.wallMillis()));
+  }
+
+  private SigningKey newKey() {
+    return new SigningKey(Ed25519.fastest(), dice.bytes(Ed25519.KEY_BYTES));
+  }
+
+  Mirror mirrorOn(Machine server) {
+    return new Mirror(server);
+  }
+
+  /** A server's copy of the directory, which outlasts its crashes. */
+  final class Mirror implements DirectoryCopy {
+    private final Machine server;
+    private final Roster roster = new Roster();
+    private Consumer<Certificate> onCertified = _ -> {};
+    private int applied;
+
+    private Mirror(Machine server) {
+      this.server = server;
+    }
+
+    void follow(SimulatedProcess process, Runnable onRevocation) {
+      SimulatedThread thread = process.newThread();
+      thread.execute(() -> poll(thread, onRevocation));
+    }
+
+    private void poll(SimulatedThread thread, Runnable onRevocation) {
+      if (applied < changes.size() && machine.reaches(server)) {
+        List<Change> news = changes.subList(applied, changes.size());
+        applied = changes.size();
+        long revoked = news.stream().mapToLong(it -> roster.apply(it.change).size()).sum();
+        if (revoked > 0 || roster.head().isEmpty()) {
+          roster.signHead(key, headMillis());
+        }
+        if (revoked > 0) {
+          onRevocation.run();
+        }
+        news.stream()
+            .flatMap(it -> it.change.getCertificatesList().stream())
+            .forEach(encoded -> onCertified.accept(Certificate.decode(encoded.toByteArray())));
+      }
+      thread.after(
+          machine.world().dice().nextLong(MOST_LAG_NANOS), () -> poll(thread, onRevocation));
+    }
+
+    /** Of the last revocation, so that every server has the same head for the same list. */
+    private long headMillis() {
+      return changes.reversed().stream()
+          .filter(it -> it.change.getRevocationsCount() > 0)
+          .findFirst()
+          .orElse(changes.getFirst())
+          .atMillis;
+    }
+
+    @Override
+    public Roster directory() {
+      return roster;
+    }
+
+    @Override
+    public List<HostAndPort> authority() {
+      return List.of(Network.addressOf(machine.name()));
+    }
+
+    @Override
+    public void onCertified(Consumer<Certificate> listener) {
+      onCertified = listener;
+    }
+
+    @Override
+    public void noteUse(Certificate device) {}
+
+    @Override
+    public Optional<String> whyNotReady() {
+      return roster.head().isPresent() ? Optional.empty() : Optional.of("there is no directory");
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.chainmail.lab.sim.servers;
+
+import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import org.chainmail.consensus.Cluster;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.lab.sim.world.Network;
+import org.chainmail.lab.sim.world.Program;
+import org.chainmail.lab.sim.world.SimulatedProcess;
+import org.chainmail.lab.sim.world.SimulatedThreads;
+import org.chainmail.protocol.Signer;
+import org.chainmail.relay.Switchboard;
+import org.chainmail.relay.contention.Contention;
+import org.chainmail.relay.gateway.Gateway;
+import org.chainmail.relay.shard.Scheduler;
+import org.chainmail.relay.shard.Services;
+import org.chainmail.relay.shard.Shards;
+import org.chainmail.relay.space.Budgets;
+import org.chainmail.relay.space.DataDisk;
+import org.chainmail.relay.store.Tuning;
+import org.jspecify.annotations.Nullable;
+
+/** The real gateway and shards, put together as {@code RelayNode} does. */
+public final class SimulatedNode implements Program {
+  private static final int GATEWAY_THREADS = 2;
+  private static final int MOST_CONNECTIONS = 10_000;
+  private static final long MOST_UNSENT_BYTES = 64 << 20;
+  private static final long FREE_BYTES = 1L << 40;
+
+  private final SimulatedRelay relay;
+  private final Machine machine;
+  private final Cluster.Member member;
+  private final Signer signer;
+  private final SimulatedAuthority.Mirror mirror;
+  private @Nullable ClusterMember cluster;
+
+  SimulatedNode(
+      SimulatedRelay relay, Machine machine, Signer signer, boolean takesDevices, boolean stores) {
+    this.relay = relay;
+    this.machine = machine;
+    this.signer = signer;
+    HostAndPort address = Network.addressOf(name());
+    member = new Cluster.Member(name(), address.getHost(), address.getPort(), takesDevices, stores);
+    mirror = relay.authority().mirrorOn(machine);
+  }
+
+  @Override
+  public void start() {
+    SimulatedProcess process = machine.start();
+    MeterRegistry meters = new CompositeMeterRegistry();
+    Scheduler scheduler = new SimulatedScheduler(process);
+    SimulatedThreads loops = new SimulatedThreads(process, GATEWAY_THREADS);
+    cluster = new ClusterMember(relay, process);
+    Shards shards =
+        new Shards(
+            new Services(
+                cluster,
+                scheduler,
+                signer,
+                mirror.directory(),
+                new Tuning(machine.disk().databases(false)),
+                new DataDisk(() -> FREE_BYTES, 0),
+                new Budgets(Long.MAX_VALUE),
+                Contention.Policy.OFFERS,
+                meters,
+                cluster::fail));
+    Gateway gateway =
+        new Gateway(
+            cluster,
+            relay.authority().trust(),
+            mirror,
+            loops,
+            scheduler,
+            MOST_CONNECTIONS,
+            MOST_UNSENT_BYTES,
+            meters);
+    mirror.follow(process, gateway::onRevocation);
+    cluster.start(shards, new Switchboard(gateway, shards, cluster::fail));
+    relay.network().listen(process, loops::next, gateway);
+  }
+
+  /** Gives away the shards that it leads. */
+  public void handOver() {
+    ClusterMember running = running();
+    if (running != null) {
+      running.thread().execute(() -> running.replicas().forEach(LogReplica::handOver));
+    }
+  }
+
+  public boolean leadsAShard() {
+    ClusterMember running = running();
+    return running != null && running.replicas().stream().anyMatch(it -> it.leaderTerm() > 0);
+  }
+
+  @Override
+  public Machine machine() {
+    return machine;
+  }
+
+  public boolean stores() {
+    return member.stores();
+  }
+
+  public boolean takesDevices() {
+    return member.takesDevices();
+  }
+
+  Signer signer() {
+    return signer;
+  }
+
+  Cluster.Member member() {
+    return member;
+  }
+
+  @Nullable ClusterMember running() {
+    return cluster != null && cluster.isRunning() ? cluster : null;
+  }
+}

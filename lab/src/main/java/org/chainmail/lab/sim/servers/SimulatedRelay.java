@@ -1,0 +1,96 @@
+package org.chainmail.lab.sim.servers;
+
+import com.google.common.net.HostAndPort;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.lab.sim.world.Network;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Signer;
+
+/** A cluster of nodes, and its shards' logs. */
+public final class SimulatedRelay {
+  private static final int REPLICAS = 3;
+
+  private final SimulatedAuthority authority;
+  private final Network network;
+  private final List<ShardLog> logs;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  private SimulatedRelay(SimulatedAuthority authority, Network network, List<ShardLog> logs) {
+    this.authority = authority;
+    this.network = network;
+    this.logs = logs;
+  }
+
+  /** With no gateways, the stores take devices themselves. No node runs yet. */
+  public static SimulatedRelay of(
+      SimulatedAuthority authority, Network network, int shards, int stores, int gateways) {
+    SimulatedRelay relay =
+        new SimulatedRelay(
+            authority, network, Stream.generate(ShardLog::new).limit(shards).toList());
+    for (int i = 1; i <= stores + gateways; i++) {
+      String name = "n" + i;
+      relay.add(
+          name, authority.certify(Role.RELAY, name), gateways == 0 || i > stores, i <= stores);
+    }
+    return relay;
+  }
+
+  /**
+   * What an attacker makes of a node's keys and a copy of the disks: a cluster of one node, which
+   * goes on from here by itself, and is honest in all else. Its node does not run yet.
+   */
+  public SimulatedRelay twin(String name) {
+    SimulatedRelay twin =
+        new SimulatedRelay(authority, network, logs.stream().map(ShardLog::copy).toList());
+    twin.add(name, nodes.getFirst().signer(), true, true);
+    return twin;
+  }
+
+  private void add(String name, Signer signer, boolean takesDevices, boolean stores) {
+    Machine machine = new Machine(authority.machine().world(), name, Machine.Uplink.DATA_CENTRE);
+    nodes.add(new SimulatedNode(this, machine, signer, takesDevices, stores));
+  }
+
+  public List<SimulatedNode> nodes() {
+    return nodes;
+  }
+
+  /** Where devices connect. */
+  public List<HostAndPort> addresses() {
+    return nodes.stream()
+        .filter(SimulatedNode::takesDevices)
+        .map(node -> Network.addressOf(node.name()))
+        .toList();
+  }
+
+  SimulatedNode node(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findAny().orElseThrow();
+  }
+
+  public int shardCount() {
+    return logs.size();
+  }
+
+  ShardLog log(int shard) {
+    return logs.get(shard);
+  }
+
+  List<String> holdersOf(int shard) {
+    List<SimulatedNode> stores = nodes.stream().filter(SimulatedNode::stores).toList();
+    return IntStream.range(0, Math.min(REPLICAS, stores.size()))
+        .mapToObj(i -> stores.get((shard + i) % stores.size()).name())
+        .toList();
+  }
+
+  SimulatedAuthority authority() {
+    return authority;
+  }
+
+  Network network() {
+    return network;
+  }
+}

@@ -1,0 +1,61 @@
+package org.chainmail.lab.sim.servers;
+
+import java.util.random.RandomGenerator;
+import org.chainmail.lab.sim.world.SimulatedProcess;
+import org.chainmail.lab.sim.world.SimulatedThread;
+import org.chainmail.lab.sim.world.SimulatedThreads;
+import org.chainmail.relay.shard.Scheduler;
+
+/** Gives a node's shards simulated time and threads. */
+final class SimulatedScheduler implements Scheduler {
+  private final SimulatedProcess process;
+  private final SimulatedThreads readers;
+  private final SimulatedThreads spare;
+
+  SimulatedScheduler(SimulatedProcess process) {
+    this.process = process;
+    readers = new SimulatedThreads(process, 2);
+    spare = new SimulatedThreads(process, 2);
+  }
+
+  @Override
+  public long nanoTime() {
+    return process.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return process.machine().wallMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return process.world().dice();
+  }
+
+  @Override
+  public Worker newWorker(String name) {
+    SimulatedThread thread = process.newThread();
+    return new Worker() {
+      @Override
+      public void schedule(Runnable task, long delayNanos) {
+        thread.after(delayNanos, task);
+      }
+
+      @Override
+      public void close() {
+        thread.stop();
+      }
+    };
+  }
+
+  @Override
+  public void read(Runnable task) {
+    readers.execute(task);
+  }
+
+  @Override
+  public void spawn(Runnable task) {
+    spare.execute(task);
+  }
+}

@@ -1,0 +1,101 @@
+package org.chainmail.lab.sim.servers;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.lab.sim.world.Network;
+import org.chainmail.lab.sim.world.Program;
+import org.chainmail.lab.sim.world.SimulatedProcess;
+import org.chainmail.lab.sim.world.SimulatedThread;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Role;
+import org.chainmail.storage.Database;
+import org.chainmail.witness.WitnessConfig;
+import org.chainmail.witness.WitnessService;
+
+/** The real witness, put together as {@code Witness} does. */
+public final class SimulatedWitness implements Program {
+  private final SimulatedAuthority authority;
+  private final Network network;
+  private final Machine machine;
+  private final WitnessConfig config;
+  private final Certificate certificate;
+  private final SimulatedAuthority.Mirror mirror;
+
+  private SimulatedWitness(
+      SimulatedAuthority authority, Network network, List<HostAndPort> all, int partition) {
+    this.authority = authority;
+    this.network = network;
+    HostAndPort own = all.get(partition);
+    machine = new Machine(authority.machine().world(), own.getHost(), Machine.Uplink.DATA_CENTRE);
+    config =
+        new WitnessConfig(
+            Path.of("heads"),
+            InetSocketAddress.createUnresolved(own.getHost(), own.getPort()),
+            Optional.empty(),
+            all,
+            partition,
+            WitnessConfig.LONGEST_ROUND,
+            WitnessConfig.DEFAULT_MAX_DEVICES);
+    certificate = authority.certify(Role.WITNESS, name()).certificate();
+    mirror = authority.mirrorOn(machine);
+  }
+
+  /** None runs yet. */
+  public static List<SimulatedWitness> of(
+      SimulatedAuthority authority, Network network, int count) {
+    List<HostAndPort> all =
+        IntStream.rangeClosed(1, count).mapToObj(i -> Network.addressOf("w" + i)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(partition -> new SimulatedWitness(authority, network, all, partition))
+        .toList();
+  }
+
+  @Override
+  public void start() {
+    SimulatedProcess process = machine.start();
+    SimulatedThread sockets = process.newThread();
+    WitnessService service =
+        new WitnessService(
+            config,
+            authority.trust(),
+            mirror.directory(),
+            openDatabase(),
+            new WitnessService.Threads(sockets, process.newThread(), new AtomicBoolean()),
+            process.world().dice(),
+            new CompositeMeterRegistry());
+    var _ =
+        service
+            .failure()
+            .thenAccept(e -> process.world().halt(name(), Throwables.getStackTraceAsString(e)));
+    mirror.follow(process, () -> {});
+    network.listen(process, () -> sockets, service);
+    sockets.execute(
+        () ->
+            service.start(
+                config.witnesses(),
+                (owner, open) -> network.dial(sockets, owner, certificate, open)));
+  }
+
+  private Database openDatabase() {
+    try {
+      return machine.disk().databases(true).open(config.data());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Machine machine() {
+    return machine;
+  }
+}

@@ -1,0 +1,149 @@
+package org.chainmail.lab.sim.world;
+
+import com.google.common.net.HostAndPort;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.Disconnect;
+import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.transport.Gate;
+import org.jspecify.annotations.Nullable;
+
+/** Makes WebSocket connections. TLS and the proof of a key are left out, but for their time. */
+public final class Network {
+  private static final int PORT = 9400;
+  private static final int HANDSHAKE_ROUND_TRIPS = 3;
+  private static final long DIAL_NANOS = 10_000_000_000L;
+
+  private record Listener(SimulatedProcess process, Supplier<SimulatedThread> threads, Gate gate) {}
+
+  private final Map<String, Listener> listeners = new HashMap<>();
+
+  public static HostAndPort addressOf(String machine) {
+    return HostAndPort.fromParts(machine, PORT);
+  }
+
+  /** Until the process ends. */
+  public void listen(SimulatedProcess process, Supplier<SimulatedThread> threads, Gate gate) {
+    listeners.put(process.machine().name(), new Listener(process, threads, gate));
+  }
+
+  /** As {@code WebSocketClient.connect}. The address must have been listened on at some time. */
+  public CompletableFuture<Connection> dial(
+      SimulatedThread thread,
+      HostAndPort address,
+      Certificate caller,
+      Function<Connection, FrameHandler> open) {
+    Call call = new Call(thread, listenerOn(address.getHost()).process.machine(), caller, open);
+    thread.after(DIAL_NANOS, () -> call.fail(lost("it does not answer")));
+    call.shakeHands(HANDSHAKE_ROUND_TRIPS);
+    return call.admitted;
+  }
+
+  private Listener listenerOn(String machine) {
+    Listener listener = listeners.get(machine);
+    if (listener == null) {
+      throw new IllegalArgumentException("there is no server named " + machine);
+    }
+    return listener;
+  }
+
+  private static Disconnect lost(String why) {
+    return new Disconnect(Disconnect.Reason.LOST, why);
+  }
+
+  private final class Call {
+    final CompletableFuture<Connection> admitted = new CompletableFuture<>();
+    private final SimulatedThread thread;
+    private final Machine server;
+    private final Certificate caller;
+    private final Function<Connection, FrameHandler> open;
+    private final Pipe there;
+    private final Pipe back;
+    private @Nullable SimulatedThread serving;
+
+    Call(
+        SimulatedThread thread,
+        Machine server,
+        Certificate caller,
+        Function<Connection, FrameHandler> open) {
+      this.thread = thread;
+      this.server = server;
+      this.caller = caller;
+      this.open = open;
+      there = new Pipe(thread.process().machine(), server);
+      back = new Pipe(server, thread.process().machine());
+    }
+
+    void shakeHands(int roundTripsLeft) {
+      if (!admitted.isDone()) {
+        there.send(0, () -> onServer(roundTripsLeft));
+      }
+    }
+
+    private void onServer(int roundTripsLeft) {
+      Listener listener = listenerOn(server.name());
+      if (serving == null && listener.process.isAlive()) {
+        serving = listener.threads.get();
+      }
+      SimulatedThread own = serving;
+      if (own == null || own.isShutdown()) {
+        if (server.hasPower()) {
+          answer(() -> fail(lost("nothing is listening there")));
+        }
+      } else if (roundTripsLeft > 0) {
+        own.execute(() -> answer(() -> shakeHands(roundTripsLeft - 1)));
+      } else {
+        own.execute(() -> admit(own, listener.gate));
+      }
+    }
+
+    private void admit(SimulatedThread own, Gate gate) {
+      if (thread.isShutdown()) {
+        return;
+      }
+      SimulatedSocket near = new SimulatedSocket(thread, there);
+      SimulatedSocket far = new SimulatedSocket(own, back);
+      near.join(far);
+      var _ = own.register(far);
+      Connection.over(
+          far,
+          connection -> {
+            try {
+              FrameHandler handler = gate.admit(connection, caller);
+              answer(() -> onAdmitted(near));
+              return handler;
+            } catch (Disconnect refusal) {
+              answer(() -> onRefused(near, refusal));
+              throw refusal;
+            }
+          });
+    }
+
+    private void onAdmitted(SimulatedSocket near) {
+      var _ = thread.register(near);
+      if (admitted.isDone()) {
+        var _ = near.close();
+      } else {
+        admitted.complete(Connection.over(near, open::apply));
+      }
+    }
+
+    private void onRefused(SimulatedSocket near, Disconnect why) {
+      fail(why);
+      onAdmitted(near);
+    }
+
+    private void answer(Runnable then) {
+      back.send(0, () -> thread.execute(then));
+    }
+
+    void fail(Disconnect why) {
+      admitted.completeExceptionally(why);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package org.chainmail.lab.sim.world;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * One direction of a TCP connection. Nothing is lost or overtaken: what meets a cut waits, and is
+ * sent again less and less often.
+ */
+public final class Pipe {
+  private static final long FIRST_RETRY_NANOS = 200_000_000;
+  private static final long LAST_RETRY_NANOS = 3_200_000_000L;
+
+  private record Packet(long dueNanos, int bytes, Runnable arrive) {}
+
+  private final World world;
+  private final Machine from;
+  private final Machine to;
+  private final Queue<Packet> packets = new ArrayDeque<>();
+  private final Runnable deliver = this::deliver;
+  private long sentUntilNanos;
+  private long retryNanos = FIRST_RETRY_NANOS;
+  private long bytesUnderWay;
+
+  public Pipe(Machine from, Machine to) {
+    this.from = from;
+    this.to = to;
+    world = from.world();
+  }
+
+  /** On arrival the task runs outside any process, so it must hand itself to a thread. */
+  public void send(int bytes, Runnable arrive) {
+    long dueNanos = world.nanoTime();
+    if (!from.equals(to)) {
+      long bytesPerSecond = Math.min(from.uplink().bytesPerSecond(), to.uplink().bytesPerSecond());
+      sentUntilNanos = Math.max(sentUntilNanos, dueNanos) + bytes * 1_000_000_000L / bytesPerSecond;
+      dueNanos = sentUntilNanos + delayNanos(from.uplink()) + delayNanos(to.uplink());
+    }
+    bytesUnderWay += bytes;
+    packets.add(new Packet(dueNanos, bytes, arrive));
+    if (packets.size() == 1) {
+      world.after(dueNanos - world.nanoTime(), deliver);
+    }
+  }
+
+  public long bytesUnderWay() {
+    return bytesUnderWay;
+  }
+
+  private long delayNanos(Machine.Uplink uplink) {
+    return uplink.delayNanos() + world.dice().nextLong(uplink.jitterNanos() + 1);
+  }
+
+  private void deliver() {
+    if (!from.reaches(to)) {
+      world.after(retryNanos, deliver);
+      retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
+      return;
+    }
+    retryNanos = FIRST_RETRY_NANOS;
+    while (!packets.isEmpty() && packets.element().dueNanos <= world.nanoTime()) {
+      Packet packet = packets.element();
+      bytesUnderWay -= packet.bytes;
+      world.noteTransfer(packet.bytes);
+      packet.arrive.run();
+      packets.remove();
+    }
+    if (!packets.isEmpty()) {
+      world.after(packets.element().dueNanos - world.nanoTime(), deliver);
+    }
+  }
+}

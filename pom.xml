@@ -23,6 +23,7 @@
     <module>witness</module>
     <module>relay</module>
     <module>app</module>
+    <module>web</module>
     <module>examples</module>
     <module>cluster</module>
     <module>lab</module>
@@ -88,6 +89,16 @@
         <groupId>org.chainmail</groupId>
         <artifactId>chainmail-app</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.chainmail</groupId>
+        <artifactId>chainmail-web</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.grack</groupId>
+        <artifactId>nanojson</artifactId>
+        <version>1.10</version>
       </dependency>
       <dependency>
         <groupId>org.chainmail</groupId>

@@ -1,0 +1,27 @@
+package org.chainmail.web.standin.java.util;
+
+import com.google.common.io.BaseEncoding;
+import java.util.Locale;
+
+/** Plain hexadecimal. */
+public final class HexFormat {
+  private static final BaseEncoding HEX = BaseEncoding.base16().lowerCase();
+
+  private HexFormat() {}
+
+  public static HexFormat of() {
+    return new HexFormat();
+  }
+
+  public static boolean isHexDigit(int c) {
+    return c < 128 && Character.digit(c, 16) >= 0;
+  }
+
+  public String formatHex(byte[] bytes) {
+    return HEX.encode(bytes);
+  }
+
+  public byte[] parseHex(CharSequence text) {
+    return HEX.decode(text.toString().toLowerCase(Locale.ROOT));
+  }
+}

@@ -38,6 +38,17 @@ public final class Chain {
     return indexes;
   }
 
+  /** The indexes of the messages since the user last became a member. */
+  List<Long> messagesSinceAdmission(String user) {
+    long admission =
+        membershipChanges.stream()
+            .filter(change -> change.added().contains(user) && !isMember(user, change.index() - 1))
+            .mapToLong(Held::index)
+            .max()
+            .orElse(headIndex());
+    return messagesBetween(admission, Long.MAX_VALUE);
+  }
+
   /** Whether the user belongs once the entry at this index has taken effect. */
   public boolean isMember(String user, long index) {
     boolean member = false;

@@ -66,6 +66,9 @@ public sealed interface Event {
    */
   record Undecided(long at, String device, long orders, List<String> ids) implements Event {}
 
+  /** A founding or a change of members was saved or refused. */
+  record Changed(long at, String id, String outcome) implements Event {}
+
   record Cancelling(long at, String send) implements Event {}
 
   record Saved(long at, String send, String conversation, long index, String hash)
@@ -126,6 +129,24 @@ public sealed interface Event {
 
   /** For the whole of a period, these nodes could not reach a majority of any shard. */
   record CutOff(long at, long until, List<String> nodes) implements Event {}
+
+  /** The authority revoked a device, which is owed nothing from then on. */
+  record Revoked(long at, String device) implements Event {}
+
+  /** The relay begins to lie to a device. */
+  record LiedTo(long at, String device) implements Event {}
+
+  /** A device has finished with a delivery that would have extended its chain, but was altered. */
+  record Tampered(long at, String device, String conversation) implements Event {}
+
+  /** From now on these devices write to other chains than the rest. */
+  record Forked(long at, List<String> devices) implements Event {}
+
+  /** No fault or lie follows, so nothing may be left waiting for longer than the bound. */
+  record Healed(long at, long boundMillis) implements Event {}
+
+  /** A key was wrapped to a device that must not read what it seals. */
+  record KeyLeak(long at, String device, String conversation, long index) implements Event {}
 
   /** A process died or failed a call, though no fault was meant to cause that. */
   record Trouble(long at, String process, String what) implements Event {}

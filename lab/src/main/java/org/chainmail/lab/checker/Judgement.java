@@ -5,15 +5,18 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a record shows.
  *
+ * @param judged the promises that such a run can break
  * @param violations only of the promises that were broken
  * @param shown messages displayed on devices as they arrived
  */
 public record Judgement(
+    List<Promise> judged,
     Map<Promise, List<String>> violations,
     long sent,
     long saved,
@@ -26,13 +29,15 @@ public record Judgement(
 
   public static Judgement of(Ledger ledger) {
     Map<Promise, List<String>> violations = new EnumMap<>(Promise.class);
-    for (Promise promise : Promise.values()) {
+    List<Promise> judged = Stream.of(Promise.values()).filter(it -> it.appliesTo(ledger)).toList();
+    for (Promise promise : judged) {
       List<String> found = promise.violations(ledger);
       if (!found.isEmpty()) {
         violations.put(promise, found);
       }
     }
     return new Judgement(
+        judged,
         violations,
         ledger.sends().size(),
         ledger.all(Event.Saved.class).map(Event.Saved::send).distinct().count(),
@@ -70,7 +75,7 @@ public record Judgement(
   /** A line for each promise, with the first few violations of any that was broken. */
   public String report() {
     StringBuilder text = new StringBuilder();
-    for (Promise promise : Promise.values()) {
+    for (Promise promise : judged) {
       List<String> found = violations.getOrDefault(promise, List.of());
       String verdict = found.isEmpty() ? "kept" : "BROKEN x" + found.size();
       text.append("%-12s %-15s %s%n".formatted(verdict, promise, promise.wording()));

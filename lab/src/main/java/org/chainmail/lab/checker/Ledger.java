@@ -3,10 +3,12 @@ package org.chainmail.lab.checker;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.lab.checker.Event.Held;
 import org.chainmail.lab.checker.Event.Opened;
@@ -29,6 +31,7 @@ public final class Ledger {
   private final Map<String, Long> decidedAt = new HashMap<>();
   private final Map<String, Event.Undecided> lastAnswers = new HashMap<>();
   private final List<Restored> restores = new ArrayList<>();
+  private final Set<String> revoked = new HashSet<>();
 
   public Ledger(List<Event> events) {
     this.events = List.copyOf(events);
@@ -40,6 +43,8 @@ public final class Ledger {
       case Opened opened -> userOfDevice.put(opened.device(), opened.user());
       case Event.Undecided answer -> lastAnswers.put(answer.device(), answer);
       case Restored restored -> restores.add(restored);
+      case Event.Revoked revocation -> revoked.add(revocation.device());
+      case Event.Changed changed -> decidedAt.putIfAbsent(changed.id(), changed.at());
       case Sending sending -> sends.put(sending.send(), sending);
       case Refused refused -> decidedAt.putIfAbsent(refused.send(), refused.at());
       case Saved saved -> {
@@ -89,7 +94,7 @@ public final class Ledger {
     return all(Event.Queued.class)
         .filter(queued -> !decidedAt.containsKey(queued.send()))
         .flatMap(queued -> send(queued.send()).stream())
-        .filter(sending -> !isForgotten(sending))
+        .filter(sending -> !isForgotten(sending) && !isRevoked(sending.device()))
         .toList();
   }
 
@@ -105,7 +110,7 @@ public final class Ledger {
         (conversation, chain) ->
             userOfDevice.forEach(
                 (device, user) -> {
-                  if (chain.isMember(user, chain.headIndex())) {
+                  if (chain.isMember(user, chain.headIndex()) && !isRevoked(device)) {
                     views.add(new View(device, conversation));
                   }
                 }));
@@ -124,14 +129,22 @@ public final class Ledger {
     return decidedAt.getOrDefault(send, Long.MAX_VALUE) < at;
   }
 
+  boolean isRevoked(String device) {
+    return revoked.contains(device);
+  }
+
   boolean wasRestored(String device) {
     return restores.stream().anyMatch(restored -> restored.device().equals(device));
   }
 
   /** Whether the device went back to a copy of its folder that may not have held the send. */
   boolean isForgotten(Sending sending) {
+    return isForgotten(sending.device(), sending.at());
+  }
+
+  boolean isForgotten(String device, long at) {
     return restores.stream()
-        .filter(restored -> restored.device().equals(sending.device()))
-        .anyMatch(restored -> restored.copiedAt() <= sending.at() && sending.at() <= restored.at());
+        .filter(restored -> restored.device().equals(device))
+        .anyMatch(restored -> restored.copiedAt() <= at && at <= restored.at());
   }
 }

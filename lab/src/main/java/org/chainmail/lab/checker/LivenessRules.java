@@ -1,9 +1,12 @@
 package org.chainmail.lab.checker;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.lab.checker.Event.Cancelling;
+import org.chainmail.lab.checker.Event.Healed;
 import org.chainmail.lab.checker.Event.Refused;
 import org.chainmail.lab.checker.Event.Sending;
 import org.chainmail.lab.checker.Event.Shown;
@@ -22,6 +26,9 @@ final class LivenessRules {
   private static final Duration SEND_EXPIRY = Duration.ofMinutes(2);
 
   private static final Duration CLOCK_LAG = Duration.ofSeconds(1);
+
+  /** A send, a founding or a change of members that is on its device's disk. */
+  private record Undertaking(String device, String id, long at) {}
 
   private LivenessRules() {}
 
@@ -38,7 +45,50 @@ final class LivenessRules {
             .filter(answer -> !answer.ids().isEmpty())
             .map(answer -> "still pending: " + answer),
         needlessRefusals(ledger),
-        incompleteViews(ledger));
+        incompleteViews(ledger),
+        ledger.all(Healed.class).flatMap(healed -> overdue(ledger, healed)),
+        ledger.all(Healed.class).flatMap(_ -> unannounced(ledger)));
+  }
+
+  private static Stream<String> overdue(Ledger ledger, Healed healed) {
+    Stream<Undertaking> sends =
+        ledger
+            .all(Event.Queued.class)
+            .flatMap(queued -> ledger.send(queued.send()).stream())
+            .map(sending -> new Undertaking(sending.device(), sending.send(), sending.at()));
+    Stream<Undertaking> changes =
+        ledger.all(Event.Changing.class).map(it -> new Undertaking(it.device(), it.id(), it.at()));
+    return Stream.concat(sends, changes)
+        .filter(it -> !ledger.isRevoked(it.device) && !ledger.isForgotten(it.device, it.at))
+        .filter(
+            it ->
+                !ledger.wasDecidedBefore(
+                    it.id, Math.max(it.at, healed.at()) + healed.boundMillis()))
+        .map(it -> "no outcome in %d ms without a fault: %s".formatted(healed.boundMillis(), it));
+  }
+
+  /** A crash can lose a listener's call, so this is only for devices that had none. */
+  private static Stream<String> unannounced(Ledger ledger) {
+    Map<String, Long> openings =
+        ledger.all(Event.Opened.class).collect(groupingBy(Event.Opened::device, counting()));
+    SetMultimap<View, Long> heard = HashMultimap.create();
+    for (Event event : ledger.events()) {
+      if (event instanceof Shown it && it.live()) {
+        heard.put(new View(it.device(), it.conversation()), it.index());
+      } else if (event instanceof Event.Locked it) {
+        heard.put(new View(it.device(), it.conversation()), it.index());
+      }
+    }
+    return ledger.finalViews().stream()
+        .filter(view -> openings.getOrDefault(view.device(), 0L) == 1)
+        .flatMap(
+            view -> {
+              Chain chain = ledger.chain(view.conversation());
+              return chain.messagesSinceAdmission(ledger.userOf(view.device())).stream()
+                  .filter(index -> !heard.containsEntry(view, index))
+                  .limit(1)
+                  .map(index -> "%s never told its listener of message %d".formatted(view, index));
+            });
   }
 
   private static Stream<String> needlessRefusals(Ledger ledger) {
@@ -67,6 +117,7 @@ final class LivenessRules {
       case "SUPERSEDED" -> ledger.wasRestored(sending.device());
       case "NOT_A_MEMBER" ->
           !ledger.chain(sending.conversation()).isAlwaysMember(ledger.userOf(sending.device()));
+      case "DEVICE_REVOKED" -> ledger.isRevoked(sending.device());
       default -> false;
     };
   }

@@ -1,5 +1,6 @@
 package org.chainmail.lab.checker;
 
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.Immutable;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +17,8 @@ public enum Promise {
   UNALTERED("A message reads as its sender wrote it", SendRules::unaltered),
   CROSSED("A message follows what it answers, and says what it crossed", SendRules::crossed),
   CONFIDENTIAL("Only members can read", Promise::confidential),
-  NO_FALSE_ALARM("Nobody accuses an honest relay", ledger -> each(ledger, Event.Alarm.class)),
+  NO_FALSE_ALARM("Nobody accuses an honest relay", LieRules::noFalseAlarm),
+  LIES_EXPOSED("A broken link or a fork raises an alarm", LieRules::liesExposed),
   STAYS_UP("No process fails by itself", ledger -> each(ledger, Event.Trouble.class)),
   SETTLES("After healing, every send ends and every member has it all", LivenessRules::settles);
 
@@ -32,6 +34,16 @@ public enum Promise {
     return wording;
   }
 
+  /** A fork can only be detected, and so leaves few promises standing. */
+  boolean appliesTo(Ledger ledger) {
+    boolean forked = ledger.all(Event.Forked.class).findAny().isPresent();
+    return switch (this) {
+      case ONLY_EXTENDS, UNALTERED, STAYS_UP -> true;
+      case LIES_EXPOSED -> forked || ledger.all(Event.LiedTo.class).findAny().isPresent();
+      default -> !forked;
+    };
+  }
+
   /** Describes each way in which the record breaks this promise. */
   public List<String> violations(Ledger ledger) {
     return rule.violations(ledger).toList();
@@ -43,7 +55,8 @@ public enum Promise {
             .all(Event.Shown.class)
             .filter(shown -> !mayRead(ledger, shown))
             .map(shown -> "shown to a non-member: " + shown);
-    return Stream.concat(outsiders, each(ledger, Event.Leak.class));
+    return Streams.concat(
+        outsiders, each(ledger, Event.Leak.class), each(ledger, Event.KeyLeak.class));
   }
 
   private static boolean mayRead(Ledger ledger, Event.Shown shown) {

@@ -134,6 +134,50 @@ class PromiseTest {
   }
 
   @Test
+  void aSendTakesTooLongWithoutAFault() {
+    events.add(new Event.Healed(25, 100));
+    assertBroken();
+    events.add(new Event.Changing(30, "bob-1", "removal"));
+    events.add(new Event.Changed(131, "removal", "saved"));
+    assertBroken(Promise.SETTLES);
+  }
+
+  @Test
+  void aListenerNeverHearsOfTheFirstMessage() {
+    events.add(new Event.Healed(25, 100));
+    events.remove(shown("bob-1", 1, "ann", "give", false, true));
+    assertBroken(Promise.SETTLES);
+  }
+
+  @Test
+  void aKeyReachesAFormerMember() {
+    events.add(new Event.KeyLeak(60, "cy-1", WARD, 4));
+    assertBroken(Promise.CONFIDENTIAL);
+  }
+
+  @Test
+  void onlyADeviceThatWasLiedToMustRaiseAnAlarmAndMay() {
+    events.add(new Event.LiedTo(40, "bob-1"));
+    events.add(new Event.Tampered(41, "bob-1", WARD));
+    assertBroken(Promise.LIES_EXPOSED);
+    events.add(new Event.Alarm(41, "bob-1", WARD, "BrokenLink"));
+    assertBroken();
+    events.add(new Event.Alarm(42, "bob-1", WARD, "Fork"));
+    assertBroken(Promise.NO_FALSE_ALARM);
+  }
+
+  @Test
+  void everyDeviceOnABranchMustKnowOfTheFork() {
+    events.add(new Event.Forked(25, List.of("cy-1")));
+    events.add(new Shown(40, "cy-1", WARD, 4, "other", "bob", "why", "#why", true, true));
+    events.add(new Event.Alarm(41, "cy-1", WARD, "Fork"));
+    events.add(new Event.Alarm(41, "bob-1", WARD, "Fork"));
+    assertBroken(Promise.LIES_EXPOSED);
+    events.add(new Event.Alarm(42, "ann-1", WARD, "Fork"));
+    assertBroken();
+  }
+
+  @Test
   void aRetryLandsAgain() {
     events.add(heldMessage(5));
     events.add(shown("ann-1", 5, "bob", "why", true, false));

@@ -1,0 +1,64 @@
+package org.chainmail.lab.checker;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.chainmail.lab.checker.Event.Alarm;
+import org.chainmail.lab.checker.Event.Shown;
+import org.chainmail.lab.checker.Ledger.View;
+
+/** The rules on alarms: every lie raises one, and nothing else does. */
+final class LieRules {
+  private record Position(String conversation, long index) {}
+
+  private LieRules() {}
+
+  static Stream<String> noFalseAlarm(Ledger ledger) {
+    Set<String> liedTo =
+        ledger.all(Event.LiedTo.class).map(Event.LiedTo::device).collect(Collectors.toSet());
+    return ledger
+        .all(Alarm.class)
+        .filter(alarm -> isFork(alarm) || !liedTo.contains(alarm.device()))
+        .map(Event::toString);
+  }
+
+  static Stream<String> liesExposed(Ledger ledger) {
+    Set<View> alarmed = viewsOf(ledger.all(Alarm.class));
+    Set<View> frozen = viewsOf(ledger.all(Alarm.class).filter(LieRules::isFork));
+    return Streams.concat(
+        ledger
+            .all(Event.Tampered.class)
+            .filter(lie -> !alarmed.contains(new View(lie.device(), lie.conversation())))
+            .map(lie -> "no alarm after " + lie),
+        onBranches(ledger).stream()
+            .filter(view -> !ledger.isRevoked(view.device()) && !frozen.contains(view))
+            .map(view -> view + " is on one branch of a fork, and does not know"));
+  }
+
+  /** The views that show a message where another view shows a different one. */
+  private static Set<View> onBranches(Ledger ledger) {
+    SetMultimap<Position, String> hashes = LinkedHashMultimap.create();
+    ledger.all(Shown.class).forEach(shown -> hashes.put(positionOf(shown), shown.hash()));
+    return ledger
+        .all(Shown.class)
+        .filter(shown -> hashes.get(positionOf(shown)).size() > 1)
+        .map(shown -> new View(shown.device(), shown.conversation()))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private static Position positionOf(Shown shown) {
+    return new Position(shown.conversation(), shown.index());
+  }
+
+  private static Set<View> viewsOf(Stream<Alarm> alarms) {
+    return alarms.map(it -> new View(it.device(), it.conversation())).collect(Collectors.toSet());
+  }
+
+  private static boolean isFork(Alarm alarm) {
+    return alarm.detail().startsWith("Fork");
+  }
+}

@@ -18,6 +18,7 @@ import org.chainmail.consensus.peer.MapNode;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.transport.SideWork;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class RaftCluster implements Cluster {
    * @param addresses where to dial nodes in place of the map's addresses, such as through a proxy
    * @param isRevoked whether the node certificate with this id has been revoked
    * @param snapshotEveryBytes how much log a replica gathers before a snapshot; 0 for the default
+   * @param sideWork what the network thread does too while it is busy
    */
   public record Options(
       Identity identity,
@@ -37,7 +39,8 @@ public final class RaftCluster implements Cluster {
       InetSocketAddress bind,
       Map<String, InetSocketAddress> addresses,
       Predicate<Hash> isRevoked,
-      long snapshotEveryBytes) {}
+      long snapshotEveryBytes,
+      SideWork sideWork) {}
 
   private final Options options;
   private final MeterRegistry meters;

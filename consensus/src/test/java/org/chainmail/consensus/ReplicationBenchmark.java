@@ -30,6 +30,7 @@ import org.chainmail.protocol.Role;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.transport.SideWork;
 
 /**
  * Measures what replication and links alone cost, with nodes in one process whose machines store
@@ -103,7 +104,7 @@ public final class ReplicationBenchmark {
       RaftCluster node =
           new RaftCluster(
               new RaftCluster.Options(
-                  identity, folder.resolve(name), bind, Map.of(), _ -> false, 0),
+                  identity, folder.resolve(name), bind, Map.of(), _ -> false, 0, SideWork.NONE),
               new SimpleMeterRegistry());
       node.start((_, _, replica) -> new Proposer(node, replica, load), new Stopwatch());
       nodes.add(node);

@@ -28,6 +28,7 @@ import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.transport.SideWork;
 
 /** One node of a {@link TestCluster}, with what its listener has heard. */
 final class TestNode implements Cluster.Listener {
@@ -64,7 +65,7 @@ final class TestNode implements Cluster.Listener {
     RaftCluster starting =
         new RaftCluster(
             new RaftCluster.Options(
-                identity, data, bind, routes, revoked::contains, snapshotEveryBytes),
+                identity, data, bind, routes, revoked::contains, snapshotEveryBytes, SideWork.NONE),
             meters);
     starting.start(
         (shard, folder, replica) -> {

@@ -91,9 +91,9 @@ public record NodeConfig(
                         "contention", "must be \"offers\", unless bench runs the node")));
   }
 
-  /** Every thread is woken for every batch, so one that is not needed costs CPU. */
+  /** They sleep while the links thread has the time to do their work. */
   private static int threadsFor(int connections) {
-    return Math.clamp(connections / 8000, 2, 16);
+    return Math.clamp(connections / 8000, 4, 16);
   }
 
   private static int connectionsThatFit() {

@@ -3,7 +3,6 @@ package org.chainmail.relay;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -21,6 +20,8 @@ import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.Monitor;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.transport.LendableLoops;
+import org.chainmail.wire.transport.SideWork;
 import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketServer;
 import org.slf4j.Logger;
@@ -66,9 +67,9 @@ public final class RelayNode implements AutoCloseable {
     mirror.bindTo(meters);
     new DiskUsage(config.data()).bindTo(meters);
 
-    EventLoopGroup loops = Transport.newGroup("gateway", config.gatewayThreads());
+    LendableLoops loops = new LendableLoops("gateway", config.gatewayThreads());
     parts.register(() -> Transport.shutDown(loops));
-    Cluster cluster = new RaftCluster(clusterOptions(config, identity, mirror), meters);
+    Cluster cluster = new RaftCluster(clusterOptions(config, identity, mirror, loops), meters);
     Tuning tuning = new Tuning((long) config.storageMemoryMib() << 20);
     ThreadScheduler scheduler = new ThreadScheduler();
     parts.register(scheduler::close);
@@ -112,7 +113,8 @@ public final class RelayNode implements AutoCloseable {
   }
 
   private static RaftCluster.Options clusterOptions(
-      NodeConfig config, Identity identity, DirectoryMirror mirror) throws IOException {
+      NodeConfig config, Identity identity, DirectoryMirror mirror, SideWork sideWork)
+      throws IOException {
     return new RaftCluster.Options(
         identity,
         config.data(),
@@ -121,7 +123,8 @@ public final class RelayNode implements AutoCloseable {
             Maps.transformValues(
                 config.peers(), p -> InetSocketAddress.createUnresolved(p.getHost(), p.getPort()))),
         mirror.directory()::isRevoked,
-        config.snapshotEveryBytes());
+        config.snapshotEveryBytes(),
+        sideWork);
   }
 
   /** Completes if the node can no longer be trusted with data, as when its disk is full. */

@@ -25,6 +25,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.ServerName;
 import org.chainmail.wire.transport.Lobby;
+import org.chainmail.wire.transport.SideWork;
 import org.chainmail.wire.transport.Tls;
 import org.chainmail.wire.transport.Transport;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ public final class Links implements AutoCloseable {
   private final Tls clientTls;
   private final Predicate<Hash> isRevoked;
   private final Receiver receiver;
-  private final NetworkLoop loop = new NetworkLoop();
+  private final NetworkLoop loop;
   private final Map<String, Link> up = new ConcurrentHashMap<>();
   private final AtomicLong unsentToSelf = new AtomicLong();
   private final Map<Link, Integer> silentTicks = new HashMap<>();
@@ -81,7 +82,8 @@ public final class Links implements AutoCloseable {
   private boolean beatDue;
   private volatile Map<String, InetSocketAddress> wanted = Map.of();
 
-  public Links(Identity identity, Predicate<Hash> isRevoked, Receiver receiver) {
+  public Links(Identity identity, Predicate<Hash> isRevoked, Receiver receiver, SideWork sideWork) {
+    this.loop = new NetworkLoop(sideWork);
     this.self = identity.name();
     this.serverTls = Tls.linkServer(identity);
     this.clientTls = Tls.linkClient(identity);

@@ -4,6 +4,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import org.chainmail.wire.transport.SideWork;
 import org.chainmail.wire.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class NetworkLoop extends SingleThreadIoEventLoop {
   private final TurnTaking turns = new TurnTaking(System.nanoTime());
+  private final SideWork sideWork;
   private volatile @Nullable Thread resting;
   private volatile boolean hurried;
 
-  NetworkLoop() {
+  NetworkLoop(SideWork sideWork) {
     super(null, new DefaultThreadFactory("links", true), Transport.ioHandlers());
+    this.sideWork = sideWork;
   }
 
   /** Gives false if the node is stopping, and the task will not run. */
@@ -39,19 +42,42 @@ final class NetworkLoop extends SingleThreadIoEventLoop {
   }
 
   @Override
-  protected int runIo() {
-    long restNanos = turns.restNanos(System.nanoTime());
-    if (restNanos > 0) {
-      resting = Thread.currentThread();
-      if (!hurried) {
-        LockSupport.parkNanos(restNanos);
-      }
-      resting = null;
+  protected void run() {
+    try {
+      super.run();
+    } finally {
+      sideWork.onTurnsEnded();
     }
+  }
+
+  @Override
+  protected int runIo() {
+    return turns.isBusy() && !isShuttingDown() ? takeTurn() : awaitEvent();
+  }
+
+  private int awaitEvent() {
+    sideWork.onTurnsEnded();
     int tasks = pendingTasks();
     int reads = super.runIo();
     hurried = false; // The tasks run next.
     turns.onTurn(System.nanoTime(), Math.max(1, reads + tasks)); // Something woke it.
+    return reads;
+  }
+
+  /** What the side work sends leaves with the tasks that run next. */
+  private int takeTurn() {
+    long dueNanos = turns.dueNanos();
+    resting = Thread.currentThread();
+    if (!hurried) {
+      LockSupport.parkNanos(dueNanos - System.nanoTime());
+    }
+    resting = null;
+    long startNanos = System.nanoTime();
+    int tasks = pendingTasks();
+    int reads = ioHandler().run(Transport.WITHOUT_WAITING);
+    runAllTasks(TurnTaking.TURN_NANOS);
+    turns.onTurn(startNanos, reads + tasks + sideWork.onTurn(dueNanos, startNanos));
+    hurried = false; // The tasks run next.
     return reads;
   }
 }

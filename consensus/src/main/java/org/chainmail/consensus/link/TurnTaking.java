@@ -33,8 +33,13 @@ final class TurnTaking {
     }
   }
 
-  /** How long to rest before the next turn. */
-  long restNanos(long nowNanos) {
-    return busy ? Math.max(0, turnStartNanos + TURN_NANOS - nowNanos) : 0;
+  /** Whether to rest between turns, and not wait for each event. */
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** When the next turn should start. */
+  long dueNanos() {
+    return turnStartNanos + TURN_NANOS;
   }
 }

@@ -12,14 +12,14 @@ class TurnTakingTest {
   @Test
   void fewFramesAreNeverHeldBack() {
     takeTurns(1_000, 1);
-    assertThat(turnTaking.restNanos(nowNanos)).isZero();
+    assertThat(turnTaking.isBusy()).isFalse();
   }
 
   @Test
   void busyThreadRestsForWhatIsLeftOfItsTurn() {
     takeTurns(100, 5);
-    assertThat(turnTaking.restNanos(nowNanos + 300)).isEqualTo(TURN_NANOS - 300);
-    assertThat(turnTaking.restNanos(nowNanos + 2 * TURN_NANOS)).isZero();
+    assertThat(turnTaking.isBusy()).isTrue();
+    assertThat(turnTaking.dueNanos()).isEqualTo(nowNanos + TURN_NANOS);
   }
 
   @Test
@@ -27,7 +27,7 @@ class TurnTakingTest {
     takeTurns(100, 5);
     nowNanos += 1_000 * TURN_NANOS;
     takeTurns(1, 1);
-    assertThat(turnTaking.restNanos(nowNanos)).isZero();
+    assertThat(turnTaking.isBusy()).isFalse();
   }
 
   private void takeTurns(int turns, int framesEach) {

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SelectStrategyFactory;
@@ -26,6 +27,25 @@ import java.util.concurrent.TimeUnit;
 
 /** Event loops and sockets: epoll where there is one, and NIO elsewhere. */
 public final class Transport {
+  /** For an event loop's handler, to take what is ready and never wait. */
+  public static final IoHandlerContext WITHOUT_WAITING =
+      new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+          return false;
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+          return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+          return -1;
+        }
+      };
+
   private static final boolean EPOLL = Epoll.isAvailable();
 
   /** Room for a whole node's devices to return at once. The kernel may cap it. */

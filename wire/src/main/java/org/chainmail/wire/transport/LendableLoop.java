@@ -1,0 +1,84 @@
+package org.chainmail.wire.transport;
+
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop that one other thread may run for a while. Its own thread sleeps meanwhile, and
+ * neither a packet nor a task wakes it. Only one thread is ever in the loop, and each sees what the
+ * last one wrote, so whatever is confined to the loop stays safe.
+ */
+final class LendableLoop extends SingleThreadIoEventLoop {
+  private static final long TASKS_NANOS = 1_000_000;
+
+  /** Only the loop's own thread moves to LENT, and only the borrower from there. */
+  private enum State {
+    OWN,
+    ASKED,
+    LENT
+  }
+
+  private final AtomicReference<State> state = new AtomicReference<>(State.OWN);
+  private volatile @Nullable Thread sleeper;
+  private volatile @Nullable Thread borrower;
+
+  LendableLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
+    super(parent, executor, handlers);
+  }
+
+  /**
+   * Runs one turn on the calling thread, and gives the number of reads and tasks. If the loop is
+   * not yet lent, it will be once its own thread has run out of work.
+   */
+  int runBorrowed() {
+    if (isShuttingDown()) {
+      giveBack();
+      return 0;
+    }
+    if (state.get() != State.LENT) {
+      state.compareAndSet(State.OWN, State.ASKED);
+      return 0;
+    }
+    borrower = Thread.currentThread();
+    try {
+      int events = ioHandler().run(Transport.WITHOUT_WAITING) + pendingTasks();
+      runAllTasks(TASKS_NANOS);
+      return events;
+    } finally {
+      borrower = null;
+    }
+  }
+
+  /** For the borrower, which must call this before it stops taking turns. */
+  void giveBack() {
+    if (state.getAndSet(State.OWN) == State.LENT) {
+      LockSupport.unpark(sleeper);
+    }
+  }
+
+  @Override
+  public boolean inEventLoop(Thread thread) {
+    Thread running = borrower;
+    return running == null ? super.inEventLoop(thread) : running.equals(thread);
+  }
+
+  @Override
+  protected int runIo() {
+    if (state.get() != State.ASKED) {
+      return super.runIo();
+    }
+    int reads = ioHandler().run(Transport.WITHOUT_WAITING);
+    sleeper = Thread.currentThread();
+    if (reads == 0 && !hasTasks() && state.compareAndSet(State.ASKED, State.LENT)) {
+      while (state.get() == State.LENT) {
+        LockSupport.park(this);
+      }
+    }
+    return reads;
+  }
+}

@@ -1,0 +1,53 @@
+package org.chainmail.wire.transport;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Event loops that a thread which wakes often anyway serves as well, as far as it has the time.
+ * Waking a thread costs as much as several socket writes, and leaves it with cold caches. So a
+ * node's usual load runs on one thread, and a burst or a storm on all.
+ */
+public final class LendableLoops extends MultiThreadIoEventLoopGroup implements SideWork {
+  private final List<LendableLoop> loops;
+  private final SpareTime spareTime;
+
+  /** The threads are daemons. */
+  public LendableLoops(String name, int threads) {
+    super(threads, new DefaultThreadFactory(name, true), Transport.ioHandlers());
+    loops = ImmutableList.copyOf(Iterables.filter(this, LendableLoop.class));
+    spareTime = new SpareTime(threads, System.nanoTime());
+  }
+
+  @Override
+  protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
+    return new LendableLoop(this, executor, handlers);
+  }
+
+  @Override
+  public int onTurn(long dueNanos, long startNanos) {
+    int events = 0;
+    long nowNanos = System.nanoTime();
+    for (int i = 0; i < loops.size(); i++) {
+      if (spareTime.allows(i, dueNanos, nowNanos)) {
+        events += loops.get(i).runBorrowed();
+        nowNanos = System.nanoTime();
+      } else {
+        loops.get(i).giveBack();
+      }
+    }
+    spareTime.onTurn(startNanos, nowNanos);
+    return events;
+  }
+
+  @Override
+  public void onTurnsEnded() {
+    loops.forEach(LendableLoop::giveBack);
+  }
+}

@@ -38,6 +38,16 @@ public interface Cluster extends AutoCloseable {
    */
   void send(String node, byte[] message);
 
+  /** As {@link #send}, and worth waking the network thread for. */
+  default void sendNow(String node, byte[] message) {
+    send(node, message);
+  }
+
+  /** As {@link #send}, but on a busy node it may wait a few milliseconds to share a packet. */
+  default void sendSoon(String node, byte[] message) {
+    send(node, message);
+  }
+
   /** What waits to be sent to a node. A link that holds too much is dropped, Raft and all. */
   long unsentBytes(String node);
 

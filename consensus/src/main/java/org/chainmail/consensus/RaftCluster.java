@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
+import org.chainmail.consensus.link.Links;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.MapNode;
 import org.chainmail.consensus.placement.Groups;
@@ -112,9 +114,23 @@ public final class RaftCluster implements Cluster {
 
   @Override
   public void send(String to, byte[] message) {
+    ifStarted(links -> links.send(to, message));
+  }
+
+  @Override
+  public void sendNow(String to, byte[] message) {
+    ifStarted(links -> links.sendNow(to, message));
+  }
+
+  @Override
+  public void sendSoon(String to, byte[] message) {
+    ifStarted(links -> links.sendSoon(to, message));
+  }
+
+  private void ifStarted(Consumer<Links> action) {
     ClusterNode started = node;
     if (started != null) {
-      started.services().links().send(to, message);
+      action.accept(started.services().links());
     }
   }
 

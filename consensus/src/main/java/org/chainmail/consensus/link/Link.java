@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,8 @@ final class Link {
   /** How long a link must be busy to become brisk, and quiet to stop. */
   private static final int BRISK_TICKS = 10;
 
+  private static final long GATHER_NANOS = 3_500_000;
+
   private static final int BUFFER_BYTES = 16 << 10;
   private static final Logger log = LoggerFactory.getLogger(Link.class);
 
@@ -57,6 +60,7 @@ final class Link {
   private final Runnable flush = this::flush;
   private final Map<Long, CompletableFuture<PeerReply>> calls = new HashMap<>();
   private @Nullable ByteBuf gathered;
+  private boolean flushPosted;
   private long unsentBytes;
   private long lastCallId;
   private boolean closed;
@@ -95,6 +99,19 @@ final class Link {
     ByteBuf out = startFrame(kind, body.length);
     if (out != null) {
       out.writeBytes(body);
+      flushAtNextTurn();
+    }
+  }
+
+  /** A write and its read cost as much as a dozen messages in it, so this one waits for others. */
+  synchronized void sendSoon(byte[] message) {
+    boolean first = gathered == null;
+    ByteBuf out = startFrame(MESSAGE, message.length);
+    if (out != null) {
+      out.writeBytes(message);
+      if (first && !loop.postAfter(GATHER_NANOS, flush)) {
+        discard();
+      }
     }
   }
 
@@ -118,6 +135,7 @@ final class Link {
       throw new IllegalStateException("a message outgrew its stated size", e);
     }
     out.writerIndex(out.writerIndex() + size);
+    flushAtNextTurn();
   }
 
   synchronized CompletableFuture<PeerReply> call(PeerRequest request) {
@@ -212,9 +230,6 @@ final class Link {
       return null;
     }
     if (gathered == null) {
-      if (!loop.post(flush)) {
-        return null;
-      }
       gathered = channel.alloc().directBuffer(Math.max(frameBytes, BUFFER_BYTES));
     }
     unsentBytes += frameBytes;
@@ -223,11 +238,28 @@ final class Link {
     return gathered.ensureWritable(frameBytes).writeInt(1 + bodyBytes).writeByte(kind);
   }
 
+  private void flushAtNextTurn() {
+    if (!flushPosted) {
+      flushPosted = true;
+      if (!loop.post(flush)) {
+        discard();
+      }
+    }
+  }
+
+  /** The node is stopping. */
+  private void discard() {
+    closed = true;
+    ReferenceCountUtil.release(gathered);
+    gathered = null;
+  }
+
   private void flush() {
     ByteBuf frames;
     synchronized (this) {
       frames = gathered;
       gathered = null;
+      flushPosted = false;
     }
     if (frames != null) {
       int bytes = frames.readableBytes();

@@ -130,6 +130,20 @@ public final class Links implements AutoCloseable {
     }
   }
 
+  public void sendNow(String node, byte[] message) {
+    send(node, message);
+    loop.hurry();
+  }
+
+  public void sendSoon(String node, byte[] message) {
+    Link link = up.get(node);
+    if (link != null && loop.isBusy()) {
+      link.sendSoon(message);
+    } else {
+      send(node, message);
+    }
+  }
+
   public long unsentBytes(String node) {
     if (node.equals(self)) {
       return unsentToSelf.get();

@@ -3,6 +3,7 @@ package org.chainmail.consensus.link;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.chainmail.wire.transport.SideWork;
 import org.chainmail.wire.transport.Transport;
@@ -33,6 +34,20 @@ final class NetworkLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  /** Likewise. While the thread is busy, the task runs at the first turn after the delay. */
+  boolean postAfter(long delayNanos, Runnable task) {
+    try {
+      var _ = schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
+    }
+  }
+
+  boolean isBusy() {
+    return turns.isBusy();
+  }
+
   /** Has the tasks posted so far run without a rest. */
   void hurry() {
     if (!inEventLoop()) {
@@ -60,7 +75,7 @@ final class NetworkLoop extends SingleThreadIoEventLoop {
     int tasks = pendingTasks();
     int reads = super.runIo();
     hurried = false; // The tasks run next.
-    turns.onTurn(System.nanoTime(), Math.max(1, reads + tasks)); // Something woke it.
+    turns.onTurn(System.nanoTime(), Math.max(1, reads + tasks) + sideWork.takeEvents());
     return reads;
   }
 
@@ -76,7 +91,8 @@ final class NetworkLoop extends SingleThreadIoEventLoop {
     int tasks = pendingTasks();
     int reads = ioHandler().run(Transport.WITHOUT_WAITING);
     runAllTasks(TurnTaking.TURN_NANOS);
-    turns.onTurn(startNanos, reads + tasks + sideWork.onTurn(dueNanos, startNanos));
+    sideWork.onTurn(dueNanos, startNanos);
+    turns.onTurn(startNanos, reads + tasks + sideWork.takeEvents());
     hurried = false; // The tasks run next.
     return reads;
   }

@@ -14,7 +14,7 @@ final class TurnTaking {
   private long turnStartNanos;
   private long windowStartNanos;
   private long events;
-  private boolean busy;
+  private volatile boolean busy;
 
   TurnTaking(long nowNanos) {
     turnStartNanos = nowNanos;
@@ -33,7 +33,7 @@ final class TurnTaking {
     }
   }
 
-  /** Whether to rest between turns, and not wait for each event. */
+  /** Whether to rest between turns, and not wait for each event. Any thread may ask. */
   boolean isBusy() {
     return busy;
   }

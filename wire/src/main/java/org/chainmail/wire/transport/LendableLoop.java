@@ -4,6 +4,7 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class LendableLoop extends SingleThreadIoEventLoop {
   }
 
   private final AtomicReference<State> state = new AtomicReference<>(State.OWN);
+  private final AtomicInteger events = new AtomicInteger();
   private volatile @Nullable Thread sleeper;
   private volatile @Nullable Thread borrower;
 
@@ -32,23 +34,22 @@ final class LendableLoop extends SingleThreadIoEventLoop {
   }
 
   /**
-   * Runs one turn on the calling thread, and gives the number of reads and tasks. If the loop is
-   * not yet lent, it will be once its own thread has run out of work.
+   * Runs one turn on the calling thread. If the loop is not yet lent, it will be once its own
+   * thread has run out of work.
    */
-  int runBorrowed() {
+  void runBorrowed() {
     if (isShuttingDown()) {
       giveBack();
-      return 0;
+      return;
     }
     if (state.get() != State.LENT) {
       state.compareAndSet(State.OWN, State.ASKED);
-      return 0;
+      return;
     }
     borrower = Thread.currentThread();
     try {
-      int events = ioHandler().run(Transport.WITHOUT_WAITING) + pendingTasks();
+      count(ioHandler().run(Transport.WITHOUT_WAITING));
       runAllTasks(TASKS_NANOS);
-      return events;
     } finally {
       borrower = null;
     }
@@ -61,6 +62,11 @@ final class LendableLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  /** The reads and tasks since the last call, whichever thread ran them. */
+  int takeEvents() {
+    return events.getAndSet(0);
+  }
+
   @Override
   public boolean inEventLoop(Thread thread) {
     Thread running = borrower;
@@ -70,14 +76,22 @@ final class LendableLoop extends SingleThreadIoEventLoop {
   @Override
   protected int runIo() {
     if (state.get() != State.ASKED) {
-      return super.runIo();
+      return count(super.runIo());
     }
-    int reads = ioHandler().run(Transport.WITHOUT_WAITING);
+    int reads = count(ioHandler().run(Transport.WITHOUT_WAITING));
     sleeper = Thread.currentThread();
     if (reads == 0 && !hasTasks() && state.compareAndSet(State.ASKED, State.LENT)) {
       while (state.get() == State.LENT) {
         LockSupport.park(this);
       }
+    }
+    return reads;
+  }
+
+  private int count(int reads) {
+    int handled = reads + pendingTasks();
+    if (handled > 0) {
+      events.addAndGet(handled);
     }
     return reads;
   }

@@ -31,18 +31,25 @@ public final class LendableLoops extends MultiThreadIoEventLoopGroup implements 
   }
 
   @Override
-  public int onTurn(long dueNanos, long startNanos) {
-    int events = 0;
+  public void onTurn(long dueNanos, long startNanos) {
     long nowNanos = System.nanoTime();
     for (int i = 0; i < loops.size(); i++) {
       if (spareTime.allows(i, dueNanos, nowNanos)) {
-        events += loops.get(i).runBorrowed();
+        loops.get(i).runBorrowed();
         nowNanos = System.nanoTime();
       } else {
         loops.get(i).giveBack();
       }
     }
     spareTime.onTurn(startNanos, nowNanos);
+  }
+
+  @Override
+  public int takeEvents() {
+    int events = 0;
+    for (LendableLoop loop : loops) {
+      events += loop.takeEvents();
+    }
     return events;
   }
 

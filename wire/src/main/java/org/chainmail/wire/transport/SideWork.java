@@ -5,7 +5,10 @@ public interface SideWork {
   SideWork NONE =
       new SideWork() {
         @Override
-        public int onTurn(long dueNanos, long startNanos) {
+        public void onTurn(long dueNanos, long startNanos) {}
+
+        @Override
+        public int takeEvents() {
           return 0;
         }
 
@@ -14,13 +17,15 @@ public interface SideWork {
       };
 
   /**
-   * Gives the number of events that it handled. The thread must come again within milliseconds, or
-   * call {@link #onTurnsEnded} first.
+   * The thread must come again within milliseconds, or call {@link #onTurnsEnded} first.
    *
    * @param dueNanos when this turn should have started, by {@link System#nanoTime}
    * @param startNanos when it did
    */
-  int onTurn(long dueNanos, long startNanos);
+  void onTurn(long dueNanos, long startNanos);
 
   void onTurnsEnded();
+
+  /** How many events it has had since the last call, each of which could wake a thread. */
+  int takeEvents();
 }

@@ -1,8 +1,10 @@
 """Whether an entry extends a chain. The checks are in the order of the table in docs/protocol.md."""
 
+from . import warrants
 from .encoding import ZERO, Head, Invalid, Malformed, require, tagged_hash
-from .entry import ROSTER_KINDS, Action, Entry, Epoch, Erase, Found, Kind, Members, Revoke, Seat
-from .identity import Revocation, Role
+from .entry import ROSTER_KINDS, Action, Departures, Entry, Epoch, Erase, Found, Hold, Kind
+from .entry import LostRemoval, Members, Rename, Revoke, Seat, Warrant
+from .identity import RecordsPolicy, Revocation, Role
 from .signatures import is_signed
 from .state import MAX_BASE_LAG, State
 
@@ -67,9 +69,27 @@ class Chain:
         match action:
             case Revoke(revocation):
                 return revocation.attestation.is_from(self._authority)
-            case Found(revoked=revoked) | Members(revoked=revoked):
-                return all(each.attestation.is_from(self._authority) for each in revoked)
+            case Found(revoked=revoked, restore=restore):
+                noticed = restore is None or restore.notice.attestation.is_from(self._authority)
+                return noticed and self._are_authentic(revoked)
+            case Members(revoked=revoked, warrant=warrant):
+                return self._are_authentic(revoked) and self._is_authentic_warrant(warrant)
         return entry.kind != Kind.REVOKE
+
+    def _are_authentic(self, revocations: list[Revocation]) -> bool:
+        return all(each.attestation.is_from(self._authority) for each in revocations)
+
+    def _is_authentic_warrant(self, warrant: Warrant | None) -> bool:
+        match warrant:
+            case Departures(departures):
+                return self._are_authentic(departures)
+            case RecordsPolicy(attestation=attestation):
+                return attestation.is_from(self._authority)
+            case LostRemoval(conversation, previous, entry):
+                index = previous.position + 1
+                link = entry.link(conversation, index, previous.hash)
+                return self._is_authentic(entry, Head(index, link))
+        return True
 
     def _check_founding(self, entry: Entry) -> None:
         named = tagged_hash("founding", entry.body or b"") == self.state.conversation[2:]
@@ -98,14 +118,30 @@ class Chain:
     def _check_action(self, entry: Entry, action: Action) -> None:
         state, sender = self.state, entry.sender.subject
         match action:
-            case Found(seats, _, revoked):
+            case Found(seats, _, revoked, restore):
+                if restore:
+                    slots = restore.notice.slot + restore.notice.successor_slot
+                    led = slots == restore.predecessor[:2] + state.conversation[:2]
+                    _fault_if(not led, "UNWARRANTED")
                 _fault_if(len(seats) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
                 self._check_carried(revoked, seats)
-                _fault_if(not dict(seats).get(sender, False), "NOT_AN_ADMIN")
-            case Members(removed, added, present, revoked):
-                _fault_if(bool(present or revoked) and entry.roster is None, "MALFORMED_BODY")
+                entitled = sender in dict(seats) if restore else dict(seats).get(sender, False)
+                _fault_if(not entitled, "NOT_AN_ADMIN")
+            case Rename(closings):
+                _fault_if(entry.roster is None, "MALFORMED_BODY")
+                _fault_if(not state.members[sender].admin, "NOT_AN_ADMIN")
+                _fault_if(closings != state.closings, "STALE_EPOCH")
+            case Hold():
+                _fault_if(sender != state.charter.keeper, "NOT_THE_KEEPER")
+            case Members(removed, added, present, revoked, warrant):
+                needs_link = bool(present or revoked or warrant)
+                _fault_if(needs_link and entry.roster is None, "MALFORMED_BODY")
                 leaves = removed == [sender] and not added
-                _fault_if(not (leaves or state.members[sender].admin), "NOT_AN_ADMIN")
+                if warrant:
+                    _fault_if(not warrants.allows(warrant, action, state), "UNWARRANTED")
+                else:
+                    _fault_if(not (leaves or state.members[sender].admin), "NOT_AN_ADMIN")
+                    _fault_if(state.charter.keeper in removed, "REMOVES_KEEPER")
                 _fault_if(not set(present) <= state.members.keys(), "NO_LONGER_A_MEMBER")
                 _fault_if(max(len(removed), len(added)) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
                 self._check_carried(revoked, added)
@@ -116,8 +152,10 @@ class Chain:
                 _fault_if(commitment in state.open_epochs, "REPEATED_EPOCH")
             case Revoke(Revocation(device, subject), cutoff):
                 _fault_if((cutoff is None) != (entry.roster is None), "MALFORMED_BODY")
+                _fault_if(action.revocation.is_departure, "NOTHING_TO_REVOKE")
                 has_posted = cutoff is not None and device in state.seqs
                 _fault_if(subject not in state.members and not has_posted, "NOTHING_TO_REVOKE")
             case Erase(before):
                 _fault_if(not state.members[sender].admin, "NOT_AN_ADMIN")
+                _fault_if(state.charter.held, "ON_HOLD")
                 _fault_if(before > entry.base.position + 1, "ERASES_AHEAD")

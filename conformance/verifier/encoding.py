@@ -39,6 +39,10 @@ def u64(value: int) -> bytes:
     return value.to_bytes(8, "big")
 
 
+def encode_name(name: str) -> bytes:
+    return bytes([len(name.encode())]) + name.encode()
+
+
 def encode_list(items: Iterable[bytes]) -> bytes:
     listed = list(items)
     return len(listed).to_bytes(4, "big") + b"".join(listed)
@@ -79,9 +83,9 @@ class Reader:
             raise Malformed(f"{value} is not below {limit}")
         return value
 
-    def version(self) -> int:
-        """For a layout that has both versions."""
-        version = self.number(1, 3)
+    def version(self, newest: int = 2) -> int:
+        """For a layout that has several versions."""
+        version = self.number(1, newest + 1)
         if version == 0:
             raise Malformed("there is no version 0")
         return version
@@ -118,6 +122,9 @@ class Reader:
 
     def conversation(self) -> bytes:
         return self.take(34)
+
+    def optional(self, item: Callable[["Reader"], T]) -> T | None:
+        return item(self) if self.flag() else None
 
     def many(self, item: Callable[["Reader"], T]) -> list[T]:
         return [item(self) for _ in range(self.u32())]

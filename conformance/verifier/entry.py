@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from .encoding import ZERO, Head, Malformed, Reader, parse, sha256, tagged_hash, u64
-from .identity import Certificate, Revocation
+from .identity import Certificate, RecordsPolicy, RestoreNotice, Revocation
 
 MAX_BODY_BYTES = 1 << 20
 MAX_CARRIED_REVOCATIONS = 4096
@@ -20,6 +20,15 @@ class Kind(IntEnum):
     REVOKE = 4
     VOID = 5
     ERASE = 6
+    RENAME = 7
+    HOLD = 8
+
+
+@dataclass(frozen=True)
+class Restore:
+    predecessor: bytes
+    last_agreed: int
+    notice: RestoreNotice
 
 
 @dataclass(frozen=True)
@@ -27,6 +36,28 @@ class Found:
     seats: list[Seat]
     commitment: bytes
     revoked: list[Revocation]
+    restore: Restore | None
+
+
+@dataclass(frozen=True)
+class Departures:
+    departures: list[Revocation]
+
+
+@dataclass(frozen=True)
+class Vacancy:
+    pass
+
+
+@dataclass(frozen=True)
+class LostRemoval:
+    conversation: bytes
+    previous: Head
+    entry: "Entry"
+    change: "Members"
+
+
+Warrant = Departures | Vacancy | RecordsPolicy | LostRemoval
 
 
 @dataclass(frozen=True)
@@ -35,6 +66,17 @@ class Members:
     added: list[Seat]
     present: list[str]
     revoked: list[Revocation]
+    warrant: Warrant | None = None
+
+
+@dataclass(frozen=True)
+class Rename:
+    closings: int
+
+
+@dataclass(frozen=True)
+class Hold:
+    held: bool
 
 
 @dataclass(frozen=True)
@@ -54,9 +96,9 @@ class Revoke:
     cutoff: tuple[int, int, int] | None
 
 
-Action = Found | Members | Epoch | Revoke | Erase | None
+Action = Found | Members | Epoch | Revoke | Erase | Rename | Hold | None
 
-ROSTER_KINDS = (Kind.MEMBERS, Kind.REVOKE)
+ROSTER_KINDS = (Kind.MEMBERS, Kind.REVOKE, Kind.RENAME)
 
 
 @dataclass(frozen=True)
@@ -105,30 +147,60 @@ def _read_seat(reader: Reader) -> Seat:
     return reader.user(), reader.flag()
 
 
-def _read_carried(reader: Reader) -> list[Revocation]:
-    if reader.at_end():
-        return []
+def _read_revocations(reader: Reader, least: int) -> list[Revocation]:
     revoked = reader.many(Revocation.read)
-    if not 0 < len(revoked) <= MAX_CARRIED_REVOCATIONS:
+    if not least <= len(revoked) <= MAX_CARRIED_REVOCATIONS:
         raise Malformed("a list of carried revocations is empty or too long")
     return revoked
+
+
+def _read_found(reader: Reader) -> Found:
+    seats, commitment, _sealed = reader.many(_read_seat), reader.hash(), reader.blob()
+    form, restore = reader.number(1, 3), None
+    if form:
+        predecessor, agreed, _evidence = reader.conversation(), reader.head(), reader.hash()
+        if form == 2:
+            restore = Restore(predecessor, agreed.position, RestoreNotice.read(reader))
+    revoked = [] if reader.at_end() else _read_revocations(reader, 1)
+    return Found(seats, commitment, revoked, restore)
+
+
+def _read_members(reader: Reader, may_have_warrant: bool = True) -> Members:
+    removed, added = reader.many(Reader.user), reader.many(_read_seat)
+    if reader.at_end():
+        return Members(removed, added, [], [])
+    present = reader.many(Reader.user)
+    revoked = None if reader.at_end() else _read_revocations(reader, 0)
+    if may_have_warrant and not reader.at_end():
+        return Members(removed, added, present, revoked or [], _read_warrant(reader))
+    if not (present if revoked is None else revoked):
+        raise Malformed("an empty list at the end is left out")
+    return Members(removed, added, present, revoked or [])
+
+
+def _read_warrant(reader: Reader) -> Warrant:
+    match reader.number(1, 4):
+        case 0:
+            return Departures(_read_revocations(reader, 1))
+        case 1:
+            return Vacancy()
+        case 2:
+            return RecordsPolicy.read(reader)
+    conversation, previous = reader.conversation(), reader.head()
+    entry = parse(reader.blob(), Entry.read)
+    if entry.kind == Kind.MEMBERS and entry.body is not None:
+        change = parse(entry.body, lambda body: _read_members(body, may_have_warrant=False))
+        if change.removed:
+            return LostRemoval(conversation, previous, entry, change)
+    raise Malformed("what is repeated is no removal")
 
 
 def _read_action(kind: Kind, reader: Reader) -> Action:
     match kind:
         case Kind.FOUND:
-            seats, commitment, _sealed = reader.many(_read_seat), reader.hash(), reader.blob()
-            if reader.flag():
-                _predecessor = reader.conversation(), reader.head(), reader.hash()
-            return Found(seats, commitment, _read_carried(reader))
+            return _read_found(reader)
         case Kind.MEMBERS:
-            removed, added = reader.many(Reader.user), reader.many(_read_seat)
-            if reader.at_end():
-                return Members(removed, added, [], [])
-            present, revoked = reader.many(Reader.user), _read_carried(reader)
-            if not (present or revoked):
-                raise Malformed("an empty list at the end is left out")
-            return Members(removed, added, present, revoked)
+            return _read_members(reader)
         case Kind.EPOCH:
             commitment, closings, _sealed = reader.hash(), reader.u64(), reader.blob()
             return Epoch(commitment, closings)
@@ -136,6 +208,11 @@ def _read_action(kind: Kind, reader: Reader) -> Action:
             revocation = Revocation.read(reader)
             cutoff = None if reader.at_end() else (reader.u64(), reader.u64(), reader.u64())
             return Revoke(revocation, cutoff)
+        case Kind.RENAME:
+            _epoch, closings, _sealed = reader.hash(), reader.u64(), reader.blob()
+            return Rename(closings)
+        case Kind.HOLD:
+            return Hold(reader.flag())
         case Kind.ERASE:
             return Erase(reader.u64())
     return None

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from enum import IntEnum
 
-from .encoding import VERSION, ZERO, Reader, tagged_hash, u64
+from .encoding import VERSION, ZERO, Reader, encode_name, tagged_hash, u64
 from .signatures import is_signed
 
 
@@ -71,6 +71,36 @@ class Revocation:
         start = reader.offset
         certificate_id, subject = reader.hash(), reader.user()
         return Revocation(certificate_id, subject, Attestation.finish("revocation", reader, start))
+
+    @property
+    def is_departure(self) -> bool:
+        return self.certificate_id[:24] == tagged_hash("departure", encode_name(self.subject))[:24]
+
+
+@dataclass(frozen=True)
+class RecordsPolicy:
+    serial: int
+    keeper: str | None
+    attestation: Attestation
+
+    @staticmethod
+    def read(reader: Reader) -> "RecordsPolicy":
+        start = reader.offset
+        serial, keeper, _chats = reader.u64(), reader.optional(Reader.user), reader.flag()
+        return RecordsPolicy(serial, keeper, Attestation.finish("records-policy", reader, start))
+
+
+@dataclass(frozen=True)
+class RestoreNotice:
+    slot: bytes
+    successor_slot: bytes
+    attestation: Attestation
+
+    @staticmethod
+    def read(reader: Reader) -> "RestoreNotice":
+        start = reader.offset
+        slot, successor_slot, _millis = reader.take(2), reader.take(2), reader.u64()
+        return RestoreNotice(slot, successor_slot, Attestation.finish("restore", reader, start))
 
 
 def read_revocation_head(reader: Reader) -> Attestation:

@@ -4,9 +4,10 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from . import merkle
+from .charter import Charter
 from .encoding import ZERO, Head, Reader, encode_list, parse, require, tagged_hash, u64
-from .entry import Action, Entry, Epoch, Erase, Found, Members, Revoke, Seat
-from .identity import Revocation
+from .entry import Action, Departures, Entry, Epoch, Erase, Found, Hold, Members, Revoke, Seat
+from .identity import RecordsPolicy, Revocation
 
 CHECKPOINT_INTERVAL = 1024
 MAX_BASE_LAG = 4096
@@ -33,6 +34,7 @@ class State:
     revoked: set[bytes] = field(default_factory=set)
     erased_before: int = 0
     roster_hashes: dict[int, bytes] = field(default_factory=dict)
+    charter: Charter = field(default_factory=Charter)
     seqs: dict[bytes, int] = field(default_factory=dict)
     checkpoints: list[bytes] = field(default_factory=list)
 
@@ -45,7 +47,7 @@ class State:
 
     @staticmethod
     def _read(reader: Reader) -> "State":
-        linked = reader.version() == 2
+        version = reader.version(3)
         conversation, head = reader.conversation(), reader.head()
         return State(
             conversation,
@@ -56,7 +58,8 @@ class State:
             open_epochs=dict(reader.many(lambda r: (r.hash(), r.u64()))),
             revoked=set(reader.many(Reader.hash)),
             erased_before=reader.u64(),
-            roster_hashes=dict(reader.many(lambda r: (r.u64(), r.hash())) if linked else []),
+            roster_hashes=dict(reader.many(lambda r: (r.u64(), r.hash())) if version > 1 else []),
+            charter=Charter.read(reader) if version > 2 else Charter(),
             seqs=dict(reader.many(lambda r: (r.hash(), r.u64()))),
             checkpoints=reader.many(Reader.hash),
         )
@@ -69,7 +72,8 @@ class State:
         return encode_list(members) + u64(self.closings)
 
     def encode(self) -> bytes:
-        version = b"\x02" if self.roster_hashes else b"\x01"
+        charter = self.charter.encode()
+        version = b"\x03" if charter else b"\x02" if self.roster_hashes else b"\x01"
         hashes = (u64(index) + held for index, held in sorted(self.roster_hashes.items()))
         return (
             (version + self.conversation + self.head.encode() + b"".join(self.peaks))
@@ -77,7 +81,8 @@ class State:
             + encode_list(key + u64(index) for key, index in sorted(self.open_epochs.items()))
             + encode_list(sorted(self.revoked))
             + u64(self.erased_before)
-            + (encode_list(hashes) if self.roster_hashes else b"")
+            + (encode_list(hashes) if self.roster_hashes or charter else b"")
+            + charter
             + encode_list(device + u64(seq) for device, seq in sorted(self.seqs.items()))
             + encode_list(self.checkpoints)
         )
@@ -91,7 +96,8 @@ class State:
     def roster_hash_at(self, index: int) -> bytes:
         """The roster's hash at a recent index."""
         if not self.roster_hashes:
-            return tagged_hash("roster", self._encode_members(), encode_list(sorted(self.revoked)))
+            revoked = encode_list(sorted(self.revoked))
+            return tagged_hash("roster", self._encode_members(), revoked, self.charter.encode())
         return self.roster_hashes[max(held for held in self.roster_hashes if held <= index)]
 
     def _link(self, head: Head) -> None:
@@ -108,10 +114,15 @@ class State:
         self.seqs[entry.sender.id] = entry.seq
         merkle.append(self.peaks, head.position, head.hash)
         match action:
-            case Found(seats, commitment, revoked):
+            case Found(seats, commitment, revoked, restore):
+                if restore:
+                    self.charter.restored = restore.predecessor, restore.last_agreed
                 self._seat(seats, revoked)
                 self._open(commitment)
+            case Hold(held):
+                self.charter.held = held
             case Members(removed, added, _, revoked):
+                self._apply_warrant(action)
                 for user in removed:
                     self.members.pop(user, None)
                 if removed:
@@ -126,6 +137,18 @@ class State:
                 self.erased_before = max(self.erased_before, before)
         if (head.position + 1) % CHECKPOINT_INTERVAL == 0:
             self._checkpoint()
+
+    def _apply_warrant(self, change: Members) -> None:
+        charter = self.charter
+        if isinstance(change.warrant, Departures):
+            self.revoked.update(each.certificate_id for each in change.warrant.departures)
+        if isinstance(change.warrant, RecordsPolicy):
+            keeper = change.warrant.keeper
+            guest = keeper is not None and (bool(change.added) or keeper == charter.guest)
+            charter.policy = change.warrant.serial
+            charter.keeper, charter.keeper_is_guest = keeper, guest
+        elif charter.keeper in change.removed:
+            charter.keeper, charter.keeper_is_guest = None, False
 
     def _seat(self, seats: list[Seat], revoked: list[Revocation]) -> None:
         self.revoked.update(each.certificate_id for each in revoked)

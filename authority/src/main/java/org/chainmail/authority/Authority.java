@@ -1,5 +1,15 @@
 package org.chainmail.authority;
 
+import java.util.Arrays;
+import com.google.common.collect.Streams;
+import org.chainmail.wire.authority.Signed;
+import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.NameKeeper;
+import com.google.common.collect.ImmutableSet;
+import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.Handovers;
+import org.chainmail.protocol.Handover;
+
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -62,7 +72,7 @@ public final class Authority implements AutoCloseable {
   private final InstantSource clock;
   private final Roster roster = new Roster();
   private final Invitations invitations;
-  private final Registrar registrar;
+  private final Registrar registrar; private final Decreer decreer; private final HandoverIndex handovers = new HandoverIndex();
   private final DeviceRecords devices;
   private final ChangeParts parts = new ChangeParts();
   private final DirectoryLog log;
@@ -73,7 +83,7 @@ public final class Authority implements AutoCloseable {
     this.clock = clock;
     this.invitations = new Invitations(issuer);
     this.registrar = new Registrar(roster, issuer.signingKey());
-    this.devices = new DeviceRecords(folder);
+    this.decreer = new Decreer(roster, issuer.signingKey()); this.devices = new DeviceRecords(folder);
     this.log =
         DirectoryLog.open(
             folder,
@@ -81,7 +91,19 @@ public final class Authority implements AutoCloseable {
             DirectoryLog.OnDamage.REFUSE,
             (change, after) -> apply(DirectoryChange.parseFrom(change), after));
     devices.load();
+    recordEarlierDepartures();
     signHead();
+  }
+
+  /** The first release signed nothing about a leaver, so their wards could not tell. */
+  private void recordEarlierDepartures() throws IOException {
+    List<UserId> leavers = Streams.stream(roster.staff().after("")).filter(it -> it.left() && !roster.hasDeparted(it.user())).map(Staff.Member::user).toList();
+    if (!leavers.isEmpty()) {
+      long serial = log.end().offset();
+      commit(Lists.partition(leavers, ORDERS_PER_RECORD).stream()
+          .map(part -> DirectoryChange.newBuilder().addAllRevocations(Lists.transform(part, user -> registrar.departure(user, serial))))
+          .toList());
+    }
   }
 
   /** For a trial on one machine, whose folder holds everything and can be copied whole. */
@@ -195,10 +217,49 @@ public final class Authority implements AutoCloseable {
       }
     }
     long serial = log.end().offset();
-    commit(
-        Lists.partition(orders, ORDERS_PER_RECORD).stream()
-            .map(part -> registrar.merge(part, serial))
-            .toList());
+    List<DirectoryChange.Builder> step = new ArrayList<>();
+    Lists.partition(orders, ORDERS_PER_RECORD).forEach(part -> step.add(registrar.merge(part, serial)));
+    DirectoryChange.Builder delisting =
+        decreer.without(orders.stream().map(Registrar.Approved::order).filter(Order::getLeaves).map(order -> new UserId(order.getUser())).collect(ImmutableSet.toImmutableSet()));
+    if (delisting.hasDecreed()) {
+      step.add(delisting);
+    }
+    commit(step);
+  }
+
+  public synchronized Decreed nameKeeper(NameKeeper order) throws IOException {
+    return decree(decreer.nameKeeper(order));
+  }
+
+  /** All or none. Gives the rotas that changed. */
+  public synchronized Decreed listRoles(List<ListRole> orders) throws IOException {
+    return decree(decreer.listRoles(orders));
+  }
+
+  public synchronized Decreed announceRestore(Map<Integer, Integer> successorSlots) throws IOException {
+    return decree(decreer.announceRestore(successorSlots, clock.millis()));
+  }
+
+  /** The caller has checked the request's signature. Repeating it changes nothing. */
+  synchronized Handover handOver(Handover.Request request) throws IOException {
+    Optional<Handover> repeated = roster.decrees().newestHandover(request.role()).filter(last -> Arrays.equals(last.request().encode(), request.encode()));
+    if (repeated.isPresent()) {
+      return repeated.get();
+    }
+    Handover handover = decreer.handOver(request, clock.millis());
+    decree(DirectoryChange.newBuilder().setDecreed(Decreed.newBuilder().addHandovers(Protos.bytes(handover.encode()))));
+    return handover;
+  }
+
+  synchronized Signed handovers(Handovers request) throws IOException {
+    return handovers.page(request, log);
+  }
+
+  private Decreed decree(DirectoryChange.Builder change) throws IOException {
+    if (change.hasDecreed()) {
+      commit(List.of(change));
+    }
+    return change.getDecreed();
   }
 
   synchronized PersonRecord describe(Staff.Member member) {
@@ -395,7 +456,7 @@ public final class Authority implements AutoCloseable {
   }
 
   private void apply(DirectoryChange record, DirectoryLog.Position after) {
-    for (DirectoryChange change : parts.add(record)) {
+    handovers.apply(record, after); for (DirectoryChange change : parts.add(record)) {
       roster.apply(change);
       invitations.apply(change, after.offset());
       devices.apply(change);

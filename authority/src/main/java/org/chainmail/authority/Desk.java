@@ -1,5 +1,11 @@
 package org.chainmail.authority;
 
+import org.chainmail.protocol.Ed25519;
+
+import org.chainmail.wire.authority.Signed;
+import org.chainmail.wire.authority.Decreed;
+import org.chainmail.protocol.Handover;
+
 import com.google.common.base.Enums;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -98,6 +104,10 @@ final class Desk {
         yield request.getOrders().getApply() ? inForce(reply) : reply;
       }
       case CERTIFY -> inForce(reply.setCertificates(encode(certify(request.getCertify(), peer))));
+      case DECREES -> reply.setDecreed(authority.directory().decrees().all());
+      case HANDOVERS -> reply.setSigned(authority.handovers(request.getHandovers()));
+      case HAND_OVER -> inForce(reply.setSigned(handOver(request.getHandOver(), peer)));
+      case NAME_KEEPER, LIST_ROLES, ANNOUNCE_RESTORE -> inForce(reply.setDecreed(decree(request, peer)));
       case REVOKE -> inForce(reply.setCertificates(encode(revoke(request.getRevoke(), peer))));
       case REDEEM, TIME, REVOCATION_OF, KIND_NOT_SET ->
           throw new Refusal("this release does not know that request");
@@ -115,7 +125,7 @@ final class Desk {
       case OPERATOR -> true;
       case RELAY, WITNESS -> request.hasFollow() || request.hasRenewTls();
       case DEVICE ->
-          request.getPerson().equals(own)
+          request.getPerson().equals(own) || request.hasHandOver() || request.hasHandovers()
               || (request.getRevoke().hasCertificate()
                   && request.getRevoke().getSubject().equals(own));
     };
@@ -213,6 +223,26 @@ final class Desk {
       }
       case WHAT_NOT_SET -> throw new Refusal("the request does not say what to revoke");
     };
+  }
+
+  private Signed handOver(ByteString encoded, Certificate device) throws IOException {
+    refuseIfBehind("");
+    Handover.Request request = Handover.Request.decode(encoded.toByteArray());
+    if (!request.signer().equals(device) || !request.isAuthentic(authority.anchor().newTrust(Ed25519.fastest()))) {
+      throw new Refusal("the handover is not signed by the device that brings it");
+    }
+    return Signed.newBuilder().addRecords(Protos.bytes(authority.handOver(request).encode())).build();
+  }
+
+  private Decreed decree(AuthorityRequest request, Certificate operator) throws IOException {
+    refuseIfBehind("");
+    LOG.info("{} orders {}", operator, request.getKindCase());
+    if (request.hasNameKeeper()) {
+      return authority.nameKeeper(request.getNameKeeper());
+    }
+    return request.hasListRoles()
+        ? authority.listRoles(request.getListRoles().getRolesList())
+        : authority.announceRestore(request.getAnnounceRestore().getSuccessorSlotsMap());
   }
 
   private ByteString tls(Certificate server, ByteString publicKey) throws Refusal {

@@ -48,6 +48,9 @@ final class Registrar {
     Vetting.checkDisplayName(user, order.getName());
     Vetting.checkDisplayName(user, order.getDepartment());
     Staff.Member known = roster.staff().find(user.name()).orElse(null);
+    if (known == null && user.isRole()) {
+      throw new Refusal("a login cannot start with @, which marks an on-call role");
+    }
     if (known == null || order.getLeaves()) {
       return;
     }
@@ -115,7 +118,7 @@ final class Registrar {
       change.addListings(Protos.bytes(listing.encode()));
     }
     if (order.getLeaves()) {
-      personalCertificates(user).forEach(held -> change.addRevocations(revocation(held)));
+      personalCertificates(user).forEach(held -> change.addRevocations(revocation(held))); if (known.filter(it -> !it.left()).isPresent()) { change.addRevocations(departure(user, serial)); }
     }
     if (order.getLeaves() || known.filter(it -> !Names.same(it.name(), name)).isPresent()) {
       change.addUninvited(user.name());
@@ -129,6 +132,10 @@ final class Registrar {
     return roster.certificates(user).stream()
         .filter(c -> ServerRole.of(c.role()).isEmpty())
         .toList();
+  }
+
+  ByteString departure(UserId leaver, long serial) {
+    return Protos.bytes(Revocation.departure(leaver, serial, key).encode());
   }
 
   ByteString revocation(Certificate certificate) {

@@ -41,7 +41,7 @@ record StaffColumns(
 
   /** Whether a row could be the headings. */
   static boolean hasUser(List<String> row, @Nullable String userHeading) {
-    return find(row, userHeading, USER) >= 0;
+    return user(row, userHeading) >= 0;
   }
 
   static StaffColumns of(
@@ -85,7 +85,11 @@ record StaffColumns(
     return column >= 0 && column < row.size() ? row.get(column) : "";
   }
 
-  private static int find(List<String> row, @Nullable String chosen, List<String> usual) {
+  static int user(List<String> headings, @Nullable String userHeading) {
+    return find(headings, userHeading, USER);
+  }
+
+  static int find(List<String> row, @Nullable String chosen, List<String> usual) {
     List<String> keys = row.stream().map(StaffColumns::key).toList();
     return (chosen == null ? usual : List.of(key(chosen)))
         .stream().mapToInt(keys::indexOf).filter(i -> i >= 0).findFirst().orElse(-1);

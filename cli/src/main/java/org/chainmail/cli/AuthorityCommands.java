@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
       AuthorityCommands.Certify.class,
       InviteCommand.class,
       SyncCommand.class,
-      ListCommand.class,
+      ListCommand.class, RoleCommand.class, KeeperCommand.class,
       AuthorityCommands.Revoke.class,
       AuthorityCommands.Recover.class
     })
@@ -201,7 +201,7 @@ final class AuthorityCommands {
                 .formatted(name));
       }
       if (scope.leaver) {
-        tell("Wherever they were the only admin, the members are now told that none is left.");
+        tell("They drop out of their wards. One that has no other admin gets its longest-serving member.");
       }
       return Exit.DONE;
     }

@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommands.Drain.class,
       ClusterCommands.Abandon.class,
       ClusterCommands.Grow.class,
-      ClusterCommands.Backup.class
+      ClusterCommands.Backup.class, ResumeCommand.class
     })
 final class ClusterCommands {
   private ClusterCommands() {}

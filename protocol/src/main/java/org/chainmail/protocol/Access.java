@@ -1,5 +1,8 @@
 package org.chainmail.protocol;
 
+import java.util.Optional;
+import java.util.Comparator;
+
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +27,15 @@ public record Access(
     TreePMap<Hash, Long> openEpochs,
     TreePSet<Hash> revoked,
     long erasedBefore,
-    TreePMap<Long, Hash> rosterHashes) {
+    TreePMap<Long, Hash> rosterHashes, Charter charter) {
 
   public static final Access NONE =
-      new Access(TreePMap.empty(), 0, TreePMap.empty(), TreePSet.empty(), 0, TreePMap.empty());
+      new Access(TreePMap.empty(), 0, TreePMap.empty(), TreePSet.empty(), 0, TreePMap.empty(), Charter.NONE);
 
-  /** A member since the entry at {@code admittedAt}, without a break. */
+  /** So that one who has no device does not leave a ward stuck. */
+  private static final int HEIRS = 3;
+
+/** A member since the entry at {@code admittedAt}, without a break. */
   public record Member(boolean admin, long admittedAt) {}
 
   public boolean isMember(UserId user) {
@@ -39,6 +45,29 @@ public record Access(
   public boolean isAdmin(UserId user) {
     Member member = members.get(user);
     return member != null && member.admin;
+  }
+
+  public boolean isFoundingMember(UserId user) {
+    Member member = members.get(user);
+    return member != null && member.admittedAt == 0;
+  }
+
+  /** Whether it is the departure of a member, and came after they were last admitted. */
+  public boolean awaitsDeparture(Revocation revocation) {
+    return isMember(revocation.subject()) && !revoked.contains(revocation.certificate()) && revocation.isDeparture();
+  }
+
+  /** Nobody while there is an admin. Otherwise the longest-serving members, ties going by login. */
+  public List<UserId> heirs() {
+    if (members.values().stream().anyMatch(Member::admin)) {
+      return List.of();
+    }
+    return members.entrySet().stream()
+        .filter(each -> !each.getKey().isRole() && !charter.guest().equals(Optional.of(each.getKey())))
+        .sorted(Comparator.comparingLong(each -> each.getValue().admittedAt))
+        .limit(HEIRS)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public boolean isLinked() {
@@ -60,7 +89,7 @@ public record Access(
     return members.equals(other.members)
         && closings == other.closings
         && revoked.equals(other.revoked)
-        && rosterHashes.equals(other.rosterHashes);
+        && rosterHashes.equals(other.rosterHashes) && charter.ofRoster().equals(other.charter.ofRoster());
   }
 
   /** The effect of an entry that gives a head. {@link ChainRules} says whether it is allowed. */
@@ -72,14 +101,14 @@ public record Access(
   /** The effect of a control body alone. */
   public Access after(Control control, long index) {
     return switch (control) {
-      case Control.Found found -> seat(found, index).open(found.commitment(), index);
-      case Control.Members change -> remove(change.removed()).seat(change, index);
+      case Control.Found found -> seat(found, index).open(found.commitment(), index).with(charter.after(found));
+      case Control.Members change -> remove(change).seat(change, index).with(charter.after(change));
       case Control.Epoch epoch -> open(epoch.commitment(), index);
       case Control.Revoke revoke -> revoke(revoke.revocation());
-      case Control.Voided _ -> this;
+      case Control.Voided _, Control.Rename _ -> this; case Control.Hold(boolean held) -> with(charter.withHeld(held));
       case Control.Erase(long before) ->
           new Access(
-              members, closings, openEpochs, revoked, Math.max(erasedBefore, before), rosterHashes);
+              members, closings, openEpochs, revoked, Math.max(erasedBefore, before), rosterHashes, charter);
     };
   }
 
@@ -97,8 +126,12 @@ public record Access(
     return Purpose.ROSTER_LINK.hash(new Encoder().hash(previous).hash(head.hash()).toBytes());
   }
 
+  private Access with(Charter next) {
+    return new Access(members, closings, openEpochs, revoked, erasedBefore, rosterHashes, next);
+  }
+
   private Access withRosterHashes(TreePMap<Long, Hash> hashes) {
-    return new Access(members, closings, openEpochs, revoked, erasedBefore, hashes);
+    return new Access(members, closings, openEpochs, revoked, erasedBefore, hashes, charter);
   }
 
   private Access seat(Control.Seating seating, long index) {
@@ -110,12 +143,16 @@ public record Access(
     }
     // A newcomer's old devices were given no key here, so nothing closes.
     List<Hash> old = seating.revoked().stream().map(Revocation::certificate).toList();
-    return new Access(next, closings, openEpochs, revoked.plusAll(old), erasedBefore, rosterHashes);
+    return new Access(next, closings, openEpochs, revoked.plusAll(old), erasedBefore, rosterHashes, charter);
   }
 
   // Closes even if nobody was there to remove, so that a remover knows the count in advance.
-  private Access remove(List<UserId> users) {
-    return users.isEmpty() ? this : closed(members.minusAll(users), revoked);
+  private Access remove(Control.Members change) {
+    List<Hash> spent =
+        change.warrant().orElse(null) instanceof Warrant.Departures(List<Revocation> departures)
+            ? departures.stream().map(Revocation::certificate).toList()
+            : List.of();
+    return change.removed().isEmpty() ? this : closed(members.minusAll(change.removed()), revoked.plusAll(spent));
   }
 
   private Access revoke(Revocation revocation) {
@@ -127,7 +164,7 @@ public record Access(
 
   private Access closed(TreePMap<UserId, Member> remaining, TreePSet<Hash> nowRevoked) {
     return new Access(
-        remaining, closings + 1, TreePMap.empty(), nowRevoked, erasedBefore, rosterHashes);
+        remaining, closings + 1, TreePMap.empty(), nowRevoked, erasedBefore, rosterHashes, charter);
   }
 
   private Access open(Hash commitment, long index) {
@@ -135,12 +172,13 @@ public record Access(
     if (open.size() > Limits.OPEN_EPOCHS) {
       open = open.minus(Collections.min(open.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
-    return new Access(members, closings, open, revoked, erasedBefore, rosterHashes);
+    return new Access(members, closings, open, revoked, erasedBefore, rosterHashes, charter);
   }
 
   /** The roster alone, as the first linked entry finds it. */
   public byte[] encodeRoster() {
-    return writeMembers(new Encoder()).hashes(revoked).toBytes();
+    Encoder out = writeMembers(new Encoder()).hashes(revoked);
+    return (charter.isEmpty() ? out : charter.ofRoster().write(out)).toBytes();
   }
 
   /** Gives a roster with no epochs, from which {@link ChainRules#extendRoster} can start. */
@@ -154,11 +192,9 @@ public record Access(
                 in.u64(),
                 TreePMap.empty(),
                 TreePSet.from(in.hashes()),
-                0,
-                TreePMap.empty()));
-  }
+                0, TreePMap.empty(), in.hasMore() ? Charter.read(in) : Charter.NONE)); }
 
-  private Encoder writeMembers(Encoder out) {
+ private Encoder writeMembers(Encoder out) {
     return out.list(
             members.entrySet(),
             (e, o) ->
@@ -170,20 +206,28 @@ public record Access(
     return in.map(UserId::read, d -> new Member(d.bool(), d.u64()));
   }
 
+  /** The oldest layout of a state that can hold it. */
+  int version() {
+    return !charter.isEmpty() ? 3 : isLinked() ? 2 : 1;
+  }
+
   void write(Encoder out) {
     writeMembers(out).counts(openEpochs).hashes(revoked).u64(erasedBefore);
-    if (isLinked()) {
+    if (version() >= 2) {
       out.list(rosterHashes.entrySet(), (held, o) -> o.u64(held.getKey()).hash(held.getValue()));
+    }
+    if (version() >= 3) {
+      charter.write(out);
     }
   }
 
-  static Access read(Decoder in, boolean linked) {
+  static Access read(Decoder in, int version) {
     return new Access(
         readMembers(in),
         in.u64(),
         in.map(Decoder::hash, Decoder::u64),
         TreePSet.from(in.hashes()),
         in.u64(),
-        linked ? in.map(Decoder::u64, Decoder::hash) : TreePMap.empty());
+        version >= 2 ? in.map(Decoder::u64, Decoder::hash) : TreePMap.empty(), version >= 3 ? Charter.read(in) : Charter.NONE);
   }
 }

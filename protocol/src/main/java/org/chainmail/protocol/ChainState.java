@@ -110,7 +110,7 @@ public record ChainState(
 
   /** For storing a state that is not empty. */
   public byte[] encode() {
-    Encoder out = head.write(conversation.write(new Encoder(512).version(access.isLinked())));
+    Encoder out = head.write(conversation.write(new Encoder(512).u8(access.version())));
     frontier.write(out);
     access.write(out);
     return out.counts(seqs).hashes(checkpoints).toBytes();
@@ -121,7 +121,7 @@ public record ChainState(
   }
 
   private static ChainState read(Decoder in) {
-    boolean linked = in.isSecondVersion();
+    int version = in.versionThrough(3);
     ConversationId conversation = ConversationId.read(in);
     Head head = Head.read(in);
     Frontier frontier = Frontier.read(head.index() + 1, in);
@@ -129,7 +129,7 @@ public record ChainState(
         conversation,
         head,
         frontier,
-        Access.read(in, linked),
+        Access.read(in, version),
         in.map(Decoder::hash, Decoder::u64),
         in.hashes());
   }

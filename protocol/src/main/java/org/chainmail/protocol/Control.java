@@ -1,5 +1,7 @@
 package org.chainmail.protocol;
 
+import java.util.function.Function;
+
 import java.util.List;
 import java.util.Optional;
 
@@ -29,14 +31,43 @@ public sealed interface Control {
      * a branch could hold an admin's seat without them.
      */
     List<Revocation> revoked();
+
+    /** Whether the authority, or whoever else it quotes, signed all that it carries. */
+    default boolean isAuthentic(Trust trust) {
+      return revoked().stream().allMatch(each -> each.isAuthentic(trust))
+          && switch (this) {
+            case Found found -> found.notice().map(it -> it.isAuthentic(trust)).orElse(true);
+            case Members change -> change.warrant().map(it -> it.isAuthentic(trust)).orElse(true);
+          };
+    }
   }
 
   /**
    * The conversation that a successor continues.
    *
    * @param evidence the SHA-256 of the evidence of the fork, or zero if there was none
+   * @param notice after a restore, what lets any member found the one successor
    */
-  record Predecessor(ConversationId conversation, Head lastAgreed, Hash evidence) {}
+  record Predecessor(ConversationId conversation, Head lastAgreed, Hash evidence, Optional<RestoreNotice> notice) {
+    public Predecessor(ConversationId conversation, Head lastAgreed, Hash evidence) {
+      this(conversation, lastAgreed, evidence, Optional.empty());
+    }
+
+    public static Encoder write(Optional<Predecessor> cited, Encoder out) {
+      out.u8(cited.map(it -> it.notice.isPresent() ? 2 : 1).orElse(0));
+      cited.ifPresent(it -> it.lastAgreed.write(it.conversation.write(out)).hash(it.evidence));
+      cited.flatMap(Predecessor::notice).ifPresent(notice -> out.raw(notice.encode()));
+      return out;
+    }
+
+    public static Optional<Predecessor> read(Decoder in) {
+      int form = in.choice(List.of(0, 1, 2));
+      return form == 0
+          ? Optional.empty()
+          : Optional.of(new Predecessor(ConversationId.read(in), Head.read(in), in.hash(),
+              form == 2 ? Optional.of(RestoreNotice.read(in)) : Optional.empty()));
+    }
+  }
 
   /**
    * The founding record, which also opens the first epoch.
@@ -59,6 +90,10 @@ public sealed interface Control {
       return new Found(members, commitment, sealed, predecessor, revocations);
     }
 
+    public Optional<RestoreNotice> notice() {
+      return predecessor.flatMap(Predecessor::notice);
+    }
+
     @Override
     public List<Seat> seats() {
       return members;
@@ -72,9 +107,7 @@ public sealed interface Control {
     @Override
     public byte[] encode() {
       Encoder out = new Encoder().list(members, Seat::write).hash(commitment).blob(sealed);
-      out.bool(predecessor.isPresent());
-      predecessor.ifPresent(p -> p.lastAgreed.write(p.conversation.write(out)).hash(p.evidence));
-      return writeRevoked(out, revoked).toBytes();
+      return writeRevoked(Predecessor.write(predecessor, out), revoked).toBytes();
     }
   }
 
@@ -86,18 +119,30 @@ public sealed interface Control {
    *     undo a removal that overtook it. Only a linked entry may name any.
    */
   record Members(
-      List<UserId> removed, List<Seat> added, List<UserId> present, List<Revocation> revoked)
-      implements Seating {
+      List<UserId> removed, List<Seat> added, List<UserId> present, List<Revocation> revoked, Optional<Warrant> warrant) implements Seating {
     public Members(List<UserId> removed, List<Seat> added) {
       this(removed, added, List.of());
     }
 
     public Members(List<UserId> removed, List<Seat> added, List<UserId> present) {
-      this(removed, added, present, List.of());
+      this(removed, added, present, List.of(), Optional.empty());
     }
 
     public Members with(List<Revocation> revocations) {
-      return new Members(removed, added, present, revocations);
+      return new Members(removed, added, present, revocations, warrant);
+    }
+
+    Members under(Warrant reason) {
+      return new Members(removed, added, present, revoked, Optional.of(reason));
+    }
+
+    boolean isLike(Members other) {
+      return removed.equals(other.removed) && added.equals(other.added);
+    }
+
+    /** Whether the rules allow it only from an admin. */
+    public boolean needsAdmin(UserId sender) {
+      return warrant.isEmpty() && !isLeavingOf(sender);
     }
 
     @Override
@@ -106,7 +151,7 @@ public sealed interface Control {
     }
 
     boolean needsLink() {
-      return !present.isEmpty() || !revoked.isEmpty();
+      return !present.isEmpty() || !revoked.isEmpty() || warrant.isPresent();
     }
 
     @Override
@@ -114,7 +159,7 @@ public sealed interface Control {
       return Kind.MEMBERS;
     }
 
-    /** The one change that needs no admin. */
+    
     public boolean isLeavingOf(UserId sender) {
       return added.isEmpty() && removed.equals(List.of(sender));
     }
@@ -122,18 +167,32 @@ public sealed interface Control {
     @Override
     public byte[] encode() {
       Encoder out = new Encoder().list(removed, UserId::write).list(added, Seat::write);
-      return (needsLink() ? writeRevoked(out.list(present, UserId::write), revoked) : out)
-          .toBytes();
+      if (warrant.isPresent()) {
+        warrant.get().write(Revocation.writeAll(revoked, out.list(present, UserId::write)));
+      } else if (needsLink()) {
+        writeRevoked(out.list(present, UserId::write), revoked);
+      }
+      return out.toBytes();
     }
 
-    private static Members read(Decoder in) {
+    /** Parses no warrant, so that one cannot hold another without end. */
+    static Members decodePlain(byte[] body) {
+      return Decoder.whole(body, "repeated removal", in -> read(in, _ -> { throw in.malformed("has a warrant"); }));
+    }
+
+    private static Members read(Decoder in, Function<Decoder, Warrant> readWarrant) {
       Members plain = new Members(in.list(UserId::read), in.list(Seat::read));
       if (!in.hasMore()) {
         return plain;
       }
-      Members change =
-          new Members(plain.removed, plain.added, in.list(UserId::read), readRevoked(in));
-      if (!change.needsLink()) {
+      List<UserId> present = in.list(UserId::read);
+      boolean listsRevoked = in.hasMore();
+      List<Revocation> revoked = listsRevoked ? Revocation.readAll(in) : List.of();
+      Members change = new Members(plain.removed, plain.added, present).with(revoked);
+      if (in.hasMore()) {
+        return change.under(readWarrant.apply(in));
+      }
+      if (listsRevoked ? revoked.isEmpty() : present.isEmpty()) {
         throw in.malformed("ends in an empty list");
       }
       return change;
@@ -213,6 +272,36 @@ public sealed interface Control {
     }
   }
 
+  /**
+   * An admin's new title, in a box under an epoch's key.
+   *
+   * @param closings how many there had been, so that nobody who has since been removed can read it
+   */
+  record Rename(Hash epoch, long closings, byte[] sealed) implements Control {
+    @Override
+    public Kind kind() {
+      return Kind.RENAME;
+    }
+
+    @Override
+    public byte[] encode() {
+      return new Encoder().hash(epoch).u64(closings).blob(sealed).toBytes();
+    }
+  }
+
+  /** The records keeper places or lifts a legal hold, under which nothing can be erased. */
+  record Hold(boolean held) implements Control {
+    @Override
+    public Kind kind() {
+      return Kind.HOLD;
+    }
+
+    @Override
+    public byte[] encode() {
+      return new Encoder(1).bool(held).toBytes();
+    }
+  }
+
   /** Throws {@link MalformedException} for a message, or a body that does not parse. */
   static Control of(Entry entry) {
     return decode(entry.header().kind(), entry.body());
@@ -223,23 +312,10 @@ public sealed interface Control {
   }
 
   private static Encoder writeRevoked(Encoder out, List<Revocation> revoked) {
-    return revoked.isEmpty() ? out : out.list(revoked, (each, o) -> o.raw(each.encode()));
+    return revoked.isEmpty() ? out : Revocation.writeAll(revoked, out);
   }
 
-  private static List<Revocation> readRevoked(Decoder in) {
-    if (!in.hasMore()) {
-      return List.of();
-    }
-    List<Revocation> revoked = in.list(Revocation::read);
-    if (revoked.isEmpty()) {
-      throw in.malformed("ends in an empty list");
-    }
-    MalformedException.requireAtMost(
-        revoked.size(),
-        Limits.CARRIED_REVOCATIONS,
-        "the number of the new admins' revoked devices");
-    return revoked;
-  }
+  
 
   private static Control read(Kind kind, Decoder in) {
     return switch (kind) {
@@ -248,11 +324,8 @@ public sealed interface Control {
               in.list(Seat::read),
               in.hash(),
               in.blob(),
-              in.bool()
-                  ? Optional.of(new Predecessor(ConversationId.read(in), Head.read(in), in.hash()))
-                  : Optional.empty(),
-              readRevoked(in));
-      case MEMBERS -> Members.read(in);
+              Predecessor.read(in), in.hasMore() ? Revocation.readSome(in) : List.of());
+      case MEMBERS -> Members.read(in, Warrant::read);
       case EPOCH -> new Epoch(in.hash(), in.u64(), in.blob());
       case REVOKE ->
           new Revoke(
@@ -261,7 +334,7 @@ public sealed interface Control {
                   ? Optional.of(new Cutoff(in.u64(), in.u64(), in.u64()))
                   : Optional.empty());
       case VOID -> new Voided();
-      case ERASE -> new Erase(in.u64());
+      case ERASE -> new Erase(in.u64()); case RENAME -> new Rename(in.hash(), in.u64(), in.blob()); case HOLD -> new Hold(in.bool());
       case MESSAGE -> throw in.malformed("belongs to a message");
     };
   }

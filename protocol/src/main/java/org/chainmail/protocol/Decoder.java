@@ -1,5 +1,7 @@
 package org.chainmail.protocol;
 
+import java.util.Optional;
+
 import com.google.common.base.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -39,11 +41,15 @@ public final class Decoder {
 
   /** Reads a version that may be 1 or 2. */
   public boolean isSecondVersion() {
+    return versionThrough(2) == 2;
+  }
+
+  public int versionThrough(int newest) {
     int version = u8();
-    if (version != 1 && version != 2) {
-      throw malformed("has format version " + version + ", and this release reads 1 and 2");
+    if (version < 1 || version > newest) {
+      throw malformed("has format version " + version + ", and this release reads 1 to " + newest);
     }
-    return version == 2;
+    return version;
   }
 
   public int u8() {
@@ -120,6 +126,10 @@ public final class Decoder {
       items.add(read.apply(this));
     }
     return Collections.unmodifiableList(items);
+  }
+
+  public <T> Optional<T> optional(Function<Decoder, T> read) {
+    return bool() ? Optional.of(read.apply(this)) : Optional.empty();
   }
 
   /** A list of pairs, which {@link Encoder#list} wrote in the order of their keys. */

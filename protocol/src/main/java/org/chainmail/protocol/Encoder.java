@@ -1,5 +1,7 @@
 package org.chainmail.protocol;
 
+import java.util.Optional;
+
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -81,6 +83,13 @@ public final class Encoder {
     for (T item : items) {
       write.accept(item, this);
     }
+    return this;
+  }
+
+  /** A flag, then the item if there is one. */
+  public <T> Encoder optional(Optional<T> item, BiConsumer<? super T, Encoder> write) {
+    bool(item.isPresent());
+    item.ifPresent(it -> write.accept(it, this));
     return this;
   }
 

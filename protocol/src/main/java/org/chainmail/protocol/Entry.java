@@ -68,15 +68,14 @@ public final class Entry {
   public boolean isAuthentic(Head produced, Trust trust) {
     return trust.signed(sender, Role.DEVICE, Purpose.ENTRY, produced.hash(), signature)
         && (!(header.kind() == Kind.FOUND || header.kind().changesRoster())
-            || carriesAuthenticRevocations(trust));
+            || carriesAuthenticWord(trust));
   }
 
-  private boolean carriesAuthenticRevocations(Trust trust) {
+  private boolean carriesAuthenticWord(Trust trust) {
     try {
       return switch (Control.of(this)) {
         case Control.Revoke revoke -> revoke.revocation().isAuthentic(trust);
-        case Control.Seating seating ->
-            seating.revoked().stream().allMatch(each -> each.isAuthentic(trust));
+        case Control.Seating seating -> seating.isAuthentic(trust);
         default -> true;
       };
     } catch (MalformedException e) {

@@ -9,14 +9,13 @@ public enum Kind {
   MEMBERS,
   EPOCH,
   REVOKE,
-  VOID,
-  ERASE;
+  VOID, ERASE, RENAME, HOLD;
 
   static final List<Kind> BY_CODE = List.of(values());
 
-  /** Whether entries of this kind change the roster after its founding. */
+  /** Whether entries of this kind are links of the roster, which every joiner verifies. */
   public boolean changesRoster() {
-    return this == MEMBERS || this == REVOKE;
+    return this == MEMBERS || this == REVOKE || this == RENAME;
   }
 
   int code() {

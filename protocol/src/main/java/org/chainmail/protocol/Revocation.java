@@ -1,10 +1,48 @@
 package org.chainmail.protocol;
 
-/** The authority's word that a certificate is no longer good. */
+import java.util.List;
+
+/**
+ * The authority's word that a certificate is no longer good, or that a person has left. A
+ * <em>departure</em> is in the revocation list so that a relay can no more hide it than the rest.
+ */
 public record Revocation(Hash certificate, UserId subject, byte[] signature) {
   public static Revocation issue(Hash certificate, UserId subject, SigningKey authority) {
     byte[] signature = authority.sign(Purpose.REVOCATION, digest(certificate, subject));
     return new Revocation(certificate, subject, signature);
+  }
+
+  /** {@code serial} tells the departures of someone who came back and left again. */
+  public static Revocation departure(UserId leaver, long serial, SigningKey authority) {
+    return issue(departureId(leaver, serial), leaver, authority);
+  }
+
+  public boolean isDeparture() {
+    return certificate.equals(departureId(subject, certificate.d()));
+  }
+
+  private static Hash departureId(UserId leaver, long serial) {
+    Hash name = Purpose.DEPARTURE.hash(new Encoder().name(leaver.name()).toBytes());
+    return new Hash(name.a(), name.b(), name.c(), serial);
+  }
+
+  /** A list of them that an entry carries, which is never empty. */
+  static List<Revocation> readSome(Decoder in) {
+    List<Revocation> revoked = readAll(in);
+    if (revoked.isEmpty()) {
+      throw in.malformed("ends in an empty list");
+    }
+    return revoked;
+  }
+
+  static List<Revocation> readAll(Decoder in) {
+    List<Revocation> revoked = in.list(Revocation::read);
+    MalformedException.requireAtMost(revoked.size(), Limits.CARRIED_REVOCATIONS, "the number of revocations in one entry");
+    return revoked;
+  }
+
+  static Encoder writeAll(List<Revocation> revoked, Encoder out) {
+    return out.list(revoked, (each, o) -> o.raw(each.encode()));
   }
 
   public static Revocation decode(byte[] bytes) {

@@ -20,6 +20,11 @@ public record UserId(String name) implements Comparable<UserId> {
         CharMatcher.whitespace().trimFrom(text).replace('’', '\'').toLowerCase(Locale.ROOT));
   }
 
+  /** Whether it stands for an {@linkplain Rota on-call role}, and not for a person. */
+  public boolean isRole() {
+    return name.startsWith("@");
+  }
+
   public static UserId read(Decoder in) {
     return new UserId(in.name());
   }

@@ -151,7 +151,7 @@ class VectorsTest {
     malformed(
         "a linked message", message.with(d -> d.roster = Cast.hash("roster")).encode(new byte[64]));
     malformed("a seq of 2^62", with(good, 1, 0x40));
-    malformed("an unknown kind", with(good, 9, 7));
+    malformed("an unknown kind", with(good, 9, 9));
     malformed("a flag of 2", with(good, 114, 2));
     malformed("a body length of 2^31", with(good, 115, 0x80));
     malformed("an unknown role", with(good, certificate + 1, 4));

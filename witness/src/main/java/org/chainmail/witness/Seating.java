@@ -1,5 +1,10 @@
 package org.chainmail.witness;
 
+import org.chainmail.protocol.Warrant;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Control;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -137,9 +142,41 @@ final class Seating {
     if (seat.removed) {
       return false;
     }
-    return change.change().isLeavingOf(sender)
-        || (seat.index >= 0
-            && stored.apply(seat.index).filter(by -> by.makesAdmin(sender)).isPresent());
+    Control.Members members = change.change();
+    if (members.warrant().isPresent()) {
+      return seat.index >= 0 && isWarranted(members, members.warrant().get(), stored);
+    }
+    return members.isLeavingOf(sender) || isAdmin(sender, stored);
+  }
+
+  private boolean isAdmin(UserId user, LongFunction<Optional<RosterChange>> stored) {
+    return seatedBy(user, stored).filter(by -> by.makesAdmin(user)).isPresent();
+  }
+
+  private Optional<RosterChange> seatedBy(UserId user, LongFunction<Optional<RosterChange>> stored) {
+    Seat seat = seats.getOrDefault(user, Seat.UNPROVED);
+    return seat.removed || seat.index < 0 ? Optional.empty() : stored.apply(seat.index);
+  }
+
+  /** As far as seats can show. The signatures in the warrant were checked with the entry's. */
+  private boolean isWarranted(Control.Members change, Warrant warrant, LongFunction<Optional<RosterChange>> stored) {
+    List<UserId> added = change.added().stream().map(Control.Seat::user).toList();
+    return switch (warrant) {
+      case Warrant.Departures departures ->
+          added.isEmpty() && change.removed().equals(departures.change().removed())
+              && departures.departures().stream().allMatch(Revocation::isDeparture);
+      case Warrant.Vacancy _ ->
+          change.removed().isEmpty() && added.size() == 1 && seatedBy(added.getFirst(), stored).isPresent()
+              && seats.keySet().stream().noneMatch(user -> isAdmin(user, stored));
+      case RecordsPolicy policy ->
+          change.added().stream().allMatch(seat -> !seat.admin() && policy.keeper().equals(Optional.of(seat.user())))
+              && change.removed().stream().allMatch(user -> seatedBy(user, stored).flatMap(by -> by.change().warrant()).orElse(null) instanceof RecordsPolicy);
+      case Warrant.LostRemoval lost -> {
+        UserId signer = lost.removal().sender().subject();
+        yield added.isEmpty() && lost.removed().containsAll(change.removed())
+            && (change.isLeavingOf(signer) || isAdmin(signer, stored));
+      }
+    };
   }
 
   void seat(UserId user, Seat seat, Consumer<UserId> onNewUser) {

@@ -83,7 +83,7 @@ final class Forgery {
             now.openEpochs(),
             roster.revoked(),
             0,
-            unlinked ? TreePMap.empty() : roster.rosterHashes());
+            unlinked ? TreePMap.empty() : roster.rosterHashes(), roster.charter());
     if (!claimed.isLinked()) {
       hospital.relay().tamper(victim, rosterStartingAfter(trunk.head(), claimed));
     } else if (rewound) {

@@ -1,5 +1,7 @@
 package org.chainmail.relay.gateway;
 
+import org.chainmail.protocol.UserId;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
@@ -85,7 +87,7 @@ public final class Gateway implements Gate {
     pushed = meters.counter("chainmail.pushes");
     admitted = meters.counter("chainmail.admissions");
     meters.gauge("chainmail.connections", sessions, Sessions::count);
-    mirror.onCertified(sessions::tellOfNewDevice);
+    mirror.onCertified(sessions::tellOfNewDevice); mirror.directory().decrees().onNews(this::tell);
     var _ =
         loops.scheduleWithFixedDelay(
             () -> sessions.forEach(session -> mirror.noteUse(session.peer())),
@@ -197,12 +199,14 @@ public final class Gateway implements Gate {
 
   private void tell(RevocationHead head) {
     revocationsTold = head.size();
-    Directory.Builder news = Directory.newBuilder().setRevocationHead(Protos.bytes(head.encode()));
+    tell(Directory.newBuilder().setRevocationHead(Protos.bytes(head.encode())).build(), _ -> true);
+  }
+
+  private void tell(Directory news, Predicate<UserId> concerns) {
     RelayFrame frame = RelayFrame.newBuilder().setDirectory(news).build();
     sessions.forEach(
         session -> {
-          if (session.peer().role() == Role.DEVICE) {
-            session.send(frame);
+          if (session.peer().role() == Role.DEVICE && concerns.test(session.peer().subject())) { session.send(frame);
           }
         });
   }

@@ -40,6 +40,8 @@ enum Table implements KeySpace {
   SEAT('a', Family.FACTS),
   /** Conversation, index of a linked entry: for the first, the roster before it. */
   ROSTER_LINK('r', Family.FACTS),
+  /** A restored conversation of another shard: the id of its one successor. */
+  SUCCESSOR('n', Family.FACTS),
   /** Conversation, device, epoch, granter: a wrapped key. */
   WRAP('w', Family.FACTS),
   /** Conversation, device: its wish for keys. */

@@ -35,7 +35,7 @@ public final class Transaction {
 
   private final ChainStore store;
   private final Predicate<Hash> isRevoked;
-  private final StoredChunks uploads;
+  private final StoredChunks uploads; private final Successions successions;
   private final Changes changes = new Changes();
   private final Map<ConversationId, ChainEdit> edits = new LinkedHashMap<>();
   private final Outcome outcome = new Outcome(new ArrayList<>(), new HashSet<>(), new HashMap<>());
@@ -44,7 +44,7 @@ public final class Transaction {
     this.isRevoked = isRevoked;
     this.store = store;
     store.writer().begin();
-    uploads = store.chunks();
+    uploads = store.chunks(); successions = new Successions(store);
   }
 
   /**
@@ -128,6 +128,6 @@ public final class Transaction {
   private ChainEdit edit(ByteString conversation) {
     return edits.computeIfAbsent(
         Protos.conversation(conversation),
-        id -> new ChainEdit(store, id, changes, outcome.landed, isRevoked));
+        id -> new ChainEdit(store, id, changes, outcome.landed, isRevoked, successions));
   }
 }

@@ -1,5 +1,13 @@
 package org.chainmail.wire.directory;
 
+import org.chainmail.protocol.Rota;
+import org.chainmail.wire.authority.ListRoles;
+import org.chainmail.wire.authority.ListRole;
+import java.util.Map;
+import org.chainmail.wire.authority.NameKeeper;
+import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.AnnounceRestore;
+
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -146,6 +154,27 @@ public final class AuthorityClient implements AutoCloseable {
   /** Revokes all of a person's certificates and invitations, and returns the certificates. */
   public List<Certificate> revokeLeaver(UserId user) throws IOException {
     return revoke(user, Revoke.newBuilder().setLeaver(true));
+  }
+
+  /** The records policy, the restore notices, and each role's rota and newest handover. */
+  public Decreed decrees() throws IOException {
+    return ask(AuthorityRequest.newBuilder().setDecrees(true)).getDecreed();
+  }
+
+  /** Members' devices then seat the keeper in each ward, and if asked in each chat of two. */
+  public void nameKeeper(Optional<UserId> keeper, boolean coversChats) throws IOException {
+    ask(AuthorityRequest.newBuilder().setNameKeeper(NameKeeper.newBuilder().setUser(keeper.map(UserId::name).orElse("")).setCoversChats(coversChats)));
+  }
+
+  /** All or none. Gives the rotas that changed. */
+  public List<Rota> listRoles(List<ListRole> roles) throws IOException {
+    return ask(AuthorityRequest.newBuilder().setListRoles(ListRoles.newBuilder().addAllRoles(roles)))
+        .getDecreed().getRotasList().stream().map(it -> Rota.decode(it.toByteArray())).toList();
+  }
+
+  /** Says that slots were restored from a backup, and in which slots their conversations go on. */
+  public void announceRestore(Map<Integer, Integer> successorSlots) throws IOException {
+    ask(AuthorityRequest.newBuilder().setAnnounceRestore(AnnounceRestore.newBuilder().putAllSuccessorSlots(successorSlots)));
   }
 
   public void cancelInvitations(UserId user) throws IOException {

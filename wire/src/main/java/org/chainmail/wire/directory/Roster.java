@@ -1,5 +1,8 @@
 package org.chainmail.wire.directory;
 
+import org.chainmail.protocol.Rota;
+import java.util.Set;
+
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,13 +40,22 @@ public final class Roster {
   /** Keeps a reply well inside a frame. Whoever needs more asks again from where it got to. */
   public static final int REVOCATIONS_PER_REPLY = 20_000;
 
-  private final Staff staff = new Staff();
+  private final Staff staff = new Staff(); private final Decrees decrees = new Decrees(); private final Set<UserId> departed = ConcurrentHashMap.newKeySet();
   private final Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
   private final Map<Hash, byte[]> revoked = new ConcurrentHashMap<>();
   private final List<byte[]> revocations = new ArrayList<>();
   private Hash revocationList = Hash.ZERO;
   private @Nullable RevocationHead head;
   private final AtomicLong deviceCount = new AtomicLong();
+
+  public Decrees decrees() {
+    return decrees;
+  }
+
+  /** Whether the revocation list holds a departure of this user. */
+  public boolean hasDeparted(UserId user) {
+    return departed.contains(user);
+  }
 
   public Staff staff() {
     return staff;
@@ -115,13 +127,16 @@ public final class Roster {
       }
       head().ifPresent(signed -> reply.setRevocationHead(Protos.bytes(signed.encode())));
     }
-    long bytes = reply.build().getSerializedSize();
+    if (request.getDecrees()) { reply.mergeFrom(decrees.general()); } long bytes = reply.build().getSerializedSize();
     for (String user : request.getUsersList()) {
       Directory found =
           staff
               .find(user)
               .map(member -> describe(member, request.getDetail()))
               .orElseGet(() -> unknown(user));
+      if (request.getDecrees()) {
+        found = found.toBuilder().mergeFrom(decrees.duties(decrees.rotasListing(new UserId(user)))).build();
+      }
       bytes += found.getSerializedSize();
       if (bytes > Limits.FRAME_BYTES - 64) {
         throw new MalformedException("the answer would not fit in a frame: look up fewer users");
@@ -134,13 +149,18 @@ public final class Roster {
   /** It scans every user, so keep it off an event loop. */
   public Directory search(Search request) {
     int limit = (int) Math.min(Integer.toUnsignedLong(request.getLimit()), SEARCH_RESULTS);
+    if (request.getRoles()) {
+      MalformedException.requireAtMost(request.getText().length(), Staff.SEARCH_CHARS, "a search's length");
+      return decrees.search(request.getText(), limit);
+    }
     Directory.Builder reply = Directory.newBuilder();
     staff.search(request, limit).forEach(it -> reply.mergeFrom(describe(it, Lookup.Detail.CARDS)));
     return reply.build();
   }
 
-  private static Directory unknown(String user) {
-    return Directory.newBuilder().addCards(Card.newBuilder().setUser(user)).build();
+  private Directory unknown(String user) {
+    Optional<Rota> role = user.startsWith("@") ? decrees.rota(new UserId(user)) : Optional.empty();
+    return role.isPresent() ? decrees.duties(List.of(role.get())) : Directory.newBuilder().addCards(Card.newBuilder().setUser(user)).build();
   }
 
   private Directory describe(Staff.Member member, Lookup.Detail detail) {
@@ -164,7 +184,7 @@ public final class Roster {
     }
     List<Revocation> made =
         change.getRevocationsList().stream().map(r -> Revocation.decode(r.toByteArray())).toList();
-    made.forEach(this::revoke);
+    made.forEach(this::revoke); if (change.hasDecreed()) { decrees.apply(change.getDecreed()); }
     return made;
   }
 
@@ -215,7 +235,7 @@ public final class Roster {
   }
 
   private synchronized void revoke(Revocation revocation) {
-    revocations.add(revocation.encode());
+    revocations.add(revocation.encode()); if (revocation.isDeparture()) { departed.add(revocation.subject()); }
     revoked.put(revocation.certificate(), revocations.getLast());
     revocationList = revocation.appendTo(revocationList);
     if (staff.remove(revocation)) {

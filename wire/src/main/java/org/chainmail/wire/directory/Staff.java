@@ -28,7 +28,7 @@ import org.chainmail.wire.relay.Search;
  * twice. One thread changes it, and any may read.
  */
 public final class Staff {
-  private static final int SEARCH_CHARS = 256;
+  static final int SEARCH_CHARS = 256;
 
   /**
    * One person. Signed records stay encoded, which takes a third of the memory.

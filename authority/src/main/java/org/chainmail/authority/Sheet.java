@@ -1,0 +1,149 @@
+package org.chainmail.authority;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+import java.nio.file.Path;
+import org.chainmail.protocol.MalformedException;
+import java.util.function.Predicate;
+import org.chainmail.wire.directory.Refusal;
+import com.google.common.base.Ascii;
+import org.chainmail.protocol.UserId;
+import java.io.StringReader;
+import java.util.List;
+import java.io.UncheckedIOException;
+import java.text.Normalizer;
+import java.util.regex.Pattern;
+import java.io.IOException;
+import com.google.common.base.CharMatcher;
+import org.chainmail.wire.TextFiles;
+import java.util.ArrayList;
+
+/**
+ * A CSV file as a personnel department would save it: any usual separator, titles above the
+ * headings, other columns and empty rows. Any row that is wrong stops the whole file.
+ */
+record Sheet(Path file, List<String> headings, List<Row> rows) {
+  private static final int MOST_BYTES = 128 << 20;
+  private static final int MOST_ROWS = 2_000_000;
+  private static final int TITLE_ROWS = 100;
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+  private static final Pattern TOTAL =
+      Pattern.compile("(?i)((grand |sub)?totals?|sum|summe|gesamt)\\b[\\d :]*");
+  private static final int MISTAKES_SHOWN = 10;
+
+  /** A row with no cells stands for one whose quote is never closed. */
+  record Row(long line, List<String> cells) {}
+
+  interface RowReader {
+    void take(Row row) throws Refusal;
+  }
+
+  /** {@code ifHeadless} follows the file's name in the error if no row passes for the headings. */
+  static Sheet read(Path file, Predicate<List<String>> areHeadings, String ifHeadless) throws IOException {
+    String text = TextFiles.read(file, MOST_BYTES);
+    Row headings = null;
+    char separator = 0;
+    for (char tried : SEPARATORS) {
+      for (Row row : parse(text, tried, TITLE_ROWS)) {
+        if (areHeadings.test(row.cells) && (headings == null || (tried != separator && row.cells.size() > headings.cells.size()))) {
+          headings = row;
+          separator = tried;
+        }
+      }
+    }
+    if (headings == null) {
+      throw new IOException(file + " " + ifHeadless);
+    }
+    List<Row> rows = parse(text, separator, MOST_ROWS + 1);
+    if (rows.size() > MOST_ROWS) {
+      throw new IOException(file + " has over " + MOST_ROWS + " rows");
+    }
+    return new Sheet(file, headings.cells, rows.subList(rows.indexOf(headings), rows.size()));
+  }
+
+  /** Gives each row that names somebody, and then fails with the lines of all that were refused. */
+  void forEach(RowReader reader) throws IOException {
+    List<String> mistakes = new ArrayList<>();
+    boolean empty = true;
+    for (Row row : rows) {
+      if (row.cells.isEmpty()) {
+        mistakes.add("line " + row.line + ": a quote is never closed");
+      }
+      if (row.cells.equals(headings) || namesNobody(row)) {
+        continue;
+      }
+      empty = false;
+      try {
+        if (row.cells.stream().skip(headings.size()).anyMatch(cell -> !cell.isEmpty())) {
+          throw new Refusal("it has more cells than there are headings; is a quote missing?");
+        }
+        reader.take(row);
+      } catch (Refusal e) {
+        mistakes.add("line " + row.line + ": " + e.getMessage());
+      }
+    }
+    requireNone(file, mistakes);
+    if (empty) {
+      throw new IOException(file + " has headings, but no people");
+    }
+  }
+
+  static UserId login(String typed) throws Refusal {
+    try {
+      return UserId.typed(typed);
+    } catch (MalformedException e) {
+      throw new Refusal("\"%s\" will not do, because %s".formatted(Ascii.truncate(typed, 80, "..."), e.getMessage()));
+    }
+  }
+
+  static void requireNone(Path file, List<String> mistakes) throws IOException {
+    if (!mistakes.isEmpty()) {
+      List<String> shown = mistakes.subList(0, Math.min(mistakes.size(), MISTAKES_SHOWN));
+      throw new IOException("Nobody was invited, and nothing was changed. Rows to correct in %s: %d\n  %s".formatted(file, mistakes.size(), String.join("\n  ", shown)));
+    }
+  }
+
+  /** So that neither an empty row nor a spreadsheet's row of totals is taken for a person. */
+  private static boolean namesNobody(Row row) {
+    List<String> filled = row.cells.stream().filter(cell -> !cell.isEmpty()).toList();
+    return filled.isEmpty()
+        || (TOTAL.matcher(filled.getFirst()).matches()
+            && filled.stream()
+                .skip(1)
+                .flatMapToInt(String::codePoints)
+                .noneMatch(Character::isLetter));
+  }
+
+  private static List<Row> parse(String text, char separator, int mostRows) throws IOException {
+    CSVFormat format =
+        CSVFormat.DEFAULT
+            .builder()
+            .setDelimiter(separator)
+            .setIgnoreEmptyLines(false)
+            .setIgnoreSurroundingSpaces(separator != '\t')
+            .setTrailingData(true)
+            .setMaxRows(mostRows)
+            .get();
+    List<Row> rows = new ArrayList<>();
+    long line = 1;
+    try (CSVParser parser = format.parse(new StringReader(text))) {
+      for (CSVRecord record : parser) {
+        rows.add(new Row(line, record.stream().map(Sheet::tidy).toList()));
+        line = parser.getCurrentLineNumber() + 1;
+      }
+    } catch (UncheckedIOException e) {
+      rows.add(new Row(line, List.of()));
+    }
+    return rows;
+  }
+
+  /**
+   * Pasted text brings zero-width spaces, and some systems store an accent apart from its letter.
+   */
+  private static String tidy(String cell) {
+    String visible = CharMatcher.anyOf("\u200B\uFEFF").removeFrom(cell);
+    return CharMatcher.whitespace()
+        .trimAndCollapseFrom(Normalizer.normalize(visible, Normalizer.Form.NFC), ' ');
+  }
+}

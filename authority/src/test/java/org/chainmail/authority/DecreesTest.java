@@ -1,0 +1,115 @@
+package org.chainmail.authority;
+
+import org.chainmail.protocol.Rota;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Files;
+import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.Signed;
+import java.util.List;
+import org.chainmail.wire.authority.Handovers;
+import org.chainmail.wire.directory.Roster;
+import org.chainmail.protocol.RecordsPolicy;
+import java.io.IOException;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.SigningKey;
+import java.nio.file.Path;
+import org.chainmail.protocol.Signer;
+import org.junit.jupiter.api.AfterEach;
+import org.chainmail.protocol.UserId;
+import org.junit.jupiter.api.BeforeEach;
+import org.chainmail.protocol.Revocation;
+import org.junit.jupiter.api.io.TempDir;
+import org.chainmail.protocol.Ed25519;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class DecreesTest {
+  private static final UserId ROLE = new UserId("@cardiologyoncall");
+
+  @TempDir Path root;
+  private Hospital hospital;
+  private Signer ann;
+  private Signer bob;
+
+  @BeforeEach
+  void start() throws Exception {
+    hospital = new Hospital(root);
+    ann = enrol("ann");
+    bob = enrol("bob");
+    list("Cardiology on call", "ann", "bob");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    hospital.close();
+  }
+
+  @Test
+  void ofTwoWhoTakeARoleAtOnceOneIsToldThatTheOtherHasIt() throws Exception {
+    Handover first = hospital.authority.handOver(taking(ann, Head.ZERO));
+    assertThatThrownBy(() -> hospital.authority.handOver(taking(bob, Head.ZERO))).hasMessageContaining("has just been handed over");
+    assertThat(hospital.authority.handOver(taking(ann, Head.ZERO)).head()).isEqualTo(first.head());
+    Handover second = hospital.authority.handOver(taking(bob, first.head()));
+    assertThatThrownBy(() -> hospital.authority.handOver(taking(enrol("eve"), second.head()))).hasMessageContaining("eve is not listed");
+
+    hospital.restart();
+    Signed record = hospital.authority.handovers(Handovers.newBuilder().setRole(ROLE.name()).setBefore(99).build());
+    assertThat(record.getRecordsList()).map(it -> Handover.decode(it.toByteArray()).head()).containsExactly(second.head(), first.head());
+  }
+
+  @Test
+  void aLeaverComesOffRotasAndKeepsNoRecordsAndTheOldWordIsRevoked() throws Exception {
+    hospital.operator().nameKeeper(Optional.of(user(ann)), false);
+    Roster directory = hospital.authority.directory();
+    Rota rota = directory.decrees().rota(ROLE).orElseThrow();
+    RecordsPolicy policy = directory.decrees().policy().orElseThrow();
+    hospital.operator().revokeLeaver(user(ann));
+    hospital.operator().revokeLeaver(user(ann));
+
+    assertThat(directory.decrees().rota(ROLE).orElseThrow().people()).containsExactly(user(bob));
+    assertThat(directory.decrees().policy().orElseThrow().keeper()).isEmpty();
+    assertThat(List.of(rota.id(), policy.id())).allMatch(directory::isRevoked);
+    assertThat(directory.revocations(0)).filteredOn(Revocation::isDeparture).map(Revocation::subject).containsExactly(user(ann));
+  }
+
+  @Test
+  void aListWithOneMistakeChangesNothing() throws Exception {
+    List<ListRole> roles = List.of(role("ICU on call", "ann"), role("CARDIOLOGY ON-CALL", "bbo"));
+    assertThatThrownBy(() -> hospital.operator().listRoles(roles)).hasMessageContaining("bbo is not on the staff");
+    assertThat(hospital.operator().decrees().getRotasCount()).isEqualTo(1);
+    assertThat(list("Cardiology on call", "bob", "ann")).isEmpty();
+    assertThat(list("Кардиолог", "ann").getFirst().role()).isNotEqualTo(list("Хирург", "ann").getFirst().role());
+    assertThatThrownBy(() -> hospital.invite("@icu")).hasMessageContaining("marks an on-call role");
+  }
+
+  @Test
+  void aRotaReadsAlikeWithTitlesAndMergedCells() throws Exception {
+    Path file = Files.writeString(root.resolve("rota.csv"), "January;;\r\n\r\nRole;Name;Login\r\nICU on call;Ann;ANN\r\n;Bob;bob\r\nicu on-call;Cy;cy\r\nTotal;3;\r\n");
+    assertThat(RotaList.read(file, null)).containsExactly(role("ICU on call", "ann", "bob", "cy"));
+  }
+
+  private Signer enrol(String user) throws Exception {
+    SigningKey key = SigningKey.generate(Ed25519.fastest());
+    Hospital.Keys keys = new Hospital.Keys(key.publicKey(), Hospital.Keys.fresh().encryption());
+    return new Signer(hospital.redeem(hospital.invite(user), keys).certificate(), key);
+  }
+
+  private List<Rota> list(String name, String... people) throws IOException {
+    return hospital.operator().listRoles(List.of(role(name, people)));
+  }
+
+  private static ListRole role(String name, String... people) {
+    return ListRole.newBuilder().setName(name).addAllPeople(List.of(people)).build();
+  }
+
+  private static Handover.Request taking(Signer device, Head previous) {
+    return Handover.Request.sign(ROLE, previous, user(device), Optional.empty(), device);
+  }
+
+  private static UserId user(Signer device) {
+    return device.certificate().subject();
+  }
+}

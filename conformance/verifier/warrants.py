@@ -1,0 +1,47 @@
+"""The changes of members that need no admin."""
+
+from .entry import Departures, LostRemoval, Members, Seat, Vacancy, Warrant
+from .identity import RecordsPolicy
+from .state import State
+
+HEIRS = 3
+
+
+def allows(warrant: Warrant, change: Members, state: State) -> bool:
+    return (change.removed, change.added) in _called_for(warrant, state)
+
+
+def _called_for(warrant: Warrant, state: State) -> list[tuple[list[str], list[Seat]]]:
+    members, charter = state.members, state.charter
+    match warrant:
+        case Departures(departures):
+            due = all(
+                each.is_departure
+                and each.subject in members
+                and each.certificate_id not in state.revoked
+                for each in departures
+            )
+            return [(list(dict.fromkeys(each.subject for each in departures)), [])] if due else []
+        case Vacancy():
+            if any(member.admin for member in members.values()):
+                return []
+            people = (user for user in members if user[0] != "@" and user != charter.guest)
+            heirs = sorted(people, key=lambda user: (members[user].admitted_at, user))[:HEIRS]
+            return [([], [(heir, True)]) for heir in heirs]
+        case RecordsPolicy(serial, keeper):
+            dismissed = [charter.guest] if charter.guest and charter.guest != keeper else []
+            seated = [(keeper, False)] if keeper and keeper not in members else []
+            return [(dismissed, seated)] if serial > charter.policy else []
+        case LostRemoval(conversation, previous, entry, change):
+            signer = entry.sender.subject
+            founders = {user for user, member in members.items() if member.admitted_at == 0}
+            removed = [user for user in dict.fromkeys(change.removed) if user in founders]
+            leaves = change.removed == [signer] and not change.added
+            due = (
+                charter.restored is not None
+                and charter.restored[0] == conversation
+                and charter.restored[1] <= previous.position
+                and entry.sender.id not in state.revoked
+                and (leaves or (signer in members and members[signer].admin))
+            )
+            return [(removed, [])] if due and removed else []

@@ -1,0 +1,73 @@
+package org.chainmail.protocol;
+
+import java.util.Optional;
+
+/**
+ * What the hospital, and not its admins, has settled about a conversation.
+ *
+ * @param policy the serial of the last records policy that was applied, or 0
+ * @param held whether a legal hold forbids erasure
+ */
+public record Charter(long policy, Optional<Keeper> keeper, boolean held, Optional<Restored> restored) {
+  public static final Charter NONE = new Charter(0, Optional.empty(), false, Optional.empty());
+
+  /** A guest is a member only because a policy seated them. */
+  public record Keeper(UserId user, boolean guest) {}
+
+  /** The conversation that this one continues after a restore, and how much of it was known. */
+  public record Restored(ConversationId predecessor, long lastAgreed) {}
+
+  public boolean isKeeper(UserId user) {
+    return keeper.isPresent() && keeper.get().user.equals(user);
+  }
+
+  public Optional<UserId> guest() {
+    return keeper.filter(Keeper::guest).map(Keeper::user);
+  }
+
+  Charter after(Control.Found found) {
+    return new Charter(
+        policy,
+        keeper,
+        held,
+        found.predecessor().filter(cited -> cited.notice().isPresent())
+            .map(cited -> new Restored(cited.conversation(), cited.lastAgreed().index())));
+  }
+
+  Charter after(Control.Members change) {
+    if (change.warrant().orElse(null) instanceof RecordsPolicy next) {
+      boolean guest = !change.added().isEmpty() || guest().equals(next.keeper());
+      return new Charter(next.serial(), next.keeper().map(user -> new Keeper(user, guest)), held, restored);
+    }
+    boolean gone = change.removed().stream().anyMatch(this::isKeeper);
+    return gone ? new Charter(policy, Optional.empty(), held, restored) : this;
+  }
+
+  Charter withHeld(boolean nowHeld) {
+    return new Charter(policy, keeper, nowHeld, restored);
+  }
+
+  /** A hold is placed by an entry that is not linked, so it is no part of the roster. */
+  Charter ofRoster() {
+    return withHeld(false);
+  }
+
+  boolean isEmpty() {
+    return policy == 0 && !held && restored.isEmpty() && keeper.isEmpty();
+  }
+
+  Encoder write(Encoder out) {
+    return out.u64(policy)
+        .optional(keeper, (it, o) -> o.name(it.user.name()).bool(it.guest))
+        .bool(held)
+        .optional(restored, (it, o) -> it.predecessor.write(o).u64(it.lastAgreed));
+  }
+
+  static Charter read(Decoder in) {
+    return new Charter(
+        in.u64(),
+        in.optional(d -> new Keeper(UserId.read(d), d.bool())),
+        in.bool(),
+        in.optional(d -> new Restored(ConversationId.read(d), d.u64())));
+  }
+}

@@ -1,0 +1,47 @@
+package org.chainmail.protocol;
+
+import java.util.Optional;
+import java.util.List;
+
+/** An on-call role as it stands: its rota, and its newest handover. */
+public record Duty(Rota rota, Optional<Handover> handover) {
+  public UserId role() {
+    return rota.role();
+  }
+
+  public String name() {
+    return rota.name();
+  }
+
+  public boolean hasEnded() {
+    return rota.people().isEmpty();
+  }
+
+  public boolean lists(UserId user) {
+    return rota.people().contains(user);
+  }
+
+  /** Nobody holds it before its first handover, or once its holder is off the rota. */
+  public Optional<UserId> holder() {
+    return handover.map(it -> it.request().holder()).filter(this::lists);
+  }
+
+  public Optional<UserId> backup() {
+    return handover.flatMap(it -> it.request().backup()).filter(this::lists);
+  }
+
+  /** Whom a message calls at first: the holder, or failing one, all who are listed. */
+  public List<UserId> firstCalled() {
+    return holder().map(List::of).orElse(rota.people());
+  }
+
+  /** To whom an unanswered urgent message goes on: the backup, or failing one, all the rest. */
+  public List<UserId> nextCalled() {
+    return backup().map(List::of).orElse(rota.people()).stream().filter(user -> !firstCalled().contains(user)).toList();
+  }
+
+  /** What the next handover must cite. */
+  public Head head() {
+    return handover.map(Handover::head).orElse(Head.ZERO);
+  }
+}

@@ -1,0 +1,48 @@
+package org.chainmail.protocol;
+
+import java.util.List;
+
+/**
+ * The authority's word on who may hold an on-call role.
+ *
+ * @param role stands for the role in the roster of each conversation with it
+ * @param people empty once the role has been ended
+ * @param patienceSeconds how long an urgent message waits for the holder
+ * @param serial larger in each later rota of the role
+ */
+public record Rota(UserId role, String name, List<UserId> people, int patienceSeconds, long serial, byte[] signature) {
+  public static final int MOST_PEOPLE = 200;
+
+  public static Rota issue(UserId role, String name, List<UserId> people, int patienceSeconds, long serial, SigningKey authority) {
+    Hash digest = new Rota(role, name, people, patienceSeconds, serial, new byte[0]).digest();
+    return new Rota(role, name, List.copyOf(people), patienceSeconds, serial, authority.sign(Purpose.ROTA, digest));
+  }
+
+  public static Rota decode(byte[] bytes) {
+    return Decoder.whole(
+        bytes,
+        "rota",
+        in -> new Rota(UserId.read(in), in.name(), in.list(UserId::read), in.u32(), in.u64(), in.raw(Ed25519.SIGNATURE_BYTES)));
+  }
+
+  public byte[] encode() {
+    return claims().raw(signature).toBytes();
+  }
+
+  public boolean isAuthentic(Trust trust) {
+    return trust.wasIssued(id(), () -> trust.authoritySigned(Purpose.ROTA, digest(), signature));
+  }
+
+  /** The authority revokes this when it replaces the rota, so that no relay can pass it off. */
+  public Hash id() {
+    return Purpose.ROTA.hash(encode());
+  }
+
+  private Hash digest() {
+    return Purpose.ROTA.hash(claims().toBytes());
+  }
+
+  private Encoder claims() {
+    return new Encoder().name(role.name()).name(name).list(people, UserId::write).u32(patienceSeconds).u64(serial);
+  }
+}

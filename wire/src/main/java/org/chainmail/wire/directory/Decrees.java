@@ -1,0 +1,144 @@
+package org.chainmail.wire.directory;
+
+import org.chainmail.protocol.Rota;
+import com.google.common.collect.SetMultimap;
+import java.util.function.Predicate;
+import java.util.Comparator;
+import java.util.HashMap;
+import org.chainmail.protocol.RecordsPolicy;
+import java.util.List;
+import java.util.HashSet;
+import org.chainmail.wire.authority.Decreed;
+import com.google.common.collect.LinkedHashMultimap;
+import org.chainmail.protocol.UserId;
+import java.util.Set;
+import org.chainmail.protocol.Handover;
+import java.util.TreeMap;
+import org.chainmail.wire.Folding;
+import java.util.SortedMap;
+import java.util.Optional;
+import org.chainmail.wire.relay.RoleDuty;
+import java.util.Map;
+import com.google.protobuf.ByteString;
+import org.chainmail.wire.relay.Directory;
+import org.chainmail.protocol.RestoreNotice;
+import java.util.LinkedHashSet;
+import org.chainmail.wire.Protos;
+
+/**
+ * What the authority has decreed and not replaced: the records policy, restore notices, and each
+ * role's rota and newest handover. Thread-safe.
+ */
+public final class Decrees {
+  /** Hears what devices should be told, and whose. */
+  public interface Listener {
+    void onNews(Directory news, Predicate<UserId> concerns);
+  }
+
+  private final SortedMap<Integer, RestoreNotice> notices = new TreeMap<>();
+  private final SortedMap<UserId, Rota> rotas = new TreeMap<>();
+  private final Map<UserId, Handover> handovers = new HashMap<>();
+  private final SetMultimap<UserId, UserId> rolesOf = LinkedHashMultimap.create();
+  private Optional<RecordsPolicy> policy = Optional.empty();
+  private volatile Listener listener = (_, _) -> {};
+
+  public void onNews(Listener next) {
+    listener = next;
+  }
+
+  public synchronized Optional<RecordsPolicy> policy() {
+    return policy;
+  }
+
+  public synchronized Optional<Rota> rota(UserId role) {
+    return Optional.ofNullable(rotas.get(role));
+  }
+
+  public synchronized List<Rota> rotasListing(UserId user) {
+    return rolesOf.get(user).stream().flatMap(role -> rota(role).stream()).toList();
+  }
+
+  public synchronized Optional<Handover> newestHandover(UserId role) {
+    return Optional.ofNullable(handovers.get(role));
+  }
+
+  public synchronized Decreed all() {
+    Decreed.Builder all = Decreed.newBuilder();
+    policy.ifPresent(it -> all.setRecordsPolicy(Protos.bytes(it.encode())));
+    notices.values().forEach(it -> all.addRestoreNotices(Protos.bytes(it.encode())));
+    for (Rota rota : rotas.values()) {
+      all.addRotas(Protos.bytes(rota.encode()));
+      newestHandover(rota.role()).ifPresent(it -> all.addHandovers(Protos.bytes(it.encode())));
+    }
+    return all.build();
+  }
+
+  /** What every device must know. */
+  synchronized Directory general() {
+    Directory.Builder general = Directory.newBuilder();
+    policy.ifPresent(it -> general.setRecordsPolicy(Protos.bytes(it.encode())));
+    notices.values().forEach(it -> general.addRestoreNotices(Protos.bytes(it.encode())));
+    return general.build();
+  }
+
+  synchronized Directory duties(List<Rota> of) {
+    Directory.Builder found = Directory.newBuilder();
+    for (Rota rota : of) {
+      RoleDuty.Builder duty = RoleDuty.newBuilder().setRota(Protos.bytes(rota.encode()));
+      newestHandover(rota.role()).ifPresent(it -> duty.setHandover(Protos.bytes(it.encode())));
+      found.addDuties(duty);
+    }
+    return found.build();
+  }
+
+  /** The roles whose names hold every word, the shortest names first. */
+  Directory search(String text, int limit) {
+    List<String> words = Folding.query(text).words();
+    List<Rota> all;
+    synchronized (this) {
+      all = List.copyOf(rotas.values());
+    }
+    return duties(
+        all.stream()
+            .filter(rota -> !rota.people().isEmpty())
+            .filter(rota -> words.stream().allMatch((Folding.fold(rota.name()) + " " + rota.role())::contains))
+            .sorted(Comparator.comparingInt(rota -> words.isEmpty() ? 0 : rota.name().length()))
+            .limit(limit)
+            .toList());
+  }
+
+  void apply(Decreed decreed) {
+    Set<Rota> changed = record(decreed);
+    if (!decreed.getRecordsPolicy().isEmpty() || decreed.getRestoreNoticesCount() > 0) {
+      listener.onNews(general(), _ -> true);
+    }
+    for (Rota rota : changed) {
+      listener.onNews(duties(List.of(rota)), new HashSet<>(rota.people())::contains);
+    }
+  }
+
+  /** Gives the rotas of the roles that changed. */
+  private synchronized Set<Rota> record(Decreed decreed) {
+    Set<Rota> changed = new LinkedHashSet<>();
+    if (!decreed.getRecordsPolicy().isEmpty()) {
+      policy = Optional.of(RecordsPolicy.decode(decreed.getRecordsPolicy().toByteArray()));
+    }
+    for (ByteString encoded : decreed.getRestoreNoticesList()) {
+      RestoreNotice notice = RestoreNotice.decode(encoded.toByteArray());
+      notices.put(notice.slot(), notice);
+    }
+    for (ByteString encoded : decreed.getRotasList()) {
+      Rota rota = Rota.decode(encoded.toByteArray());
+      rota(rota.role()).ifPresent(old -> old.people().forEach(user -> rolesOf.remove(user, rota.role())));
+      rota.people().forEach(user -> rolesOf.put(user, rota.role()));
+      rotas.put(rota.role(), rota);
+      changed.add(rota);
+    }
+    for (ByteString encoded : decreed.getHandoversList()) {
+      Handover handover = Handover.decode(encoded.toByteArray());
+      handovers.put(handover.request().role(), handover);
+      rota(handover.request().role()).ifPresent(changed::add);
+    }
+    return changed;
+  }
+}

@@ -17,13 +17,14 @@ def _report(file: bytes, trust: Trust) -> int:
         print(f"forked: {fork.conversation.hex()}, at or before index {fork.at_or_before}")
         return 5
     history = export.verify(file, trust)
-    conversation, head = history.statement.conversation, history.statement.head
-    print(f"sound: {conversation.hex()}, through index {head.position}, from {history.author}")
+    conversation = history.statement.conversation
+    last = history.first + len(history.entries) - 1
+    print(f"sound: {conversation.hex()}, indexes {history.first} to {last}, from {history.author}")
     for index, entry in enumerate(history.entries):
         if (text := messages.text_of(index, history)) is not None:
             hearsay = history.disclosures[index].kind == export.Disclosed.PLAINTEXT
             note = " (on the exporter's word)" if hearsay else ""
-            print(index, entry.sender.subject + note, json.dumps(text))
+            print(history.first + index, entry.sender.subject + note, json.dumps(text))
     return 0
 
 

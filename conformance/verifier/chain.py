@@ -26,6 +26,10 @@ class Chain:
         self._authority = authority
         self._recent = {state.head.position: state.head.hash}
 
+    def assume(self, earlier: Head) -> None:
+        """Takes a hash from before the snapshot without a proof."""
+        self._recent[earlier.position] = earlier.hash
+
     def extend(self, entry: Entry, erased_before: int = 0) -> None:
         """Applies the entry, or raises Fault and changes nothing."""
         state = self.state

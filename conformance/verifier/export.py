@@ -5,12 +5,12 @@ from enum import IntEnum
 
 from . import merkle
 from .chain import Chain, Fault
-from .encoding import Invalid, Reader, parse, require, sha256, tagged_hash
+from .encoding import Head, Invalid, Reader, parse, require, sha256, tagged_hash
 from .entry import Entry
 from .identity import Role
 from .receipts import BatchSignature, Receipt, Statement, Trust
 from .signatures import is_signed
-from .state import State
+from .state import CHECKPOINT_INTERVAL, MAX_BASE_LAG, State
 
 MAGIC = b"CMEX"
 
@@ -40,56 +40,92 @@ class History:
     author: str
     entries: list[Entry]
     disclosures: list[Disclosure]
+    first: int = 0
+
+
+@dataclass(frozen=True)
+class Extent:
+    snapshot: bytes
+    first: int
+    last: Head
+    path: list[bytes]
+
+    @staticmethod
+    def read(reader: Reader) -> "Extent":
+        extent = Extent(reader.blob(), reader.u64(), reader.head(), reader.many(Reader.hash))
+        _exporters_word = reader.blob(), reader.u64(), reader.u64(), reader.many(Reader.u64)
+        return extent
+
+    def start(self, conversation: bytes) -> State:
+        state = State.from_snapshot(self.snapshot) if self.snapshot else State(conversation)
+        intervals = max(0, self.first - MAX_BASE_LAG + 1) // CHECKPOINT_INTERVAL
+        fits = state.head.position == intervals * CHECKPOINT_INTERVAL - 1
+        require(fits and state.conversation == conversation, "the checkpoint is not the range's")
+        require(self.first <= self.last.position, "the range is empty")
+        return state
 
 
 def verify(file: bytes, trust: Trust) -> History:
     reader = Reader(file)
     reader.expect(MAGIC)
-    receipt, endorsement, listed = parse(reader.blob(), _read_preamble)
+    receipt, endorsement, listed, extent = parse(reader.blob(), _read_preamble)
     statement = receipt.verify(trust)
     endorsement.verify(statement, "head", trust.authority, Role.DEVICE)
     entries, disclosures = [], []
-    for _ in range(statement.head.position + 1):
+    state = extent.start(statement.conversation) if extent else State(statement.conversation)
+    start = state.head.position + 1
+    for _ in range(start, (extent.last if extent else statement.head).position + 1):
         entries.append(parse(reader.blob(), Entry.read))
         if listed is None:
             disclosures.append(parse(reader.blob(), Disclosure.read))
         else:
             disclosures.append(listed.get(entries[-1].epoch, Disclosure()))
+        if extent:
+            _chunks = reader.many(Reader.blob)
     if listed is None:
         digest = sha256(reader.since(0))
         signed = is_signed(endorsement.signer.signing_key, "export", digest, reader.blob())
         require(signed, "it was changed after its exporter signed it")
     require(reader.at_end(), "something follows the last entry")
 
-    state = _replay(statement.conversation, entries, trust)
+    _replay(state, entries, trust)
+    author = endorsement.signer.subject
+    if extent:
+        last, size = extent.last, statement.head.position + 1
+        roots = merkle.proved_roots(last.hash, last.position, size, extent.path)
+        covered = roots == (statement.root, merkle.root_of(state.peaks))
+        require(covered, "the receipt is for another history")
+        lead_in = extent.first - start
+        return History(statement, author, entries[lead_in:], disclosures[lead_in:], extent.first)
+    for index in range(state.erased_before, len(entries)):
+        require(entries[index].body is not None, f"entry {index}: MISSING_BODY")
     root, checkpoint = merkle.root_of(state.peaks), state.checkpoint_at(state.head.position)
     replayed = Statement(state.conversation, state.head, root, checkpoint)
     require(replayed == statement, "the receipt is for another history")
-    return History(statement, endorsement.signer.subject, entries, disclosures)
+    return History(statement, author, entries, disclosures)
 
 
 def _read_preamble(
     reader: Reader,
-) -> tuple[Receipt, BatchSignature, dict[bytes, Disclosure] | None]:
+) -> tuple[Receipt, BatchSignature, dict[bytes, Disclosure] | None, Extent | None]:
     """Only version 1 lists epoch keys, which are given here by their commitments."""
     version = reader.take(1)[0]
-    require(version in (1, 2), "the export is of an unknown version")
+    require(version in (1, 2, 3), "the export is of an unknown version")
     receipt, endorsement = Receipt.read(reader), BatchSignature.read_endorsement(reader)
-    if version == 2:
-        return receipt, endorsement, None
+    if version > 1:
+        return receipt, endorsement, None, Extent.read(reader) if version == 3 else None
     keys = reader.many(Reader.blob)
     listed = {tagged_hash("epoch-key", key): Disclosure(Disclosed.EPOCH_KEY, key) for key in keys}
-    return receipt, endorsement, listed
+    return receipt, endorsement, listed, None
 
 
-def _replay(conversation: bytes, entries: list[Entry], trust: Trust) -> State:
-    chain = Chain(trust.authority, State(conversation))
-    for index, entry in enumerate(entries):
+def _replay(state: State, entries: list[Entry], trust: Trust) -> None:
+    chain, start = Chain(trust.authority, state), state.head.position
+    for index, entry in enumerate(entries, start + 1):
         try:
+            if entry.base.position < start:
+                chain.assume(entry.base)
             # The order to erase a body comes after it, so that is checked at the end.
-            chain.extend(entry, erased_before=len(entries))
+            chain.extend(entry, erased_before=index + 1)
         except Fault as fault:
             raise Invalid(f"entry {index}: {fault}") from None
-    for index in range(chain.state.erased_before, len(entries)):
-        require(entries[index].body is not None, f"entry {index}: MISSING_BODY")
-    return chain.state

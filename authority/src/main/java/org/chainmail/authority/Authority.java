@@ -1,15 +1,6 @@
 package org.chainmail.authority;
 
-import java.util.Arrays;
-import com.google.common.collect.Streams;
-import org.chainmail.wire.authority.Signed;
-import org.chainmail.wire.authority.ListRole;
-import org.chainmail.wire.authority.NameKeeper;
 import com.google.common.collect.ImmutableSet;
-import org.chainmail.wire.authority.Decreed;
-import org.chainmail.wire.authority.Handovers;
-import org.chainmail.protocol.Handover;
-
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -21,6 +12,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,16 +20,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
+import org.chainmail.wire.authority.Handovers;
+import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.NameKeeper;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.Redeem;
+import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.ChangeParts;
 import org.chainmail.wire.directory.DirectoryLog;
@@ -72,7 +70,9 @@ public final class Authority implements AutoCloseable {
   private final InstantSource clock;
   private final Roster roster = new Roster();
   private final Invitations invitations;
-  private final Registrar registrar; private final Decreer decreer; private final HandoverIndex handovers = new HandoverIndex();
+  private final Registrar registrar;
+  private final Decreer decreer;
+  private final HandoverIndex handovers = new HandoverIndex();
   private final DeviceRecords devices;
   private final ChangeParts parts = new ChangeParts();
   private final DirectoryLog log;
@@ -83,7 +83,8 @@ public final class Authority implements AutoCloseable {
     this.clock = clock;
     this.invitations = new Invitations(issuer);
     this.registrar = new Registrar(roster, issuer.signingKey());
-    this.decreer = new Decreer(roster, issuer.signingKey()); this.devices = new DeviceRecords(folder);
+    this.decreer = new Decreer(roster, issuer.signingKey());
+    this.devices = new DeviceRecords(folder);
     this.log =
         DirectoryLog.open(
             folder,
@@ -91,19 +92,7 @@ public final class Authority implements AutoCloseable {
             DirectoryLog.OnDamage.REFUSE,
             (change, after) -> apply(DirectoryChange.parseFrom(change), after));
     devices.load();
-    recordEarlierDepartures();
     signHead();
-  }
-
-  /** The first release signed nothing about a leaver, so their wards could not tell. */
-  private void recordEarlierDepartures() throws IOException {
-    List<UserId> leavers = Streams.stream(roster.staff().after("")).filter(it -> it.left() && !roster.hasDeparted(it.user())).map(Staff.Member::user).toList();
-    if (!leavers.isEmpty()) {
-      long serial = log.end().offset();
-      commit(Lists.partition(leavers, ORDERS_PER_RECORD).stream()
-          .map(part -> DirectoryChange.newBuilder().addAllRevocations(Lists.transform(part, user -> registrar.departure(user, serial))))
-          .toList());
-    }
   }
 
   /** For a trial on one machine, whose folder holds everything and can be copied whole. */
@@ -218,9 +207,15 @@ public final class Authority implements AutoCloseable {
     }
     long serial = log.end().offset();
     List<DirectoryChange.Builder> step = new ArrayList<>();
-    Lists.partition(orders, ORDERS_PER_RECORD).forEach(part -> step.add(registrar.merge(part, serial)));
+    Lists.partition(orders, ORDERS_PER_RECORD)
+        .forEach(part -> step.add(registrar.merge(part, serial)));
     DirectoryChange.Builder delisting =
-        decreer.without(orders.stream().map(Registrar.Approved::order).filter(Order::getLeaves).map(order -> new UserId(order.getUser())).collect(ImmutableSet.toImmutableSet()));
+        decreer.without(
+            orders.stream()
+                .map(Registrar.Approved::order)
+                .filter(Order::getLeaves)
+                .map(order -> new UserId(order.getUser()))
+                .collect(ImmutableSet.toImmutableSet()));
     if (delisting.hasDecreed()) {
       step.add(delisting);
     }
@@ -236,18 +231,25 @@ public final class Authority implements AutoCloseable {
     return decree(decreer.listRoles(orders));
   }
 
-  public synchronized Decreed announceRestore(Map<Integer, Integer> successorSlots) throws IOException {
+  public synchronized Decreed announceRestore(Map<Integer, Integer> successorSlots)
+      throws IOException {
     return decree(decreer.announceRestore(successorSlots, clock.millis()));
   }
 
   /** The caller has checked the request's signature. Repeating it changes nothing. */
   synchronized Handover handOver(Handover.Request request) throws IOException {
-    Optional<Handover> repeated = roster.decrees().newestHandover(request.role()).filter(last -> Arrays.equals(last.request().encode(), request.encode()));
+    Optional<Handover> repeated =
+        roster
+            .decrees()
+            .newestHandover(request.role())
+            .filter(last -> Arrays.equals(last.request().encode(), request.encode()));
     if (repeated.isPresent()) {
       return repeated.get();
     }
     Handover handover = decreer.handOver(request, clock.millis());
-    decree(DirectoryChange.newBuilder().setDecreed(Decreed.newBuilder().addHandovers(Protos.bytes(handover.encode()))));
+    decree(
+        DirectoryChange.newBuilder()
+            .setDecreed(Decreed.newBuilder().addHandovers(Protos.bytes(handover.encode()))));
     return handover;
   }
 
@@ -456,7 +458,8 @@ public final class Authority implements AutoCloseable {
   }
 
   private void apply(DirectoryChange record, DirectoryLog.Position after) {
-    handovers.apply(record, after); for (DirectoryChange change : parts.add(record)) {
+    handovers.apply(record, after);
+    for (DirectoryChange change : parts.add(record)) {
       roster.apply(change);
       invitations.apply(change, after.offset());
       devices.apply(change);

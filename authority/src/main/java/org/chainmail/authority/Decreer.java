@@ -1,31 +1,31 @@
 package org.chainmail.authority;
 
-import org.chainmail.protocol.Rota;
-import org.chainmail.wire.directory.Roster;
-import org.chainmail.protocol.Revocation;
-import java.nio.charset.StandardCharsets;
-import org.chainmail.protocol.Head;
-import org.chainmail.protocol.RecordsPolicy;
-import java.util.List;
-import java.util.HashSet;
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
-import org.chainmail.protocol.UserId;
-import org.chainmail.wire.directory.Names;
-import org.chainmail.protocol.SigningKey;
-import java.util.Set;
-import org.chainmail.protocol.Handover;
-import java.util.TreeMap;
-import org.chainmail.wire.directory.Refusal;
-import org.chainmail.wire.authority.DirectoryChange;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.RestoreNotice;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Rota;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.NameKeeper;
-import java.util.Map;
-import com.google.common.base.Ascii;
-import org.chainmail.protocol.RestoreNotice;
-import org.chainmail.wire.Protos;
+import org.chainmail.wire.directory.Names;
+import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.Roster;
 
 /** What an order about records, roles or a restore comes to. It changes nothing itself. */
 final class Decreer {
@@ -46,7 +46,8 @@ final class Decreer {
   }
 
   DirectoryChange.Builder nameKeeper(NameKeeper order) throws Refusal {
-    Optional<UserId> keeper = Optional.of(order.getUser()).filter(it -> !it.isEmpty()).map(UserId::new);
+    Optional<UserId> keeper =
+        Optional.of(order.getUser()).filter(it -> !it.isEmpty()).map(UserId::new);
     if (keeper.isPresent()) {
       requireOnStaff(keeper.get());
     }
@@ -55,10 +56,13 @@ final class Decreer {
     return change;
   }
 
-  private void replacePolicy(Optional<UserId> keeper, boolean coversChats, DirectoryChange.Builder change) {
+  private void replacePolicy(
+      Optional<UserId> keeper, boolean coversChats, DirectoryChange.Builder change) {
     Optional<RecordsPolicy> old = roster.decrees().policy();
     old.ifPresent(it -> revoke(it.id(), POLICY_SUBJECT, change));
-    RecordsPolicy next = RecordsPolicy.issue(old.map(RecordsPolicy::serial).orElse(0L) + 1, keeper, coversChats, key);
+    RecordsPolicy next =
+        RecordsPolicy.issue(
+            old.map(RecordsPolicy::serial).orElse(0L) + 1, keeper, coversChats, key);
     change.getDecreedBuilder().setRecordsPolicy(Protos.bytes(next.encode()));
   }
 
@@ -69,19 +73,32 @@ final class Decreer {
     for (ListRole order : orders) {
       UserId role = roleNamed(order.getName());
       Optional<Rota> old = roster.decrees().rota(role);
-      List<UserId> people = order.getPeopleList().stream().map(UserId::new).distinct().sorted().toList();
+      List<UserId> people =
+          order.getPeopleList().stream().map(UserId::new).distinct().sorted().toList();
       check(order, role, people);
       if (!seen.add(role)) {
         throw new Refusal("there are two orders about " + order.getName());
       }
-      int patience = order.getPatienceSeconds() != 0 ? order.getPatienceSeconds() : old.map(Rota::patienceSeconds).orElse(DEFAULT_PATIENCE_SECONDS);
-      if (old.filter(it -> it.name().equals(order.getName()) && it.people().equals(people) && it.patienceSeconds() == patience).isEmpty()) {
+      int patience =
+          order.getPatienceSeconds() != 0
+              ? order.getPatienceSeconds()
+              : old.map(Rota::patienceSeconds).orElse(DEFAULT_PATIENCE_SECONDS);
+      if (old.filter(
+              it ->
+                  it.name().equals(order.getName())
+                      && it.people().equals(people)
+                      && it.patienceSeconds() == patience)
+          .isEmpty()) {
         replaceRota(role, order.getName(), people, patience, change);
         replacedBytes += old.map(it -> it.encode().length).orElse(0);
       }
     }
-    if (roster.decrees().all().toBuilder().clearHandovers().build().getSerializedSize() - replacedBytes + change.getDecreed().getSerializedSize() > MOST_ROTA_BYTES) {
-      throw new Refusal("the rotas of all roles may take 4 MiB, which is about 10,000 roles of 20 people");
+    if (roster.decrees().all().toBuilder().clearHandovers().build().getSerializedSize()
+            - replacedBytes
+            + change.getDecreed().getSerializedSize()
+        > MOST_ROTA_BYTES) {
+      throw new Refusal(
+          "the rotas of all roles may take 4 MiB, which is about 10,000 roles of 20 people");
     }
     return change;
   }
@@ -117,7 +134,8 @@ final class Decreer {
     return new UserId("@" + (whole ? plain : Ascii.truncate(plain, ROLE_CHARS, "") + "-" + digest));
   }
 
-  private void replaceRota(UserId role, String name, List<UserId> people, int patience, DirectoryChange.Builder change) {
+  private void replaceRota(
+      UserId role, String name, List<UserId> people, int patience, DirectoryChange.Builder change) {
     Optional<Rota> old = roster.decrees().rota(role);
     old.ifPresent(it -> revoke(it.id(), role, change));
     Rota next = Rota.issue(role, name, people, patience, old.map(Rota::serial).orElse(0L) + 1, key);
@@ -127,24 +145,40 @@ final class Decreer {
   /** Leavers come off every rota, and keep no records. */
   DirectoryChange.Builder without(Set<UserId> leavers) {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
-    roster.decrees().policy()
+    roster
+        .decrees()
+        .policy()
         .filter(policy -> policy.keeper().filter(leavers::contains).isPresent())
         .ifPresent(policy -> replacePolicy(Optional.empty(), policy.coversChats(), change));
-    for (Rota rota : leavers.stream().flatMap(user -> roster.decrees().rotasListing(user).stream()).distinct().toList()) {
+    for (Rota rota :
+        leavers.stream()
+            .flatMap(user -> roster.decrees().rotasListing(user).stream())
+            .distinct()
+            .toList()) {
       List<UserId> rest = rota.people().stream().filter(user -> !leavers.contains(user)).toList();
       replaceRota(rota.role(), rota.name(), rest, rota.patienceSeconds(), change);
     }
     return change;
   }
 
-  /** A compare-and-swap, so that two people who take a role at once cannot both think they hold it. */
+  /**
+   * A compare-and-swap, so that two people who take a role at once cannot both think they hold it.
+   */
   Handover handOver(Handover.Request request, long nowMillis) throws Refusal {
-    Rota rota = roster.decrees().rota(request.role()).orElseThrow(() -> new Refusal("there is no role " + request.role()));
+    Rota rota =
+        roster
+            .decrees()
+            .rota(request.role())
+            .orElseThrow(() -> new Refusal("there is no role " + request.role()));
     Optional<Handover> last = roster.decrees().newestHandover(rota.role());
     if (!last.map(Handover::head).orElse(Head.ZERO).equals(request.previous())) {
-      throw new Refusal("\"%s\" has just been handed over, so look again at who holds it".formatted(rota.name()));
+      throw new Refusal(
+          "\"%s\" has just been handed over, so look again at who holds it".formatted(rota.name()));
     }
-    for (UserId user : Iterables.concat(List.of(request.signer().subject(), request.holder()), request.backup().stream().toList())) {
+    for (UserId user :
+        Iterables.concat(
+            List.of(request.signer().subject(), request.holder()),
+            request.backup().stream().toList())) {
       if (!rota.people().contains(user)) {
         throw new Refusal("%s is not listed for \"%s\"".formatted(user, rota.name()));
       }
@@ -152,19 +186,28 @@ final class Decreer {
     if (request.backup().equals(Optional.of(request.holder()))) {
       throw new Refusal("the holder cannot also be the backup");
     }
-    if (roster.devices(request.holder()).isEmpty() || request.backup().filter(it -> roster.devices(it).isEmpty()).isPresent()) {
+    if (roster.devices(request.holder()).isEmpty()
+        || request.backup().filter(it -> roster.devices(it).isEmpty()).isPresent()) {
       throw new Refusal("the holder and the backup must each have a device");
     }
-    return Handover.issue(request, Math.max(nowMillis, last.map(Handover::atMillis).orElse(0L)), key);
+    return Handover.issue(
+        request, Math.max(nowMillis, last.map(Handover::atMillis).orElse(0L)), key);
   }
 
-  DirectoryChange.Builder announceRestore(Map<Integer, Integer> successorSlots, long nowMillis) throws Refusal {
+  DirectoryChange.Builder announceRestore(Map<Integer, Integer> successorSlots, long nowMillis)
+      throws Refusal {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
     for (Map.Entry<Integer, Integer> each : new TreeMap<>(successorSlots).entrySet()) {
-      if ((each.getKey() | each.getValue()) >>> 16 != 0 || successorSlots.containsKey(each.getValue())) {
-        throw new Refusal("shard %d cannot go on in shard %d".formatted(each.getKey(), each.getValue()));
+      if ((each.getKey() | each.getValue()) >>> 16 != 0
+          || successorSlots.containsKey(each.getValue())) {
+        throw new Refusal(
+            "shard %d cannot go on in shard %d".formatted(each.getKey(), each.getValue()));
       }
-      change.getDecreedBuilder().addRestoreNotices(Protos.bytes(RestoreNotice.issue(each.getKey(), each.getValue(), nowMillis, key).encode()));
+      change
+          .getDecreedBuilder()
+          .addRestoreNotices(
+              Protos.bytes(
+                  RestoreNotice.issue(each.getKey(), each.getValue(), nowMillis, key).encode()));
     }
     return change;
   }

@@ -1,11 +1,5 @@
 package org.chainmail.authority;
 
-import org.chainmail.protocol.Ed25519;
-
-import org.chainmail.wire.authority.Signed;
-import org.chainmail.wire.authority.Decreed;
-import org.chainmail.protocol.Handover;
-
 import com.google.common.base.Enums;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -18,6 +12,8 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
@@ -28,11 +24,13 @@ import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Certificates;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
+import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.Enrolled;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
 import org.chainmail.wire.authority.Redeem;
 import org.chainmail.wire.authority.Revoke;
+import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.identity.TlsKeys;
@@ -107,7 +105,8 @@ final class Desk {
       case DECREES -> reply.setDecreed(authority.directory().decrees().all());
       case HANDOVERS -> reply.setSigned(authority.handovers(request.getHandovers()));
       case HAND_OVER -> inForce(reply.setSigned(handOver(request.getHandOver(), peer)));
-      case NAME_KEEPER, LIST_ROLES, ANNOUNCE_RESTORE -> inForce(reply.setDecreed(decree(request, peer)));
+      case NAME_KEEPER, LIST_ROLES, ANNOUNCE_RESTORE ->
+          inForce(reply.setDecreed(decree(request, peer)));
       case REVOKE -> inForce(reply.setCertificates(encode(revoke(request.getRevoke(), peer))));
       case REDEEM, TIME, REVOCATION_OF, KIND_NOT_SET ->
           throw new Refusal("this release does not know that request");
@@ -125,7 +124,9 @@ final class Desk {
       case OPERATOR -> true;
       case RELAY, WITNESS -> request.hasFollow() || request.hasRenewTls();
       case DEVICE ->
-          request.getPerson().equals(own) || request.hasHandOver() || request.hasHandovers()
+          request.getPerson().equals(own)
+              || request.hasHandOver()
+              || request.hasHandovers()
               || (request.getRevoke().hasCertificate()
                   && request.getRevoke().getSubject().equals(own));
     };
@@ -228,10 +229,13 @@ final class Desk {
   private Signed handOver(ByteString encoded, Certificate device) throws IOException {
     refuseIfBehind("");
     Handover.Request request = Handover.Request.decode(encoded.toByteArray());
-    if (!request.signer().equals(device) || !request.isAuthentic(authority.anchor().newTrust(Ed25519.fastest()))) {
+    if (!request.signer().equals(device)
+        || !request.isAuthentic(authority.anchor().newTrust(Ed25519.fastest()))) {
       throw new Refusal("the handover is not signed by the device that brings it");
     }
-    return Signed.newBuilder().addRecords(Protos.bytes(authority.handOver(request).encode())).build();
+    return Signed.newBuilder()
+        .addRecords(Protos.bytes(authority.handOver(request).encode()))
+        .build();
   }
 
   private Decreed decree(AuthorityRequest request, Certificate operator) throws IOException {

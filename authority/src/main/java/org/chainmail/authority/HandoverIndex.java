@@ -1,19 +1,18 @@
 package org.chainmail.authority;
 
-
-import org.chainmail.wire.authority.Signed;
-import org.chainmail.wire.authority.DirectoryChange;
-import org.chainmail.wire.directory.DirectoryLog;
-import java.util.Objects;
-import java.io.IOException;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.ArrayListMultimap;
-import java.util.List;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
-import org.chainmail.protocol.UserId;
-import org.jspecify.annotations.Nullable;
-import org.chainmail.wire.authority.Handovers;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.Handovers;
+import org.chainmail.wire.authority.Signed;
+import org.chainmail.wire.directory.DirectoryLog;
+import org.jspecify.annotations.Nullable;
 
 /** Where each role's handovers lie in the directory's file, which is too much to keep in memory. */
 final class HandoverIndex {
@@ -25,7 +24,8 @@ final class HandoverIndex {
   /** For every record in turn. A handover is a step of its own, and never the first. */
   void apply(DirectoryChange record, DirectoryLog.Position after) {
     for (ByteString encoded : record.getDecreed().getHandoversList()) {
-      positions.put(Handover.decode(encoded.toByteArray()).request().role(), Objects.requireNonNull(next));
+      positions.put(
+          Handover.decode(encoded.toByteArray()).request().role(), Objects.requireNonNull(next));
     }
     next = after;
   }
@@ -36,7 +36,12 @@ final class HandoverIndex {
     int end = (int) Math.clamp(request.getBefore() - 1, 0, all.size());
     Signed.Builder page = Signed.newBuilder();
     for (DirectoryLog.Position at : all.subList(Math.max(0, end - PAGE), end).reversed()) {
-      log.read(at, 1, (change, _) -> page.addAllRecords(DirectoryChange.parseFrom(change).getDecreed().getHandoversList()));
+      log.read(
+          at,
+          1,
+          (change, _) ->
+              page.addAllRecords(
+                  DirectoryChange.parseFrom(change).getDecreed().getHandoversList()));
     }
     return page.build();
   }

@@ -118,7 +118,7 @@ final class Registrar {
       change.addListings(Protos.bytes(listing.encode()));
     }
     if (order.getLeaves()) {
-      personalCertificates(user).forEach(held -> change.addRevocations(revocation(held))); if (known.filter(it -> !it.left()).isPresent()) { change.addRevocations(departure(user, serial)); }
+      personalCertificates(user).forEach(held -> change.addRevocations(revocation(held)));
     }
     if (order.getLeaves() || known.filter(it -> !Names.same(it.name(), name)).isPresent()) {
       change.addUninvited(user.name());

@@ -1,23 +1,23 @@
 package org.chainmail.authority;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-
-import java.nio.file.Path;
 import org.chainmail.protocol.MalformedException;
-import java.util.function.Predicate;
-import org.chainmail.wire.directory.Refusal;
-import com.google.common.base.Ascii;
 import org.chainmail.protocol.UserId;
-import java.io.StringReader;
-import java.util.List;
-import java.io.UncheckedIOException;
-import java.text.Normalizer;
-import java.util.regex.Pattern;
-import java.io.IOException;
-import com.google.common.base.CharMatcher;
 import org.chainmail.wire.TextFiles;
-import java.util.ArrayList;
+import org.chainmail.wire.directory.Refusal;
 
 /**
  * A CSV file as a personnel department would save it: any usual separator, titles above the
@@ -40,13 +40,16 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
   }
 
   /** {@code ifHeadless} follows the file's name in the error if no row passes for the headings. */
-  static Sheet read(Path file, Predicate<List<String>> areHeadings, String ifHeadless) throws IOException {
+  static Sheet read(Path file, Predicate<List<String>> areHeadings, String ifHeadless)
+      throws IOException {
     String text = TextFiles.read(file, MOST_BYTES);
     Row headings = null;
     char separator = 0;
     for (char tried : SEPARATORS) {
       for (Row row : parse(text, tried, TITLE_ROWS)) {
-        if (areHeadings.test(row.cells) && (headings == null || (tried != separator && row.cells.size() > headings.cells.size()))) {
+        if (areHeadings.test(row.cells)
+            && (headings == null
+                || (tried != separator && row.cells.size() > headings.cells.size()))) {
           headings = row;
           separator = tried;
         }
@@ -93,14 +96,18 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
     try {
       return UserId.typed(typed);
     } catch (MalformedException e) {
-      throw new Refusal("\"%s\" will not do, because %s".formatted(Ascii.truncate(typed, 80, "..."), e.getMessage()));
+      throw new Refusal(
+          "\"%s\" will not do, because %s"
+              .formatted(Ascii.truncate(typed, 80, "..."), e.getMessage()));
     }
   }
 
   static void requireNone(Path file, List<String> mistakes) throws IOException {
     if (!mistakes.isEmpty()) {
       List<String> shown = mistakes.subList(0, Math.min(mistakes.size(), MISTAKES_SHOWN));
-      throw new IOException("Nobody was invited, and nothing was changed. Rows to correct in %s: %d\n  %s".formatted(file, mistakes.size(), String.join("\n  ", shown)));
+      throw new IOException(
+          "Nobody was invited, and nothing was changed. Rows to correct in %s: %d\n  %s"
+              .formatted(file, mistakes.size(), String.join("\n  ", shown)));
     }
   }
 

@@ -1,25 +1,14 @@
 package org.chainmail.authority;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import java.io.IOException;
-import java.io.StringReader;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
-import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.TextFiles;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Ruling;
 import org.chainmail.wire.directory.Names;
@@ -32,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param userHeading the heading of the column that the user names came from
  */
 public record StaffList(Path file, String userHeading, List<Person> people) {
-
 
   /** The department is absent if the list has no such column. */
   public record Person(long line, UserId user, String displayName, Optional<String> department) {
@@ -51,8 +39,12 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
    */
   public static StaffList read(
       Path file, @Nullable String userHeading, @Nullable String nameHeading) throws IOException {
-    Sheet sheet = Sheet.read(file, row -> StaffColumns.hasUser(row, userHeading),
-        "has no column headed %s. Name the right one with --user-column.".formatted(userHeading == null ? "user, login or email" : userHeading));
+    Sheet sheet =
+        Sheet.read(
+            file,
+            row -> StaffColumns.hasUser(row, userHeading),
+            "has no column headed %s. Name the right one with --user-column."
+                .formatted(userHeading == null ? "user, login or email" : userHeading));
     StaffColumns columns = StaffColumns.of(file, sheet.headings(), userHeading, nameHeading);
     return new StaffList(file, sheet.headings().get(columns.user()), people(sheet, columns));
   }
@@ -73,13 +65,14 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
 
   private static List<Person> people(Sheet sheet, StaffColumns columns) throws IOException {
     Map<UserId, Person> people = new LinkedHashMap<>();
-    sheet.forEach(row -> {
-      Person person = person(row, columns);
-      Person earlier = people.putIfAbsent(person.user, person);
-      if (earlier != null && !Names.same(earlier.displayName, person.displayName)) {
-        throw new Refusal(person.user + " is already the user name of " + earlier.displayName);
-      }
-    });
+    sheet.forEach(
+        row -> {
+          Person person = person(row, columns);
+          Person earlier = people.putIfAbsent(person.user, person);
+          if (earlier != null && !Names.same(earlier.displayName, person.displayName)) {
+            throw new Refusal(person.user + " is already the user name of " + earlier.displayName);
+          }
+        });
     return List.copyOf(people.values());
   }
 
@@ -95,5 +88,4 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
         name.isEmpty() ? user.name() : name,
         Optional.of(department).filter(_ -> columns.department() >= 0));
   }
-
 }

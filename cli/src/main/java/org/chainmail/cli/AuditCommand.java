@@ -59,6 +59,7 @@ final class AuditCommand extends Action {
                 .put("nodes", evidence.nodes().stream().map(Certificate::subject).toList()));
         yield Exit.ALARM;
       }
+      case Audit.SoundExtract _ -> throw new CommandFailure("This is an extract.");
       case Audit.SoundExport(SignedHead signed, ChainState state) -> {
         if (messages) {
           // A second pass, so that nothing unproved is printed.

@@ -29,7 +29,9 @@ import picocli.CommandLine.Parameters;
       AuthorityCommands.Certify.class,
       InviteCommand.class,
       SyncCommand.class,
-      ListCommand.class, RoleCommand.class, KeeperCommand.class,
+      ListCommand.class,
+      RoleCommand.class,
+      KeeperCommand.class,
       AuthorityCommands.Revoke.class,
       AuthorityCommands.Recover.class
     })
@@ -201,7 +203,8 @@ final class AuthorityCommands {
                 .formatted(name));
       }
       if (scope.leaver) {
-        tell("They drop out of their wards. One that has no other admin gets its longest-serving member.");
+        tell(
+            "They drop out of their wards. One that has no other admin gets its longest-serving member.");
       }
       return Exit.DONE;
     }

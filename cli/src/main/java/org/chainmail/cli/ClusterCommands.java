@@ -33,7 +33,8 @@ import picocli.CommandLine.Parameters;
       ClusterCommands.Drain.class,
       ClusterCommands.Abandon.class,
       ClusterCommands.Grow.class,
-      ClusterCommands.Backup.class, ResumeCommand.class
+      ClusterCommands.Backup.class,
+      ResumeCommand.class
     })
 final class ClusterCommands {
   private ClusterCommands() {}

@@ -1,24 +1,31 @@
 package org.chainmail.cli;
 
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.util.Optional;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import org.chainmail.protocol.RecordsPolicy;
-import java.io.IOException;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "keeper", description = "Show or name the records keeper, a member whom everyone can see.")
+@Command(
+    name = "keeper",
+    description = "Show or name the records keeper, a member whom everyone can see.")
 final class KeeperCommand extends AuthorityAction {
-  @Parameters(arity = "0..1", paramLabel = "USER", description = "They can then read every ward, its history included.")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "USER",
+      description = "They can then read every ward, its history included.")
   @Nullable UserId user;
 
   @Option(names = "--chats", description = "And every one-to-one chat.")
   boolean chats;
 
-  @Option(names = "--none", description = "Name nobody. Legal holds stay until a keeper lifts them.")
+  @Option(
+      names = "--none",
+      description = "Name nobody. Legal holds stay until a keeper lifts them.")
   boolean none;
 
   @Override
@@ -29,11 +36,19 @@ final class KeeperCommand extends AuthorityAction {
     if (none || user != null) {
       authority.nameKeeper(Optional.ofNullable(user), chats);
     }
-    Optional<RecordsPolicy> policy = Optional.of(authority.decrees().getRecordsPolicy()).filter(it -> !it.isEmpty()).map(it -> RecordsPolicy.decode(it.toByteArray()));
+    Optional<RecordsPolicy> policy =
+        Optional.of(authority.decrees().getRecordsPolicy())
+            .filter(it -> !it.isEmpty())
+            .map(it -> RecordsPolicy.decode(it.toByteArray()));
     Optional<UserId> keeper = policy.flatMap(RecordsPolicy::keeper);
     boolean coversChats = keeper.isPresent() && policy.orElseThrow().coversChats();
     print(
-        keeper.map(it -> "%s keeps the records of every ward%s.".formatted(it, coversChats ? " and chat" : "")).orElse("The hospital has no records keeper."),
+        keeper
+            .map(
+                it ->
+                    "%s keeps the records of every ward%s."
+                        .formatted(it, coversChats ? " and chat" : ""))
+            .orElse("The hospital has no records keeper."),
         new JsonObject().put("keeper", keeper.orElse(null)).put("chats", coversChats));
     return Exit.DONE;
   }

@@ -1,29 +1,35 @@
 package org.chainmail.cli;
 
-import picocli.CommandLine.Option;
-import org.chainmail.wire.identity.Identity;
-import org.chainmail.consensus.admin.ShardStatus;
-import picocli.CommandLine.Command;
-import java.util.List;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import org.chainmail.consensus.placement.Groups;
-import org.jspecify.annotations.Nullable;
-import org.chainmail.wire.directory.AuthorityClient;
-import java.util.Map;
-import java.util.TreeMap;
-import org.chainmail.consensus.admin.ClusterStatus;
-import com.google.common.net.HostAndPort;
-import org.chainmail.consensus.admin.ClusterCommand;
 import java.lang.annotation.Target;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.chainmail.consensus.admin.ClusterCommand;
+import org.chainmail.consensus.admin.ClusterStatus;
+import org.chainmail.consensus.admin.ShardStatus;
+import org.chainmail.consensus.placement.Groups;
 import org.chainmail.protocol.RestoreNotice;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.identity.Identity;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
-@Command(name = "resume", description = {
-    "After a restore: add shards, and have the authority tell devices to carry on in them.",
-    "Run it only if you know of a restore. Otherwise a closed shard may be hiding a fork."})
+@Command(
+    name = "resume",
+    description = {
+      "After a restore: add shards, and have the authority tell devices to carry on in them.",
+      "Run it only if you know of a restore. Otherwise a closed shard may be hiding a fork."
+    })
 final class ResumeCommand extends ClusterCommands.Change {
-  @Option(names = "--at", paramLabel = "HOST:PORT", defaultValue = "${env:CHAINMAIL_AUTHORITY}",
+  @Option(
+      names = "--at",
+      paramLabel = "HOST:PORT",
+      defaultValue = "${env:CHAINMAIL_AUTHORITY}",
       description = "With --config: where the authority is. Default: $CHAINMAIL_AUTHORITY.")
   @Nullable HostAndPort address;
 
@@ -31,7 +37,8 @@ final class ResumeCommand extends ClusterCommands.Change {
   int run(Session session) throws IOException, InterruptedException {
     ClusterStatus status = session.status();
     if (!status.getReady()) {
-      throw new CommandFailure("Some shard has no leader yet, so it is not known which are closed. Watch 'chainmail cluster status'.");
+      throw new CommandFailure(
+          "Some shard has no leader yet, so it is not known which are closed. Watch 'chainmail cluster status'.");
     }
     List<Integer> open = shards(status, false);
     try (AuthorityClient authority = connect(session.target())) {
@@ -44,8 +51,11 @@ final class ResumeCommand extends ClusterCommands.Change {
         tell("No closed shard waits for this.");
         return Exit.DONE;
       }
-      long stores = status.getNodesList().stream().filter(node -> Groups.stores(node.getSpec())).count();
-      int total = status.getShardsCount() + (int) Math.max(0, Math.max(stores, waiting.size()) - open.size());
+      long stores =
+          status.getNodesList().stream().filter(node -> Groups.stores(node.getSpec())).count();
+      int total =
+          status.getShardsCount()
+              + (int) Math.max(0, Math.max(stores, waiting.size()) - open.size());
       session.send(ClusterCommand.newBuilder().setGrowToShards(total));
       int exit = showWhen(session, limit, now -> now.getReady() && now.getShardsCount() >= total);
       if (exit == Exit.DONE) {
@@ -57,15 +67,21 @@ final class ResumeCommand extends ClusterCommands.Change {
     }
   }
 
-  private void announce(AuthorityClient authority, List<Integer> closed, List<Integer> open) throws IOException {
+  private void announce(AuthorityClient authority, List<Integer> closed, List<Integer> open)
+      throws IOException {
     Map<Integer, Integer> successors = new TreeMap<>();
     closed.forEach(slot -> successors.put(slot, open.get(successors.size() % open.size())));
     authority.announceRestore(successors);
-    successors.forEach((slot, next) -> tell("The conversations of shard %d go on in shard %d.".formatted(slot, next)));
+    successors.forEach(
+        (slot, next) ->
+            tell("The conversations of shard %d go on in shard %d.".formatted(slot, next)));
   }
 
   private static List<Integer> shards(ClusterStatus status, boolean closed) {
-    return status.getShardsList().stream().filter(shard -> shard.getMayHaveLostData() == closed).map(ShardStatus::getId).toList();
+    return status.getShardsList().stream()
+        .filter(shard -> shard.getMayHaveLostData() == closed)
+        .map(ShardStatus::getId)
+        .toList();
   }
 
   private AuthorityClient connect(Target target) throws IOException {

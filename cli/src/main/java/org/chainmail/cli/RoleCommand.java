@@ -1,46 +1,60 @@
 package org.chainmail.cli;
 
-import picocli.CommandLine.Option;
-import org.chainmail.protocol.Rota;
-import java.util.Optional;
-import org.chainmail.wire.authority.ListRole;
-import picocli.CommandLine.Command;
-import java.util.List;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import org.chainmail.protocol.Duty;
-import picocli.CommandLine.Parameters;
-import org.chainmail.protocol.Handover;
 import java.nio.file.Path;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import org.chainmail.wire.authority.Decreed;
-import org.chainmail.authority.RotaList;
-import org.chainmail.wire.directory.AuthorityClient;
-import java.util.Map;
-import org.chainmail.protocol.UserId;
-import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.chainmail.authority.RotaList;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Rota;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "role", description = "List the on-call roles, or say who may hold one.")
 final class RoleCommand extends AuthorityAction {
   @Parameters(arity = "0..1", paramLabel = "NAME", description = "Such as \"Cardiology on call\".")
   @Nullable String name;
 
-  @Option(names = "--people", paramLabel = "USER", split = ",", description = "All who may hold it from now on.")
+  @Option(
+      names = "--people",
+      paramLabel = "USER",
+      split = ",",
+      description = "All who may hold it from now on.")
   List<UserId> people = new ArrayList<>();
 
   @Option(names = "--end", description = "End the role. Its record stays.")
   boolean end;
 
-  @Option(names = "--csv", paramLabel = "FILE", description = "In place of NAME: a row for each role and person. Other roles stay.")
+  @Option(
+      names = "--csv",
+      paramLabel = "FILE",
+      description = "In place of NAME: a row for each role and person. Other roles stay.")
   @Nullable Path csv;
 
-  @Option(names = "--user-column", paramLabel = "HEADING", description = "The column of logins in FILE.")
+  @Option(
+      names = "--user-column",
+      paramLabel = "HEADING",
+      description = "The column of logins in FILE.")
   @Nullable String userColumn;
 
-  @Option(names = "--patience", paramLabel = "SECONDS", description = "How long an urgent message waits before it goes on to the backup. Default: 300.")
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description =
+          "How long an urgent message waits before it goes on to the backup. Default: 300.")
   @Nullable Duration patience;
 
   @Override
@@ -53,8 +67,16 @@ final class RoleCommand extends AuthorityAction {
       throw misuse("--patience is at least 1 second");
     }
     int seconds = patience == null ? 0 : (int) patience.toSeconds();
-    List<Rota> changed = authority.listRoles(orders().stream().map(order -> order.toBuilder().setPatienceSeconds(seconds).build()).toList());
-    changed.forEach(rota -> print(rota.name() + ": " + (rota.people().isEmpty() ? "ended" : logins(rota)), fields(rota)));
+    List<Rota> changed =
+        authority.listRoles(
+            orders().stream()
+                .map(order -> order.toBuilder().setPatienceSeconds(seconds).build())
+                .toList());
+    changed.forEach(
+        rota ->
+            print(
+                rota.name() + ": " + (rota.people().isEmpty() ? "ended" : logins(rota)),
+                fields(rota)));
     if (changed.isEmpty()) {
       tell("Nothing has changed.");
     }
@@ -68,7 +90,11 @@ final class RoleCommand extends AuthorityAction {
     if (csv != null || name == null || end != people.isEmpty()) {
       throw misuse("Give a NAME with either --people or --end, or give --csv.");
     }
-    return List.of(ListRole.newBuilder().setName(name.strip()).addAllPeople(Lists.transform(people, UserId::name)).build());
+    return List.of(
+        ListRole.newBuilder()
+            .setName(name.strip())
+            .addAllPeople(Lists.transform(people, UserId::name))
+            .build());
   }
 
   private void showAll(Decreed decreed) {
@@ -82,9 +108,18 @@ final class RoleCommand extends AuthorityAction {
       Rota rota = Rota.decode(encoded.toByteArray());
       Duty duty = new Duty(rota, Optional.ofNullable(newest.get(rota.role())));
       if (json && !duty.hasEnded()) {
-        out().println(fields(rota).put("holder", duty.holder().orElse(null)).put("backup", duty.backup().orElse(null)));
+        out()
+            .println(
+                fields(rota)
+                    .put("holder", duty.holder().orElse(null))
+                    .put("backup", duty.backup().orElse(null)));
       } else if (!duty.hasEnded()) {
-        table.add(rota.name(), duty.holder().map(UserId::name).orElse("NOBODY"), duty.backup().map(UserId::name).orElse("-"), rota.patienceSeconds() + " s", logins(rota));
+        table.add(
+            rota.name(),
+            duty.holder().map(UserId::name).orElse("NOBODY"),
+            duty.backup().map(UserId::name).orElse("-"),
+            rota.patienceSeconds() + " s",
+            logins(rota));
       }
     }
     if (!json) {
@@ -97,6 +132,10 @@ final class RoleCommand extends AuthorityAction {
   }
 
   static JsonObject fields(Rota rota) {
-    return new JsonObject().put("role", rota.role()).put("name", rota.name()).put("people", rota.people()).put("patience", rota.patienceSeconds());
+    return new JsonObject()
+        .put("role", rota.role())
+        .put("name", rota.name())
+        .put("people", rota.people())
+        .put("patience", rota.patienceSeconds());
   }
 }

@@ -1,11 +1,10 @@
 package org.chainmail.protocol;
 
-import java.util.Optional;
-import java.util.Comparator;
-
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
@@ -27,15 +26,23 @@ public record Access(
     TreePMap<Hash, Long> openEpochs,
     TreePSet<Hash> revoked,
     long erasedBefore,
-    TreePMap<Long, Hash> rosterHashes, Charter charter) {
+    TreePMap<Long, Hash> rosterHashes,
+    Charter charter) {
 
   public static final Access NONE =
-      new Access(TreePMap.empty(), 0, TreePMap.empty(), TreePSet.empty(), 0, TreePMap.empty(), Charter.NONE);
+      new Access(
+          TreePMap.empty(),
+          0,
+          TreePMap.empty(),
+          TreePSet.empty(),
+          0,
+          TreePMap.empty(),
+          Charter.NONE);
 
   /** So that one who has no device does not leave a ward stuck. */
   private static final int HEIRS = 3;
 
-/** A member since the entry at {@code admittedAt}, without a break. */
+  /** A member since the entry at {@code admittedAt}, without a break. */
   public record Member(boolean admin, long admittedAt) {}
 
   public boolean isMember(UserId user) {
@@ -54,7 +61,9 @@ public record Access(
 
   /** Whether it is the departure of a member, and came after they were last admitted. */
   public boolean awaitsDeparture(Revocation revocation) {
-    return isMember(revocation.subject()) && !revoked.contains(revocation.certificate()) && revocation.isDeparture();
+    return isMember(revocation.subject())
+        && !revoked.contains(revocation.certificate())
+        && revocation.isDeparture();
   }
 
   /** Nobody while there is an admin. Otherwise the longest-serving members, ties going by login. */
@@ -63,7 +72,8 @@ public record Access(
       return List.of();
     }
     return members.entrySet().stream()
-        .filter(each -> !each.getKey().isRole() && !charter.guest().equals(Optional.of(each.getKey())))
+        .filter(
+            each -> !each.getKey().isRole() && !charter.guest().equals(Optional.of(each.getKey())))
         .sorted(Comparator.comparingLong(each -> each.getValue().admittedAt))
         .limit(HEIRS)
         .map(Map.Entry::getKey)
@@ -89,7 +99,8 @@ public record Access(
     return members.equals(other.members)
         && closings == other.closings
         && revoked.equals(other.revoked)
-        && rosterHashes.equals(other.rosterHashes) && charter.ofRoster().equals(other.charter.ofRoster());
+        && rosterHashes.equals(other.rosterHashes)
+        && charter.ofRoster().equals(other.charter.ofRoster());
   }
 
   /** The effect of an entry that gives a head. {@link ChainRules} says whether it is allowed. */
@@ -101,14 +112,22 @@ public record Access(
   /** The effect of a control body alone. */
   public Access after(Control control, long index) {
     return switch (control) {
-      case Control.Found found -> seat(found, index).open(found.commitment(), index).with(charter.after(found));
+      case Control.Found found ->
+          seat(found, index).open(found.commitment(), index).with(charter.after(found));
       case Control.Members change -> remove(change).seat(change, index).with(charter.after(change));
       case Control.Epoch epoch -> open(epoch.commitment(), index);
       case Control.Revoke revoke -> revoke(revoke.revocation());
-      case Control.Voided _, Control.Rename _ -> this; case Control.Hold(boolean held) -> with(charter.withHeld(held));
+      case Control.Voided _, Control.Rename _ -> this;
+      case Control.Hold(boolean held) -> with(charter.withHeld(held));
       case Control.Erase(long before) ->
           new Access(
-              members, closings, openEpochs, revoked, Math.max(erasedBefore, before), rosterHashes, charter);
+              members,
+              closings,
+              openEpochs,
+              revoked,
+              Math.max(erasedBefore, before),
+              rosterHashes,
+              charter);
     };
   }
 
@@ -143,7 +162,8 @@ public record Access(
     }
     // A newcomer's old devices were given no key here, so nothing closes.
     List<Hash> old = seating.revoked().stream().map(Revocation::certificate).toList();
-    return new Access(next, closings, openEpochs, revoked.plusAll(old), erasedBefore, rosterHashes, charter);
+    return new Access(
+        next, closings, openEpochs, revoked.plusAll(old), erasedBefore, rosterHashes, charter);
   }
 
   // Closes even if nobody was there to remove, so that a remover knows the count in advance.
@@ -152,7 +172,9 @@ public record Access(
         change.warrant().orElse(null) instanceof Warrant.Departures(List<Revocation> departures)
             ? departures.stream().map(Revocation::certificate).toList()
             : List.of();
-    return change.removed().isEmpty() ? this : closed(members.minusAll(change.removed()), revoked.plusAll(spent));
+    return change.removed().isEmpty()
+        ? this
+        : closed(members.minusAll(change.removed()), revoked.plusAll(spent));
   }
 
   private Access revoke(Revocation revocation) {
@@ -192,9 +214,12 @@ public record Access(
                 in.u64(),
                 TreePMap.empty(),
                 TreePSet.from(in.hashes()),
-                0, TreePMap.empty(), in.hasMore() ? Charter.read(in) : Charter.NONE)); }
+                0,
+                TreePMap.empty(),
+                in.hasMore() ? Charter.read(in) : Charter.NONE));
+  }
 
- private Encoder writeMembers(Encoder out) {
+  private Encoder writeMembers(Encoder out) {
     return out.list(
             members.entrySet(),
             (e, o) ->
@@ -228,6 +253,7 @@ public record Access(
         in.map(Decoder::hash, Decoder::u64),
         TreePSet.from(in.hashes()),
         in.u64(),
-        version >= 2 ? in.map(Decoder::u64, Decoder::hash) : TreePMap.empty(), version >= 3 ? Charter.read(in) : Charter.NONE);
+        version >= 2 ? in.map(Decoder::u64, Decoder::hash) : TreePMap.empty(),
+        version >= 3 ? Charter.read(in) : Charter.NONE);
   }
 }

@@ -158,8 +158,9 @@ public final class ChainRules {
       Access access, Entry entry, Control control, Predicate<Hash> hasPosted) {
     UserId sender = entry.sender().subject();
     return switch (control) {
-      case Control.Found found when !followsNotice(found, entry.header().conversation()) -> Fault.UNWARRANTED;
-case Control.Found found ->
+      case Control.Found found when !followsNotice(found, entry.header().conversation()) ->
+          Fault.UNWARRANTED;
+      case Control.Found found ->
           found.members().size() > Limits.MEMBERS
               ? Fault.TOO_MANY_MEMBERS
               : revokedFault(access, found);
@@ -167,16 +168,17 @@ case Control.Found found ->
           Fault.MALFORMED_BODY;
       case Control.Rename _ when !entry.header().isLinked() -> Fault.MALFORMED_BODY;
       case Control.Rename _ when !access.isAdmin(sender) -> Fault.NOT_AN_ADMIN;
-      case Control.Rename rename -> rename.closings() == access.closings() ? null : Fault.STALE_EPOCH;
+      case Control.Rename rename ->
+          rename.closings() == access.closings() ? null : Fault.STALE_EPOCH;
       case Control.Hold _ -> access.charter().isKeeper(sender) ? null : Fault.NOT_THE_KEEPER;
-case Control.Members change -> membersFault(access, sender, change);
+      case Control.Members change -> membersFault(access, sender, change);
       case Control.Epoch epoch when epoch.closings() != access.closings() -> Fault.STALE_EPOCH;
       case Control.Epoch epoch ->
           access.openEpochs().containsKey(epoch.commitment()) ? Fault.REPEATED_EPOCH : null;
       case Control.Revoke revoke when revoke.cutoff().isPresent() != entry.header().isLinked() ->
           Fault.MALFORMED_BODY;
       case Control.Revoke revoke when revoke.revocation().isDeparture() -> Fault.NOTHING_TO_REVOKE;
-// A thief may leave after seating someone, and members must still agree on that cut-off.
+      // A thief may leave after seating someone, and members must still agree on that cut-off.
       case Control.Revoke(Revocation revocation, Optional<Control.Cutoff> cutoff) ->
           access.isMember(revocation.subject())
                   || (cutoff.isPresent() && hasPosted.test(revocation.certificate()))
@@ -184,21 +186,24 @@ case Control.Members change -> membersFault(access, sender, change);
               : Fault.NOTHING_TO_REVOKE;
       case Control.Erase _ when !access.isAdmin(sender) -> Fault.NOT_AN_ADMIN;
       case Control.Erase _ when access.charter().held() -> Fault.ON_HOLD;
-case Control.Erase erase ->
+      case Control.Erase erase ->
           erase.before() <= entry.header().base().index() + 1 ? null : Fault.ERASES_AHEAD;
       case Control.Voided _ -> null;
     };
   }
 
   private static boolean followsNotice(Control.Found found, ConversationId id) {
-    return found.predecessor()
+    return found
+        .predecessor()
         .flatMap(cited -> cited.notice().map(notice -> notice.leads(cited.conversation(), id)))
         .orElse(true);
   }
 
   private static @Nullable Fault membersFault(
       Access access, UserId sender, Control.Members change) {
-    if (change.needsAdmin(sender) && !access.isAdmin(sender)) { return Fault.NOT_AN_ADMIN; }
+    if (change.needsAdmin(sender) && !access.isAdmin(sender)) {
+      return Fault.NOT_AN_ADMIN;
+    }
     if (change.warrant().isPresent()) {
       if (!change.warrant().get().allows(change, access)) {
         return Fault.UNWARRANTED;
@@ -233,7 +238,8 @@ case Control.Erase erase ->
       return Fault.TOO_MANY_MEMBERS;
     }
     UserId sender = entry.sender().subject();
-    boolean entitled = after.charter().restored().isPresent() ? after.isMember(sender) : after.isAdmin(sender);
+    boolean entitled =
+        after.charter().restored().isPresent() ? after.isMember(sender) : after.isAdmin(sender);
     return entry.header().kind() == Kind.FOUND && !entitled ? Fault.NOT_AN_ADMIN : null;
   }
 }

@@ -8,7 +8,8 @@ import java.util.Optional;
  * @param policy the serial of the last records policy that was applied, or 0
  * @param held whether a legal hold forbids erasure
  */
-public record Charter(long policy, Optional<Keeper> keeper, boolean held, Optional<Restored> restored) {
+public record Charter(
+    long policy, Optional<Keeper> keeper, boolean held, Optional<Restored> restored) {
   public static final Charter NONE = new Charter(0, Optional.empty(), false, Optional.empty());
 
   /** A guest is a member only because a policy seated them. */
@@ -30,14 +31,17 @@ public record Charter(long policy, Optional<Keeper> keeper, boolean held, Option
         policy,
         keeper,
         held,
-        found.predecessor().filter(cited -> cited.notice().isPresent())
+        found
+            .predecessor()
+            .filter(cited -> cited.notice().isPresent())
             .map(cited -> new Restored(cited.conversation(), cited.lastAgreed().index())));
   }
 
   Charter after(Control.Members change) {
     if (change.warrant().orElse(null) instanceof RecordsPolicy next) {
       boolean guest = !change.added().isEmpty() || guest().equals(next.keeper());
-      return new Charter(next.serial(), next.keeper().map(user -> new Keeper(user, guest)), held, restored);
+      return new Charter(
+          next.serial(), next.keeper().map(user -> new Keeper(user, guest)), held, restored);
     }
     boolean gone = change.removed().stream().anyMatch(this::isKeeper);
     return gone ? new Charter(policy, Optional.empty(), held, restored) : this;

@@ -1,9 +1,8 @@
 package org.chainmail.protocol;
 
-import java.util.function.Function;
-
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The body of any entry but a message. The relay can read it, and it is never erased. */
 public sealed interface Control {
@@ -48,7 +47,8 @@ public sealed interface Control {
    * @param evidence the SHA-256 of the evidence of the fork, or zero if there was none
    * @param notice after a restore, what lets any member found the one successor
    */
-  record Predecessor(ConversationId conversation, Head lastAgreed, Hash evidence, Optional<RestoreNotice> notice) {
+  record Predecessor(
+      ConversationId conversation, Head lastAgreed, Hash evidence, Optional<RestoreNotice> notice) {
     public Predecessor(ConversationId conversation, Head lastAgreed, Hash evidence) {
       this(conversation, lastAgreed, evidence, Optional.empty());
     }
@@ -64,8 +64,12 @@ public sealed interface Control {
       int form = in.choice(List.of(0, 1, 2));
       return form == 0
           ? Optional.empty()
-          : Optional.of(new Predecessor(ConversationId.read(in), Head.read(in), in.hash(),
-              form == 2 ? Optional.of(RestoreNotice.read(in)) : Optional.empty()));
+          : Optional.of(
+              new Predecessor(
+                  ConversationId.read(in),
+                  Head.read(in),
+                  in.hash(),
+                  form == 2 ? Optional.of(RestoreNotice.read(in)) : Optional.empty()));
     }
   }
 
@@ -119,7 +123,12 @@ public sealed interface Control {
    *     undo a removal that overtook it. Only a linked entry may name any.
    */
   record Members(
-      List<UserId> removed, List<Seat> added, List<UserId> present, List<Revocation> revoked, Optional<Warrant> warrant) implements Seating {
+      List<UserId> removed,
+      List<Seat> added,
+      List<UserId> present,
+      List<Revocation> revoked,
+      Optional<Warrant> warrant)
+      implements Seating {
     public Members(List<UserId> removed, List<Seat> added) {
       this(removed, added, List.of());
     }
@@ -159,7 +168,6 @@ public sealed interface Control {
       return Kind.MEMBERS;
     }
 
-    
     public boolean isLeavingOf(UserId sender) {
       return added.isEmpty() && removed.equals(List.of(sender));
     }
@@ -177,7 +185,15 @@ public sealed interface Control {
 
     /** Parses no warrant, so that one cannot hold another without end. */
     static Members decodePlain(byte[] body) {
-      return Decoder.whole(body, "repeated removal", in -> read(in, _ -> { throw in.malformed("has a warrant"); }));
+      return Decoder.whole(
+          body,
+          "repeated removal",
+          in ->
+              read(
+                  in,
+                  _ -> {
+                    throw in.malformed("has a warrant");
+                  }));
     }
 
     private static Members read(Decoder in, Function<Decoder, Warrant> readWarrant) {
@@ -315,8 +331,6 @@ public sealed interface Control {
     return revoked.isEmpty() ? out : Revocation.writeAll(revoked, out);
   }
 
-  
-
   private static Control read(Kind kind, Decoder in) {
     return switch (kind) {
       case FOUND ->
@@ -324,7 +338,8 @@ public sealed interface Control {
               in.list(Seat::read),
               in.hash(),
               in.blob(),
-              Predecessor.read(in), in.hasMore() ? Revocation.readSome(in) : List.of());
+              Predecessor.read(in),
+              in.hasMore() ? Revocation.readSome(in) : List.of());
       case MEMBERS -> Members.read(in, Warrant::read);
       case EPOCH -> new Epoch(in.hash(), in.u64(), in.blob());
       case REVOKE ->
@@ -334,7 +349,9 @@ public sealed interface Control {
                   ? Optional.of(new Cutoff(in.u64(), in.u64(), in.u64()))
                   : Optional.empty());
       case VOID -> new Voided();
-      case ERASE -> new Erase(in.u64()); case RENAME -> new Rename(in.hash(), in.u64(), in.blob()); case HOLD -> new Hold(in.bool());
+      case ERASE -> new Erase(in.u64());
+      case RENAME -> new Rename(in.hash(), in.u64(), in.blob());
+      case HOLD -> new Hold(in.bool());
       case MESSAGE -> throw in.malformed("belongs to a message");
     };
   }

@@ -1,13 +1,12 @@
 package org.chainmail.protocol;
 
-import java.util.Optional;
-
 import com.google.common.base.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.pcollections.TreePMap;
 

@@ -1,7 +1,7 @@
 package org.chainmail.protocol;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 
 /** An on-call role as it stands: its rota, and its newest handover. */
 public record Duty(Rota rota, Optional<Handover> handover) {
@@ -37,7 +37,9 @@ public record Duty(Rota rota, Optional<Handover> handover) {
 
   /** To whom an unanswered urgent message goes on: the backup, or failing one, all the rest. */
   public List<UserId> nextCalled() {
-    return backup().map(List::of).orElse(rota.people()).stream().filter(user -> !firstCalled().contains(user)).toList();
+    return backup().map(List::of).orElse(rota.people()).stream()
+        .filter(user -> !firstCalled().contains(user))
+        .toList();
   }
 
   /** What the next handover must cite. */

@@ -1,11 +1,10 @@
 package org.chainmail.protocol;
 
-import java.util.Optional;
-
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 

@@ -10,7 +10,8 @@ public enum Fault {
   NOT_A_MEMBER("its sender is not a member"),
   NOT_AN_ADMIN("its sender is not an admin"),
   NO_LONGER_A_MEMBER("it changes the rights of someone who has been removed"),
-  UNWARRANTED("it is not the change that the authority's word, or the rule of succession, calls for"),
+  UNWARRANTED(
+      "it is not the change that the authority's word, or the rule of succession, calls for"),
   REMOVES_KEEPER("it removes the records keeper, whom only the hospital can replace"),
   NOT_THE_KEEPER("its sender is not the records keeper"),
   ON_HOLD("a legal hold forbids erasure"),

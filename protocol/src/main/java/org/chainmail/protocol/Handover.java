@@ -12,10 +12,24 @@ public record Handover(Request request, long atMillis, byte[] signature) {
    *
    * @param previous the head of the role's record, or {@link Head#ZERO} before its first entry
    */
-  public record Request(UserId role, Head previous, UserId holder, Optional<UserId> backup, Certificate signer, byte[] signature) {
-    public static Request sign(UserId role, Head previous, UserId holder, Optional<UserId> backup, Signer signer) {
-      Hash digest = new Request(role, previous, holder, backup, signer.certificate(), new byte[0]).digest();
-      return new Request(role, previous, holder, backup, signer.certificate(), signer.sign(Purpose.HANDOVER, digest));
+  public record Request(
+      UserId role,
+      Head previous,
+      UserId holder,
+      Optional<UserId> backup,
+      Certificate signer,
+      byte[] signature) {
+    public static Request sign(
+        UserId role, Head previous, UserId holder, Optional<UserId> backup, Signer signer) {
+      Hash digest =
+          new Request(role, previous, holder, backup, signer.certificate(), new byte[0]).digest();
+      return new Request(
+          role,
+          previous,
+          holder,
+          backup,
+          signer.certificate(),
+          signer.sign(Purpose.HANDOVER, digest));
     }
 
     public static Request decode(byte[] bytes) {
@@ -23,7 +37,13 @@ public record Handover(Request request, long atMillis, byte[] signature) {
     }
 
     private static Request read(Decoder in) {
-      return new Request(UserId.read(in), Head.read(in), UserId.read(in), in.optional(UserId::read), Certificate.read(in), in.raw(Ed25519.SIGNATURE_BYTES));
+      return new Request(
+          UserId.read(in),
+          Head.read(in),
+          UserId.read(in),
+          in.optional(UserId::read),
+          Certificate.read(in),
+          in.raw(Ed25519.SIGNATURE_BYTES));
     }
 
     public byte[] encode() {
@@ -39,7 +59,11 @@ public record Handover(Request request, long atMillis, byte[] signature) {
     }
 
     private Encoder claims() {
-      return signer.write(previous.write(new Encoder().name(role.name())).name(holder.name()).optional(backup, UserId::write));
+      return signer.write(
+          previous
+              .write(new Encoder().name(role.name()))
+              .name(holder.name())
+              .optional(backup, UserId::write));
     }
   }
 
@@ -49,7 +73,10 @@ public record Handover(Request request, long atMillis, byte[] signature) {
   }
 
   public static Handover decode(byte[] bytes) {
-    return Decoder.whole(bytes, "handover", in -> new Handover(Request.read(in), in.u64(), in.raw(Ed25519.SIGNATURE_BYTES)));
+    return Decoder.whole(
+        bytes,
+        "handover",
+        in -> new Handover(Request.read(in), in.u64(), in.raw(Ed25519.SIGNATURE_BYTES)));
   }
 
   /** The record's head once this is in it. The first entry is number 1. */
@@ -62,7 +89,8 @@ public record Handover(Request request, long atMillis, byte[] signature) {
   }
 
   public boolean isAuthentic(Trust trust) {
-    return trust.authoritySigned(Purpose.HANDOVER_DATE, head().hash(), signature) && request.isAuthentic(trust);
+    return trust.authoritySigned(Purpose.HANDOVER_DATE, head().hash(), signature)
+        && request.isAuthentic(trust);
   }
 
   private Encoder claims() {

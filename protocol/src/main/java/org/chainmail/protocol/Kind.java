@@ -9,7 +9,10 @@ public enum Kind {
   MEMBERS,
   EPOCH,
   REVOKE,
-  VOID, ERASE, RENAME, HOLD;
+  VOID,
+  ERASE,
+  RENAME,
+  HOLD;
 
   static final List<Kind> BY_CODE = List.of(values());
 

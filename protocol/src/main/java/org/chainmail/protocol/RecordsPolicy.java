@@ -1,7 +1,7 @@
 package org.chainmail.protocol;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The authority's word on who keeps the hospital's records, and of which conversations. As a
@@ -10,12 +10,15 @@ import java.util.List;
  * @param serial larger in each later policy, and never 0
  * @param coversChats whether it covers one-to-one chats as well as wards
  */
-public record RecordsPolicy(long serial, Optional<UserId> keeper, boolean coversChats, byte[] signature)
+public record RecordsPolicy(
+    long serial, Optional<UserId> keeper, boolean coversChats, byte[] signature)
     implements Warrant {
 
-  public static RecordsPolicy issue(long serial, Optional<UserId> keeper, boolean coversChats, SigningKey authority) {
+  public static RecordsPolicy issue(
+      long serial, Optional<UserId> keeper, boolean coversChats, SigningKey authority) {
     Hash digest = new RecordsPolicy(serial, keeper, coversChats, new byte[0]).digest();
-    return new RecordsPolicy(serial, keeper, coversChats, authority.sign(Purpose.RECORDS_POLICY, digest));
+    return new RecordsPolicy(
+        serial, keeper, coversChats, authority.sign(Purpose.RECORDS_POLICY, digest));
   }
 
   public static RecordsPolicy decode(byte[] bytes) {
@@ -23,15 +26,21 @@ public record RecordsPolicy(long serial, Optional<UserId> keeper, boolean covers
   }
 
   static RecordsPolicy read(Decoder in) {
-    return new RecordsPolicy(in.u64(), in.optional(UserId::read), in.bool(), in.raw(Ed25519.SIGNATURE_BYTES));
+    return new RecordsPolicy(
+        in.u64(), in.optional(UserId::read), in.bool(), in.raw(Ed25519.SIGNATURE_BYTES));
   }
 
   /** A keeper who is a member in their own right is neither seated nor removed. */
   public Control.Members change(Access access) {
     List<UserId> dismissed =
-        access.charter().guest().filter(former -> !keeper.equals(Optional.of(former))).stream().toList();
+        access.charter().guest().filter(former -> !keeper.equals(Optional.of(former))).stream()
+            .toList();
     List<Control.Seat> seated =
-        keeper.filter(user -> !access.isMember(user)).map(user -> new Control.Seat(user, false)).stream().toList();
+        keeper
+            .filter(user -> !access.isMember(user))
+            .map(user -> new Control.Seat(user, false))
+            .stream()
+            .toList();
     return new Control.Members(dismissed, seated).under(this);
   }
 
@@ -43,8 +52,7 @@ public record RecordsPolicy(long serial, Optional<UserId> keeper, boolean covers
   @Override
   public boolean isAuthentic(Trust trust) {
     return trust.wasIssued(
-        id(),
-        () -> trust.authoritySigned(Purpose.RECORDS_POLICY, digest(), signature));
+        id(), () -> trust.authoritySigned(Purpose.RECORDS_POLICY, digest(), signature));
   }
 
   @Override

@@ -5,9 +5,11 @@ package org.chainmail.protocol;
  * another. Without it, a relay could pass a fork off as a restore.
  */
 public record RestoreNotice(int slot, int successorSlot, long atMillis, byte[] signature) {
-  public static RestoreNotice issue(int slot, int successorSlot, long atMillis, SigningKey authority) {
+  public static RestoreNotice issue(
+      int slot, int successorSlot, long atMillis, SigningKey authority) {
     Hash digest = new RestoreNotice(slot, successorSlot, atMillis, new byte[0]).digest();
-    return new RestoreNotice(slot, successorSlot, atMillis, authority.sign(Purpose.RESTORE, digest));
+    return new RestoreNotice(
+        slot, successorSlot, atMillis, authority.sign(Purpose.RESTORE, digest));
   }
 
   public static RestoreNotice decode(byte[] bytes) {

@@ -37,7 +37,8 @@ public record Revocation(Hash certificate, UserId subject, byte[] signature) {
 
   static List<Revocation> readAll(Decoder in) {
     List<Revocation> revoked = in.list(Revocation::read);
-    MalformedException.requireAtMost(revoked.size(), Limits.CARRIED_REVOCATIONS, "the number of revocations in one entry");
+    MalformedException.requireAtMost(
+        revoked.size(), Limits.CARRIED_REVOCATIONS, "the number of revocations in one entry");
     return revoked;
   }
 

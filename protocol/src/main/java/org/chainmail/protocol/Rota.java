@@ -10,19 +10,44 @@ import java.util.List;
  * @param patienceSeconds how long an urgent message waits for the holder
  * @param serial larger in each later rota of the role
  */
-public record Rota(UserId role, String name, List<UserId> people, int patienceSeconds, long serial, byte[] signature) {
+public record Rota(
+    UserId role,
+    String name,
+    List<UserId> people,
+    int patienceSeconds,
+    long serial,
+    byte[] signature) {
   public static final int MOST_PEOPLE = 200;
 
-  public static Rota issue(UserId role, String name, List<UserId> people, int patienceSeconds, long serial, SigningKey authority) {
+  public static Rota issue(
+      UserId role,
+      String name,
+      List<UserId> people,
+      int patienceSeconds,
+      long serial,
+      SigningKey authority) {
     Hash digest = new Rota(role, name, people, patienceSeconds, serial, new byte[0]).digest();
-    return new Rota(role, name, List.copyOf(people), patienceSeconds, serial, authority.sign(Purpose.ROTA, digest));
+    return new Rota(
+        role,
+        name,
+        List.copyOf(people),
+        patienceSeconds,
+        serial,
+        authority.sign(Purpose.ROTA, digest));
   }
 
   public static Rota decode(byte[] bytes) {
     return Decoder.whole(
         bytes,
         "rota",
-        in -> new Rota(UserId.read(in), in.name(), in.list(UserId::read), in.u32(), in.u64(), in.raw(Ed25519.SIGNATURE_BYTES)));
+        in ->
+            new Rota(
+                UserId.read(in),
+                in.name(),
+                in.list(UserId::read),
+                in.u32(),
+                in.u64(),
+                in.raw(Ed25519.SIGNATURE_BYTES)));
   }
 
   public byte[] encode() {
@@ -43,6 +68,11 @@ public record Rota(UserId role, String name, List<UserId> people, int patienceSe
   }
 
   private Encoder claims() {
-    return new Encoder().name(role.name()).name(name).list(people, UserId::write).u32(patienceSeconds).u64(serial);
+    return new Encoder()
+        .name(role.name())
+        .name(name)
+        .list(people, UserId::write)
+        .u32(patienceSeconds)
+        .u64(serial);
   }
 }

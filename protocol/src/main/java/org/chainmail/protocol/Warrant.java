@@ -6,7 +6,8 @@ import java.util.List;
  * Why a change of members needs no admin. Any member may post it, and it allows only the change
  * that it {@linkplain #allows calls for}.
  */
-public sealed interface Warrant permits Warrant.Departures, Warrant.Vacancy, Warrant.LostRemoval, RecordsPolicy {
+public sealed interface Warrant
+    permits Warrant.Departures, Warrant.Vacancy, Warrant.LostRemoval, RecordsPolicy {
   /** The lists of the change are all that it judges. */
   boolean allows(Control.Members change, Access access);
 
@@ -118,7 +119,8 @@ public sealed interface Warrant permits Warrant.Departures, Warrant.Vacancy, War
     private static LostRemoval read(Decoder in) {
       ConversationId conversation = ConversationId.read(in);
       LostRemoval lost = new LostRemoval(Head.read(in), Entry.decode(conversation, in.blob()));
-      if (lost.removal.header().kind() != Kind.MEMBERS || lost.removed().isEmpty()) { throw in.malformed("repeats what is no removal");
+      if (lost.removal.header().kind() != Kind.MEMBERS || lost.removed().isEmpty()) {
+        throw in.malformed("repeats what is no removal");
       }
       return lost;
     }

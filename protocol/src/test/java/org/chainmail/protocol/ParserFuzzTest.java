@@ -47,12 +47,27 @@ class ParserFuzzTest {
                 Cast.revoke(Cast.BOB),
                 new Control.Voided(),
                 new Control.Erase(5),
- new Control.Rename(Hash.ZERO, 2, new byte[5]), new Control.Hold(true),
- new Warrant.Departures(List.of(Revocation.departure(Cast.user(Cast.BOB), 1, Cast.AUTHORITY))).change(),
- new Warrant.Vacancy().change(Cast.user(Cast.BOB)),
- RecordsPolicy.issue(1, Optional.of(Cast.user(Cast.DAVE)), true, Cast.AUTHORITY).change(ward.state().access()),
- new Warrant.LostRemoval(Head.ZERO, ward.control(Cast.ALICE, Cast.remove(Cast.BOB)).sign()).change(ward.state().access()),
- new Control.Found(seats, Hash.ZERO, new byte[0], Optional.of(new Control.Predecessor(ward.id(), Head.ZERO, Hash.ZERO, Optional.of(RestoreNotice.issue(7, 8, 9, Cast.AUTHORITY))))))
+                new Control.Rename(Hash.ZERO, 2, new byte[5]),
+                new Control.Hold(true),
+                new Warrant.Departures(
+                        List.of(Revocation.departure(Cast.user(Cast.BOB), 1, Cast.AUTHORITY)))
+                    .change(),
+                new Warrant.Vacancy().change(Cast.user(Cast.BOB)),
+                RecordsPolicy.issue(1, Optional.of(Cast.user(Cast.DAVE)), true, Cast.AUTHORITY)
+                    .change(ward.state().access()),
+                new Warrant.LostRemoval(
+                        Head.ZERO, ward.control(Cast.ALICE, Cast.remove(Cast.BOB)).sign())
+                    .change(ward.state().access()),
+                new Control.Found(
+                    seats,
+                    Hash.ZERO,
+                    new byte[0],
+                    Optional.of(
+                        new Control.Predecessor(
+                            ward.id(),
+                            Head.ZERO,
+                            Hash.ZERO,
+                            Optional.of(RestoreNotice.issue(7, 8, 9, Cast.AUTHORITY))))))
             .filter(control -> control.kind() == kind)
             .map(Control::encode)
             .toList();

@@ -42,7 +42,12 @@ final class RuleCases {
     rules.epochs();
     rules.revocations();
     rules.rosterLinks();
-    rules.erasure(); rules.departures(); rules.heirs(); rules.renaming(); rules.records(); rules.restores();
+    rules.erasure();
+    rules.departures();
+    rules.heirs();
+    rules.renaming();
+    rules.records();
+    rules.restores();
     return rules.cases;
   }
 
@@ -311,17 +316,55 @@ final class RuleCases {
     Revocation aliceLeft = Revocation.departure(Cast.user(ALICE), 1, AUTHORITY);
     Control.Members dropAlice = dropping(aliceLeft);
     valid("a member drops a leaver", ward(), c -> c.control(BOB, dropAlice));
-    broken("a forged departure", Fault.BAD_SIGNATURE, ward(), c -> c.control(BOB, dropping(Revocation.departure(Cast.user(ALICE), 1, BOB.key()))));
-    broken("a lost phone as a departure", Fault.UNWARRANTED, ward(), c -> c.control(BOB, dropping(revoke(ALICE).revocation())));
-    broken("a departure removes another", Fault.UNWARRANTED, ward(), c -> c.control(BOB, new Control.Members(List.of(Cast.user(ALICE), Cast.user(CAROL)), List.of()).under(dropAlice.warrant().orElseThrow())));
-    broken("a warrant in version 1", Fault.MALFORMED_BODY, ward(), c -> c.control(BOB, dropAlice).unlinked());
-    broken("a departure recorded as a revocation", Fault.NOTHING_TO_REVOKE, ward(), c -> c.control(BOB, new Control.Revoke(aliceLeft, Optional.of(new Control.Cutoff(0, 0, 0)))));
+    broken(
+        "a forged departure",
+        Fault.BAD_SIGNATURE,
+        ward(),
+        c -> c.control(BOB, dropping(Revocation.departure(Cast.user(ALICE), 1, BOB.key()))));
+    broken(
+        "a lost phone as a departure",
+        Fault.UNWARRANTED,
+        ward(),
+        c -> c.control(BOB, dropping(revoke(ALICE).revocation())));
+    broken(
+        "a departure removes another",
+        Fault.UNWARRANTED,
+        ward(),
+        c ->
+            c.control(
+                BOB,
+                new Control.Members(List.of(Cast.user(ALICE), Cast.user(CAROL)), List.of())
+                    .under(dropAlice.warrant().orElseThrow())));
+    broken(
+        "a warrant in version 1",
+        Fault.MALFORMED_BODY,
+        ward(),
+        c -> c.control(BOB, dropAlice).unlinked());
+    broken(
+        "a departure recorded as a revocation",
+        Fault.NOTHING_TO_REVOKE,
+        ward(),
+        c ->
+            c.control(
+                BOB, new Control.Revoke(aliceLeft, Optional.of(new Control.Cutoff(0, 0, 0)))));
 
     Revocation daveLeft = Revocation.departure(Cast.user(DAVE), 1, AUTHORITY);
-    Control returning = new Control.Members(List.of(), List.of(Cast.admin(DAVE))).with(List.of(daveLeft));
-    broken("a departure from before a return", Fault.UNWARRANTED, ward().post(ALICE, returning), c -> c.control(BOB, dropping(daveLeft)));
-    broken("a departure used twice", Fault.UNWARRANTED, ward().post(ALICE, add(DAVE)).post(BOB, dropping(daveLeft)).post(ALICE, add(DAVE)), c -> c.control(BOB, dropping(daveLeft)));
-    valid("a second departure", ward().post(ALICE, returning), c -> c.control(BOB, dropping(Revocation.departure(Cast.user(DAVE), 2, AUTHORITY))));
+    Control returning =
+        new Control.Members(List.of(), List.of(Cast.admin(DAVE))).with(List.of(daveLeft));
+    broken(
+        "a departure from before a return",
+        Fault.UNWARRANTED,
+        ward().post(ALICE, returning),
+        c -> c.control(BOB, dropping(daveLeft)));
+    broken(
+        "a departure used twice",
+        Fault.UNWARRANTED,
+        ward().post(ALICE, add(DAVE)).post(BOB, dropping(daveLeft)).post(ALICE, add(DAVE)),
+        c -> c.control(BOB, dropping(daveLeft)));
+    valid(
+        "a second departure",
+        ward().post(ALICE, returning),
+        c -> c.control(BOB, dropping(Revocation.departure(Cast.user(DAVE), 2, AUTHORITY))));
   }
 
   private static Control.Members dropping(Revocation departure) {
@@ -330,24 +373,55 @@ final class RuleCases {
 
   private void heirs() {
     Signer abe = Cast.device("abe", "phone");
-    Control role = new Control.Members(List.of(), List.of(new Control.Seat(new UserId("@icu"), false)));
+    Control role =
+        new Control.Members(List.of(), List.of(new Control.Seat(new UserId("@icu"), false)));
     Supplier<TestChain> orphaned =
-        () -> ward().post(ALICE, role).post(ALICE, keeping(1, Cast.device("records", "desk")).change(ward().state().access()))
-            .post(ALICE, add(DAVE)).post(ALICE, add(abe)).post(ALICE, remove(ALICE));
+        () ->
+            ward()
+                .post(ALICE, role)
+                .post(
+                    ALICE,
+                    keeping(1, Cast.device("records", "desk")).change(ward().state().access()))
+                .post(ALICE, add(DAVE))
+                .post(ALICE, add(abe))
+                .post(ALICE, remove(ALICE));
     Function<Signer, Control> appoint = heir -> new Warrant.Vacancy().change(Cast.user(heir));
     valid("a member appoints the heir", orphaned.get(), c -> c.control(abe, appoint.apply(BOB)));
-    valid("the third heir, after a role and the keeper", orphaned.get(), c -> c.control(DAVE, appoint.apply(DAVE)));
-    broken("the fourth in line", Fault.UNWARRANTED, orphaned.get(), c -> c.control(abe, appoint.apply(abe)));
-    broken("an heir beside an admin", Fault.UNWARRANTED, ward(), c -> c.control(BOB, appoint.apply(BOB)));
-    broken("a second heir", Fault.UNWARRANTED, orphaned.get().post(BOB, appoint.apply(BOB)), c -> c.control(CAROL, appoint.apply(CAROL)));
+    valid(
+        "the third heir, after a role and the keeper",
+        orphaned.get(),
+        c -> c.control(DAVE, appoint.apply(DAVE)));
+    broken(
+        "the fourth in line",
+        Fault.UNWARRANTED,
+        orphaned.get(),
+        c -> c.control(abe, appoint.apply(abe)));
+    broken(
+        "an heir beside an admin",
+        Fault.UNWARRANTED,
+        ward(),
+        c -> c.control(BOB, appoint.apply(BOB)));
+    broken(
+        "a second heir",
+        Fault.UNWARRANTED,
+        orphaned.get().post(BOB, appoint.apply(BOB)),
+        c -> c.control(CAROL, appoint.apply(CAROL)));
   }
 
   private void renaming() {
     Control rename = new Control.Rename(FIRST_EPOCH, 0, new byte[] {1});
     valid("an admin renames", ward(), c -> c.control(ALICE, rename));
     broken("a member renames", Fault.NOT_AN_ADMIN, ward(), c -> c.control(BOB, rename));
-    broken("a title that a removal overtook", Fault.STALE_EPOCH, ward().post(ALICE, remove(CAROL)), c -> c.control(ALICE, rename));
-    broken("a title in version 1", Fault.MALFORMED_BODY, ward(), c -> c.control(ALICE, rename).unlinked());
+    broken(
+        "a title that a removal overtook",
+        Fault.STALE_EPOCH,
+        ward().post(ALICE, remove(CAROL)),
+        c -> c.control(ALICE, rename));
+    broken(
+        "a title in version 1",
+        Fault.MALFORMED_BODY,
+        ward(),
+        c -> c.control(ALICE, rename).unlinked());
   }
 
   private void records() {
@@ -356,17 +430,57 @@ final class RuleCases {
     Supplier<TestChain> held = () -> kept.get().post(DAVE, new Control.Hold(true));
     Access withDave = kept.get().state().access();
     RecordsPolicy forged = RecordsPolicy.issue(1, Optional.of(Cast.user(DAVE)), false, BOB.key());
-    valid("a member seats the keeper", ward(), c -> c.control(BOB, keeping(1, DAVE).change(founded)));
-    broken("a forged policy", Fault.BAD_SIGNATURE, ward(), c -> c.control(BOB, forged.change(founded)));
-    broken("a keeper seated as an admin", Fault.UNWARRANTED, ward(), c -> c.control(BOB, new Control.Members(List.of(), List.of(Cast.admin(DAVE))).under(keeping(1, DAVE))));
-    broken("an older policy", Fault.UNWARRANTED, kept.get(), c -> c.control(BOB, keeping(1, CAROL).change(withDave)));
-    valid("a member becomes the keeper", held.get(), c -> c.control(BOB, keeping(3, CAROL).change(withDave)));
-    valid("a policy keeps its keeper", kept.get(), c -> c.control(BOB, keeping(3, DAVE).change(withDave)));
-    broken("an admin removes the keeper", Fault.REMOVES_KEEPER, kept.get(), c -> c.control(ALICE, remove(DAVE)));
-    valid("a keeper leaves the hospital", held.get(), c -> c.control(BOB, dropping(Revocation.departure(Cast.user(DAVE), 1, AUTHORITY))));
-    broken("an admin lifts a hold", Fault.NOT_THE_KEEPER, held.get(), c -> c.control(ALICE, new Control.Hold(false)));
-    broken("erasing under a hold", Fault.ON_HOLD, held.get(), c -> c.control(ALICE, new Control.Erase(1)));
-    valid("erasing after a hold", held.get().post(DAVE, new Control.Hold(false)), c -> c.control(ALICE, new Control.Erase(1)));
+    valid(
+        "a member seats the keeper", ward(), c -> c.control(BOB, keeping(1, DAVE).change(founded)));
+    broken(
+        "a forged policy",
+        Fault.BAD_SIGNATURE,
+        ward(),
+        c -> c.control(BOB, forged.change(founded)));
+    broken(
+        "a keeper seated as an admin",
+        Fault.UNWARRANTED,
+        ward(),
+        c ->
+            c.control(
+                BOB,
+                new Control.Members(List.of(), List.of(Cast.admin(DAVE))).under(keeping(1, DAVE))));
+    broken(
+        "an older policy",
+        Fault.UNWARRANTED,
+        kept.get(),
+        c -> c.control(BOB, keeping(1, CAROL).change(withDave)));
+    valid(
+        "a member becomes the keeper",
+        held.get(),
+        c -> c.control(BOB, keeping(3, CAROL).change(withDave)));
+    valid(
+        "a policy keeps its keeper",
+        kept.get(),
+        c -> c.control(BOB, keeping(3, DAVE).change(withDave)));
+    broken(
+        "an admin removes the keeper",
+        Fault.REMOVES_KEEPER,
+        kept.get(),
+        c -> c.control(ALICE, remove(DAVE)));
+    valid(
+        "a keeper leaves the hospital",
+        held.get(),
+        c -> c.control(BOB, dropping(Revocation.departure(Cast.user(DAVE), 1, AUTHORITY))));
+    broken(
+        "an admin lifts a hold",
+        Fault.NOT_THE_KEEPER,
+        held.get(),
+        c -> c.control(ALICE, new Control.Hold(false)));
+    broken(
+        "erasing under a hold",
+        Fault.ON_HOLD,
+        held.get(),
+        c -> c.control(ALICE, new Control.Erase(1)));
+    valid(
+        "erasing after a hold",
+        held.get().post(DAVE, new Control.Hold(false)),
+        c -> c.control(ALICE, new Control.Erase(1)));
   }
 
   private static RecordsPolicy keeping(long serial, Signer keeper) {
@@ -377,32 +491,77 @@ final class RuleCases {
     RestoreNotice notice = RestoreNotice.issue(7, 9, 1, AUTHORITY);
     Control found = successor(notice, 0);
     Control forged = successor(RestoreNotice.issue(7, 9, 1, Cast.NODE.key()), 0);
-    valid("a member founds after a restore", TestChain.awaiting(9, found), c -> c.control(BOB, found));
-    broken("a stranger founds after a restore", Fault.NOT_AN_ADMIN, TestChain.awaiting(9, found), c -> c.control(DAVE, found));
-    broken("a successor in another slot", Fault.UNWARRANTED, TestChain.awaiting(8, found), c -> c.control(ALICE, found));
-    broken("a relay's own notice", Fault.BAD_SIGNATURE, TestChain.awaiting(9, forged), c -> c.control(ALICE, forged));
+    valid(
+        "a member founds after a restore",
+        TestChain.awaiting(9, found),
+        c -> c.control(BOB, found));
+    broken(
+        "a stranger founds after a restore",
+        Fault.NOT_AN_ADMIN,
+        TestChain.awaiting(9, found),
+        c -> c.control(DAVE, found));
+    broken(
+        "a successor in another slot",
+        Fault.UNWARRANTED,
+        TestChain.awaiting(8, found),
+        c -> c.control(ALICE, found));
+    broken(
+        "a relay's own notice",
+        Fault.BAD_SIGNATURE,
+        TestChain.awaiting(9, forged),
+        c -> c.control(ALICE, forged));
 
     Supplier<TestChain> next = () -> TestChain.awaiting(9, found).post(BOB, found);
     Control later = successor(notice, 1);
     valid("a member repeats a lost removal", next.get(), c -> repeating(c, ward(), ALICE, ALICE));
     valid("a member repeats a lost leaving", next.get(), c -> repeating(c, ward(), CAROL, CAROL));
-    broken("a lost removal by no admin", Fault.UNWARRANTED, next.get(), c -> repeating(c, ward(), BOB, BOB));
-    broken("a forged lost removal", Fault.BAD_SIGNATURE, next.get(), c -> repeating(c, ward(), ALICE, BOB));
-    broken("a removal from another ward", Fault.UNWARRANTED, next.get(), c -> repeating(c, ward(6), ALICE, ALICE));
-    broken("a removal that the founder had seen", Fault.UNWARRANTED, TestChain.awaiting(9, later).post(BOB, later), c -> repeating(c, ward(), ALICE, ALICE));
-    broken("a lost removal of someone added since", Fault.UNWARRANTED, next.get().post(ALICE, remove(CAROL)).post(ALICE, add(CAROL)), c -> repeating(c, ward(), ALICE, ALICE));
+    broken(
+        "a lost removal by no admin",
+        Fault.UNWARRANTED,
+        next.get(),
+        c -> repeating(c, ward(), BOB, BOB));
+    broken(
+        "a forged lost removal",
+        Fault.BAD_SIGNATURE,
+        next.get(),
+        c -> repeating(c, ward(), ALICE, BOB));
+    broken(
+        "a removal from another ward",
+        Fault.UNWARRANTED,
+        next.get(),
+        c -> repeating(c, ward(6), ALICE, ALICE));
+    broken(
+        "a removal that the founder had seen",
+        Fault.UNWARRANTED,
+        TestChain.awaiting(9, later).post(BOB, later),
+        c -> repeating(c, ward(), ALICE, ALICE));
+    broken(
+        "a lost removal of someone added since",
+        Fault.UNWARRANTED,
+        next.get().post(ALICE, remove(CAROL)).post(ALICE, add(CAROL)),
+        c -> repeating(c, ward(), ALICE, ALICE));
   }
 
   private static Control successor(RestoreNotice notice, long lastAgreed) {
-    Control.Predecessor cited = new Control.Predecessor(ward().id(), new Head(lastAgreed, Hash.ZERO), Hash.ZERO, Optional.of(notice));
-    return new Control.Found(List.of(Cast.admin(ALICE), Cast.member(BOB), Cast.member(CAROL)), FIRST_EPOCH, new byte[0], Optional.of(cited));
+    Control.Predecessor cited =
+        new Control.Predecessor(
+            ward().id(), new Head(lastAgreed, Hash.ZERO), Hash.ZERO, Optional.of(notice));
+    return new Control.Found(
+        List.of(Cast.admin(ALICE), Cast.member(BOB), Cast.member(CAROL)),
+        FIRST_EPOCH,
+        new byte[0],
+        Optional.of(cited));
   }
 
   /** Bob repeats a removal of Carol that followed the old chain's founding. */
-  private static Draft repeating(TestChain successor, TestChain old, Signer remover, Signer signer) {
+  private static Draft repeating(
+      TestChain successor, TestChain old, Signer remover, Signer signer) {
     Head head = old.state().head();
     Entry removal = old.control(remover, remove(CAROL)).sign().signedAfter(head, signer.key());
-    return successor.control(BOB, new Control.Members(List.of(Cast.user(CAROL)), List.of()).under(new Warrant.LostRemoval(head, removal)));
+    return successor.control(
+        BOB,
+        new Control.Members(List.of(Cast.user(CAROL)), List.of())
+            .under(new Warrant.LostRemoval(head, removal)));
   }
 
   private void valid(String name, TestChain chain, Function<TestChain, Draft> next) {

@@ -1,10 +1,5 @@
 package org.chainmail.witness;
 
-import org.chainmail.protocol.Warrant;
-import org.chainmail.protocol.RecordsPolicy;
-import org.chainmail.protocol.Revocation;
-import org.chainmail.protocol.Control;
-
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -19,10 +14,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
 import org.chainmail.wire.heads.RosterChange;
 import org.jspecify.annotations.Nullable;
 
@@ -153,27 +152,39 @@ final class Seating {
     return seatedBy(user, stored).filter(by -> by.makesAdmin(user)).isPresent();
   }
 
-  private Optional<RosterChange> seatedBy(UserId user, LongFunction<Optional<RosterChange>> stored) {
+  private Optional<RosterChange> seatedBy(
+      UserId user, LongFunction<Optional<RosterChange>> stored) {
     Seat seat = seats.getOrDefault(user, Seat.UNPROVED);
     return seat.removed || seat.index < 0 ? Optional.empty() : stored.apply(seat.index);
   }
 
   /** As far as seats can show. The signatures in the warrant were checked with the entry's. */
-  private boolean isWarranted(Control.Members change, Warrant warrant, LongFunction<Optional<RosterChange>> stored) {
+  private boolean isWarranted(
+      Control.Members change, Warrant warrant, LongFunction<Optional<RosterChange>> stored) {
     List<UserId> added = change.added().stream().map(Control.Seat::user).toList();
     return switch (warrant) {
       case Warrant.Departures departures ->
-          added.isEmpty() && change.removed().equals(departures.change().removed())
+          added.isEmpty()
+              && change.removed().equals(departures.change().removed())
               && departures.departures().stream().allMatch(Revocation::isDeparture);
       case Warrant.Vacancy _ ->
-          change.removed().isEmpty() && added.size() == 1 && seatedBy(added.getFirst(), stored).isPresent()
+          change.removed().isEmpty()
+              && added.size() == 1
+              && seatedBy(added.getFirst(), stored).isPresent()
               && seats.keySet().stream().noneMatch(user -> isAdmin(user, stored));
       case RecordsPolicy policy ->
-          change.added().stream().allMatch(seat -> !seat.admin() && policy.keeper().equals(Optional.of(seat.user())))
-              && change.removed().stream().allMatch(user -> seatedBy(user, stored).flatMap(by -> by.change().warrant()).orElse(null) instanceof RecordsPolicy);
+          change.added().stream()
+                  .allMatch(
+                      seat -> !seat.admin() && policy.keeper().equals(Optional.of(seat.user())))
+              && change.removed().stream()
+                  .allMatch(
+                      user ->
+                          seatedBy(user, stored).flatMap(by -> by.change().warrant()).orElse(null)
+                              instanceof RecordsPolicy);
       case Warrant.LostRemoval lost -> {
         UserId signer = lost.removal().sender().subject();
-        yield added.isEmpty() && lost.removed().containsAll(change.removed())
+        yield added.isEmpty()
+            && lost.removed().containsAll(change.removed())
             && (change.isLeavingOf(signer) || isAdmin(signer, stored));
       }
     };

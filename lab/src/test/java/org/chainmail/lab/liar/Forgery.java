@@ -83,7 +83,8 @@ final class Forgery {
             now.openEpochs(),
             roster.revoked(),
             0,
-            unlinked ? TreePMap.empty() : roster.rosterHashes(), roster.charter());
+            unlinked ? TreePMap.empty() : roster.rosterHashes(),
+            roster.charter());
     if (!claimed.isLinked()) {
       hospital.relay().tamper(victim, rosterStartingAfter(trunk.head(), claimed));
     } else if (rewound) {

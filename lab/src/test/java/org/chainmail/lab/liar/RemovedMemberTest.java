@@ -146,7 +146,8 @@ class RemovedMemberTest extends Story {
                     now.openEpochs(),
                     withEve.revoked(),
                     0,
-                    withEve.rosterHashes(), withEve.charter()));
+                    withEve.rosterHashes(),
+                    withEve.charter()));
     relay.tamper(CAROL, Lies.withoutRosterLink(removal));
     relay.tamper(eve.user(), Lies.withoutRosterLink(removal));
     return eve.padPastTwoCheckpoints(eve.post(forged, seating(CAROL, false)));

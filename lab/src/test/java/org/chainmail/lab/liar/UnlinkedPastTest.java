@@ -57,7 +57,13 @@ class UnlinkedPastTest extends Story {
     Branch real = relay.trunk(ward);
     Access unlinked =
         new Access(
-            withEve.members(), 0, withEve.openEpochs(), withEve.revoked(), 0, TreePMap.empty(), withEve.charter());
+            withEve.members(),
+            0,
+            withEve.openEpochs(),
+            withEve.revoked(),
+            0,
+            TreePMap.empty(),
+            withEve.charter());
     Branch forged = eve.post(real.withFalseState(_ -> unlinked), new Control.Voided());
     forged = eve.padPastTwoCheckpoints(eve.post(forged, Forger.seating(CAROL, false)));
     relay.tamper(CAROL, Forgery.rosterStartingAfter(real.head(), unlinked));

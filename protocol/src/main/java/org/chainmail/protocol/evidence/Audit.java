@@ -4,8 +4,10 @@ import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainRules;
 import org.chainmail.protocol.ChainState;
@@ -15,6 +17,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.History;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.Link;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.Trust;
@@ -38,12 +41,23 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
   /** Every entry is signed, linked and within the rules, and a receipt covers the last. */
   public record SoundExport(SignedHead head, ChainState state) implements Finding {}
 
+  /** The same for a range of entries, none of which is left out. A message may lack its body. */
+  public record SoundExtract(SignedHead head, Extent extent) implements Finding {}
+
   /** The file proves nothing. The reason is a clause that follows "because". */
   public record Invalid(String reason) implements Finding {}
 
-  /** Sees an export's entries as they pass. They are proved only by a {@link SoundExport}. */
+  /** Sees an export's entries as they pass. They are proved only by a sound finding. */
   public interface Reader {
     void onEntry(Head head, Entry entry, Disclosure disclosure);
+
+    /** In an extract, with the chunks that came with it. Nothing has checked those. */
+    default void onEntry(Head head, Entry entry, Disclosure disclosure, List<byte[]> chunks) {
+      onEntry(head, entry, disclosure);
+    }
+
+    /** The roster just before the first entry. */
+    default void onStart(Access roster) {}
   }
 
   public Finding check(InputStream file) throws IOException {
@@ -77,43 +91,77 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
     if (revoked.test(node.id())) {
       return new Invalid("the key of node " + node.subject() + " is revoked");
     }
-    RecentHashes recent = new RecentHashes();
-    ChainState state = ChainState.empty(claimed.conversation());
-    long lastErased = -1;
-    while (state.head().index() < claimed.head().index()) {
-      ExportReader.Row row = export.next();
-      Entry entry = row.entry();
-      switch (ChainRules.extend(state, entry, recent, trust)) {
-        case Verdict.BrokenLink(long index, Fault fault) -> {
-          return new Invalid("entry " + index + " is a broken link: " + fault.explanation());
-        }
-        case Verdict.Extends extended -> state = extended.state();
+    Optional<Extent> extent = export.extent();
+    ChainState start =
+        extent
+            .map(it -> it.start(claimed.conversation()))
+            .orElse(ChainState.empty(claimed.conversation()));
+    Replay replay = new Replay(start, extent.map(Extent::first).orElse(0L), reader);
+    long last = extent.map(it -> it.last().earlier()).orElse(claimed.head()).index();
+    while (replay.state.head().index() < last) {
+      if (replay.add(export.next(), trust) instanceof Verdict.BrokenLink(long index, Fault fault)) {
+        return broken(index, fault);
       }
-      recent.add(state.head());
-      lastErased = entry.isErased() ? state.head().index() : lastErased;
-      reader.onEntry(state.head(), entry, row.disclosure());
     }
-    if (lastErased >= state.access().erasedBefore()) {
-      return new Invalid(
-          "entry " + lastErased + " is a broken link: " + Fault.MISSING_BODY.explanation());
+    ChainState state = replay.state;
+    if (extent.isEmpty() && replay.lastErased >= state.access().erasedBefore()) {
+      return broken(replay.lastErased, Fault.MISSING_BODY);
     }
-    if (!state.statement().equals(claimed)) {
+    boolean covered =
+        extent
+            .map(it -> it.last().earlierRoot(claimed).equals(Optional.of(state.frontier().root())))
+            .orElseGet(() -> state.statement().equals(claimed));
+    if (!covered) {
       return new Invalid("its entries are not the ones that its receipt covers");
     }
     export.finish(trust);
-    return new SoundExport(export.head(), state);
+    return extent.isPresent()
+        ? new SoundExtract(export.head(), extent.get())
+        : new SoundExport(export.head(), state);
   }
 
-  private static final class RecentHashes implements History {
-    private final Hash[] ring = new Hash[Limits.BASE_REACH];
+  private static Invalid broken(long index, Fault fault) {
+    return new Invalid("entry " + index + " is a broken link: " + fault.explanation());
+  }
 
-    void add(Head head) {
-      ring[(int) (head.index() % ring.length)] = head.hash();
+  private static final class Replay implements History {
+    private final Hash[] ring = new Hash[Limits.BASE_REACH];
+    private final long startIndex;
+    private final long first;
+    private final Reader reader;
+    private ChainState state;
+    private Head base = Head.ZERO;
+    private long lastErased = -1;
+
+    Replay(ChainState start, long first, Reader reader) {
+      this.state = start;
+      this.startIndex = start.head().index();
+      this.first = first;
+      this.reader = reader;
     }
 
+    Verdict add(ExportReader.Row row, Trust trust) {
+      Entry entry = row.entry();
+      ring[Math.floorMod(state.head().index(), ring.length)] = state.head().hash();
+      base = entry.header().base();
+      Verdict verdict = ChainRules.extend(state, entry, this, trust);
+      if (verdict instanceof Verdict.Extends(ChainState next, Link _)) {
+        if (next.head().index() == first) {
+          reader.onStart(state.access());
+        }
+        state = next;
+        lastErased = entry.isErased() ? state.head().index() : lastErased;
+        if (state.head().index() >= first) {
+          reader.onEntry(state.head(), entry, row.disclosure(), row.chunks());
+        }
+      }
+      return verdict;
+    }
+
+    /** Only an entry before an extract's range can cite what lies before its checkpoint. */
     @Override
     public Hash hashAt(long index) {
-      return ring[(int) (index % ring.length)];
+      return index < startIndex ? base.hash() : ring[(int) (index % ring.length)];
     }
 
     // The order to erase comes after what it erases, so missing bodies are judged at the end.

@@ -7,8 +7,11 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Entry;
@@ -23,17 +26,20 @@ import org.chainmail.protocol.Trust;
 final class ExportReader {
   static final byte[] MAGIC = "CMEX".getBytes(StandardCharsets.US_ASCII);
   static final int VERSION = 2;
+  static final int EXTRACT_VERSION = 3;
+  private static final int MOST_CHUNKS = 128;
 
   /** It lists epoch keys in its opening, and has no disclosures and no closing signature. */
   private static final int FIRST_VERSION = 1;
 
-  record Row(Entry entry, Disclosure disclosure) {}
+  record Row(Entry entry, Disclosure disclosure, List<byte[]> chunks) {}
 
   private final MessageDigest read = Hash.newSha256();
   private final DataInputStream in;
   private final Map<Hash, Disclosure> listedKeys = new HashMap<>();
   private final SignedHead head;
   private int version;
+  private Optional<Extent> extent = Optional.empty();
 
   /** The stream must stand just after the magic. */
   ExportReader(InputStream file) throws IOException {
@@ -44,7 +50,7 @@ final class ExportReader {
 
   private SignedHead readOpening(Decoder opening) {
     version = opening.u8();
-    if (version != VERSION && version != FIRST_VERSION) {
+    if (version < FIRST_VERSION || version > EXTRACT_VERSION) {
       throw opening.malformed("has format version " + version + ", which this release cannot read");
     }
     SignedHead signed = SignedHead.read(opening);
@@ -53,7 +59,14 @@ final class ExportReader {
         listedKeys.put(Purpose.EPOCH_KEY.hash(key), new Disclosure(Disclosure.Kind.EPOCH_KEY, key));
       }
     }
+    if (version == EXTRACT_VERSION) {
+      extent = Optional.of(Extent.read(opening));
+    }
     return signed;
+  }
+
+  Optional<Extent> extent() {
+    return extent;
   }
 
   SignedHead head() {
@@ -66,7 +79,20 @@ final class ExportReader {
         entry,
         version == FIRST_VERSION
             ? listedKeys.getOrDefault(entry.header().epoch(), Disclosure.NOTHING)
-            : Disclosure.decode(readBlock()));
+            : Disclosure.decode(readBlock()),
+        extent.isPresent() ? readChunks() : List.of());
+  }
+
+  private List<byte[]> readChunks() throws IOException {
+    int count = Decoder.whole(in.readNBytes(Integer.BYTES), "export", Decoder::u32);
+    MalformedException.requireAtMost(count, MOST_CHUNKS, "the number of a file's chunks");
+    List<byte[]> chunks = new ArrayList<>();
+    while (chunks.size() < count) {
+      chunks.add(readBlock());
+      MalformedException.requireAtMost(
+          chunks.getLast().length, Limits.CHUNK_BYTES, "a chunk's size");
+    }
+    return chunks;
   }
 
   /** Call it after the last entry. */

@@ -1,7 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.chainmail.protocol.UserId;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
@@ -22,6 +20,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.Following;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Pushes;
@@ -87,7 +86,8 @@ public final class Gateway implements Gate {
     pushed = meters.counter("chainmail.pushes");
     admitted = meters.counter("chainmail.admissions");
     meters.gauge("chainmail.connections", sessions, Sessions::count);
-    mirror.onCertified(sessions::tellOfNewDevice); mirror.directory().decrees().onNews(this::tell);
+    mirror.onCertified(sessions::tellOfNewDevice);
+    mirror.directory().decrees().onNews(this::tell);
     var _ =
         loops.scheduleWithFixedDelay(
             () -> sessions.forEach(session -> mirror.noteUse(session.peer())),
@@ -206,7 +206,8 @@ public final class Gateway implements Gate {
     RelayFrame frame = RelayFrame.newBuilder().setDirectory(news).build();
     sessions.forEach(
         session -> {
-          if (session.peer().role() == Role.DEVICE && concerns.test(session.peer().subject())) { session.send(frame);
+          if (session.peer().role() == Role.DEVICE && concerns.test(session.peer().subject())) {
+            session.send(frame);
           }
         });
   }

@@ -38,7 +38,8 @@ final class ChainEdit {
   private final List<ByteString> unpushed = new ArrayList<>();
   private final Set<ByteString> newWraps = new HashSet<>();
   private final List<Landed> landed;
-  private final Predicate<Hash> isRevoked; private final Successions successions;
+  private final Predicate<Hash> isRevoked;
+  private final Successions successions;
   private ChainState state;
   private Addresses latest;
   private Head pushedThrough;
@@ -51,7 +52,9 @@ final class ChainEdit {
       ConversationId conversation,
       Changes changes,
       List<Landed> landed,
-      Predicate<Hash> isRevoked, Successions successions) { this.successions = successions;
+      Predicate<Hash> isRevoked,
+      Successions successions) {
+    this.successions = successions;
     this.isRevoked = isRevoked;
     this.store = store;
     this.changes = changes;
@@ -99,7 +102,8 @@ final class ChainEdit {
     List<Entry> entries =
         judged == null ? Protos.entries(conversation, run.getEntriesList()) : judged.entries();
     Extension verdict = judged == null ? Extension.of(state, entries, this::hashAt) : judged.fits();
-    if (!(verdict instanceof Extension.Fits fits) || (state.isEmpty() && !successions.claim(fits.steps().getFirst().state(), changes))) {
+    if (!(verdict instanceof Extension.Fits fits)
+        || (state.isEmpty() && !successions.claim(fits.steps().getFirst().state(), changes))) {
       return List.of();
     }
     for (int i = 0; i < entries.size(); i++) {

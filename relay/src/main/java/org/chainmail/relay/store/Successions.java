@@ -1,11 +1,11 @@
 package org.chainmail.relay.store;
 
 import java.util.HashSet;
-import org.chainmail.protocol.ConversationId;
+import java.util.Set;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Charter;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.storage.Changes;
-import java.util.Set;
 
 /** Lets one successor of each restored conversation be founded. For one transaction. */
 final class Successions {
@@ -23,7 +23,8 @@ final class Successions {
       return true;
     }
     byte[] key = Table.SUCCESSOR.key(restored.predecessor()).toBytes();
-    if (store.database().get(Table.SUCCESSOR, key) != null || !claimed.add(restored.predecessor())) {
+    if (store.database().get(Table.SUCCESSOR, key) != null
+        || !claimed.add(restored.predecessor())) {
       return false;
     }
     changes.put(Table.SUCCESSOR, key, founded.conversation().encode());

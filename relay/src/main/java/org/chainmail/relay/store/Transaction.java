@@ -35,7 +35,8 @@ public final class Transaction {
 
   private final ChainStore store;
   private final Predicate<Hash> isRevoked;
-  private final StoredChunks uploads; private final Successions successions;
+  private final StoredChunks uploads;
+  private final Successions successions;
   private final Changes changes = new Changes();
   private final Map<ConversationId, ChainEdit> edits = new LinkedHashMap<>();
   private final Outcome outcome = new Outcome(new ArrayList<>(), new HashSet<>(), new HashMap<>());
@@ -44,7 +45,8 @@ public final class Transaction {
     this.isRevoked = isRevoked;
     this.store = store;
     store.writer().begin();
-    uploads = store.chunks(); successions = new Successions(store);
+    uploads = store.chunks();
+    successions = new Successions(store);
   }
 
   /**

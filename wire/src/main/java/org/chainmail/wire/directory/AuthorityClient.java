@@ -1,13 +1,5 @@
 package org.chainmail.wire.directory;
 
-import org.chainmail.protocol.Rota;
-import org.chainmail.wire.authority.ListRoles;
-import org.chainmail.wire.authority.ListRole;
-import java.util.Map;
-import org.chainmail.wire.authority.NameKeeper;
-import org.chainmail.wire.authority.Decreed;
-import org.chainmail.wire.authority.AnnounceRestore;
-
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -17,21 +9,28 @@ import java.security.KeyPair;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.AnnounceRestore;
 import org.chainmail.wire.authority.Applicant;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
+import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.ListRoles;
+import org.chainmail.wire.authority.NameKeeper;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Orders;
 import org.chainmail.wire.authority.PersonRecord;
@@ -163,18 +162,30 @@ public final class AuthorityClient implements AutoCloseable {
 
   /** Members' devices then seat the keeper in each ward, and if asked in each chat of two. */
   public void nameKeeper(Optional<UserId> keeper, boolean coversChats) throws IOException {
-    ask(AuthorityRequest.newBuilder().setNameKeeper(NameKeeper.newBuilder().setUser(keeper.map(UserId::name).orElse("")).setCoversChats(coversChats)));
+    ask(
+        AuthorityRequest.newBuilder()
+            .setNameKeeper(
+                NameKeeper.newBuilder()
+                    .setUser(keeper.map(UserId::name).orElse(""))
+                    .setCoversChats(coversChats)));
   }
 
   /** All or none. Gives the rotas that changed. */
   public List<Rota> listRoles(List<ListRole> roles) throws IOException {
-    return ask(AuthorityRequest.newBuilder().setListRoles(ListRoles.newBuilder().addAllRoles(roles)))
-        .getDecreed().getRotasList().stream().map(it -> Rota.decode(it.toByteArray())).toList();
+    return ask(
+            AuthorityRequest.newBuilder().setListRoles(ListRoles.newBuilder().addAllRoles(roles)))
+        .getDecreed()
+        .getRotasList()
+        .stream()
+        .map(it -> Rota.decode(it.toByteArray()))
+        .toList();
   }
 
   /** Says that slots were restored from a backup, and in which slots their conversations go on. */
   public void announceRestore(Map<Integer, Integer> successorSlots) throws IOException {
-    ask(AuthorityRequest.newBuilder().setAnnounceRestore(AnnounceRestore.newBuilder().putAllSuccessorSlots(successorSlots)));
+    ask(
+        AuthorityRequest.newBuilder()
+            .setAnnounceRestore(AnnounceRestore.newBuilder().putAllSuccessorSlots(successorSlots)));
   }
 
   public void cancelInvitations(UserId user) throws IOException {

@@ -1,29 +1,29 @@
 package org.chainmail.wire.directory;
 
-import org.chainmail.protocol.Rota;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.function.Predicate;
+import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.HashMap;
-import org.chainmail.protocol.RecordsPolicy;
-import java.util.List;
 import java.util.HashSet;
-import org.chainmail.wire.authority.Decreed;
-import com.google.common.collect.LinkedHashMultimap;
-import org.chainmail.protocol.UserId;
-import java.util.Set;
-import org.chainmail.protocol.Handover;
-import java.util.TreeMap;
-import org.chainmail.wire.Folding;
-import java.util.SortedMap;
-import java.util.Optional;
-import org.chainmail.wire.relay.RoleDuty;
-import java.util.Map;
-import com.google.protobuf.ByteString;
-import org.chainmail.wire.relay.Directory;
-import org.chainmail.protocol.RestoreNotice;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.RestoreNotice;
+import org.chainmail.protocol.Rota;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Folding;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.relay.Directory;
+import org.chainmail.wire.relay.RoleDuty;
 
 /**
  * What the authority has decreed and not replaced: the records policy, restore notices, and each
@@ -101,7 +101,10 @@ public final class Decrees {
     return duties(
         all.stream()
             .filter(rota -> !rota.people().isEmpty())
-            .filter(rota -> words.stream().allMatch((Folding.fold(rota.name()) + " " + rota.role())::contains))
+            .filter(
+                rota ->
+                    words.stream()
+                        .allMatch((Folding.fold(rota.name()) + " " + rota.role())::contains))
             .sorted(Comparator.comparingInt(rota -> words.isEmpty() ? 0 : rota.name().length()))
             .limit(limit)
             .toList());
@@ -129,7 +132,8 @@ public final class Decrees {
     }
     for (ByteString encoded : decreed.getRotasList()) {
       Rota rota = Rota.decode(encoded.toByteArray());
-      rota(rota.role()).ifPresent(old -> old.people().forEach(user -> rolesOf.remove(user, rota.role())));
+      rota(rota.role())
+          .ifPresent(old -> old.people().forEach(user -> rolesOf.remove(user, rota.role())));
       rota.people().forEach(user -> rolesOf.put(user, rota.role()));
       rotas.put(rota.role(), rota);
       changed.add(rota);

@@ -1,8 +1,5 @@
 package org.chainmail.wire.directory;
 
-import org.chainmail.protocol.Rota;
-import java.util.Set;
-
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -20,6 +18,7 @@ import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
@@ -40,7 +39,9 @@ public final class Roster {
   /** Keeps a reply well inside a frame. Whoever needs more asks again from where it got to. */
   public static final int REVOCATIONS_PER_REPLY = 20_000;
 
-  private final Staff staff = new Staff(); private final Decrees decrees = new Decrees(); private final Set<UserId> departed = ConcurrentHashMap.newKeySet();
+  private final Staff staff = new Staff();
+  private final Decrees decrees = new Decrees();
+  private final Set<UserId> departed = ConcurrentHashMap.newKeySet();
   private final Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
   private final Map<Hash, byte[]> revoked = new ConcurrentHashMap<>();
   private final List<byte[]> revocations = new ArrayList<>();
@@ -127,7 +128,10 @@ public final class Roster {
       }
       head().ifPresent(signed -> reply.setRevocationHead(Protos.bytes(signed.encode())));
     }
-    if (request.getDecrees()) { reply.mergeFrom(decrees.general()); } long bytes = reply.build().getSerializedSize();
+    if (request.getDecrees()) {
+      reply.mergeFrom(decrees.general());
+    }
+    long bytes = reply.build().getSerializedSize();
     for (String user : request.getUsersList()) {
       Directory found =
           staff
@@ -135,7 +139,10 @@ public final class Roster {
               .map(member -> describe(member, request.getDetail()))
               .orElseGet(() -> unknown(user));
       if (request.getDecrees()) {
-        found = found.toBuilder().mergeFrom(decrees.duties(decrees.rotasListing(new UserId(user)))).build();
+        found =
+            found.toBuilder()
+                .mergeFrom(decrees.duties(decrees.rotasListing(new UserId(user))))
+                .build();
       }
       bytes += found.getSerializedSize();
       if (bytes > Limits.FRAME_BYTES - 64) {
@@ -150,7 +157,8 @@ public final class Roster {
   public Directory search(Search request) {
     int limit = (int) Math.min(Integer.toUnsignedLong(request.getLimit()), SEARCH_RESULTS);
     if (request.getRoles()) {
-      MalformedException.requireAtMost(request.getText().length(), Staff.SEARCH_CHARS, "a search's length");
+      MalformedException.requireAtMost(
+          request.getText().length(), Staff.SEARCH_CHARS, "a search's length");
       return decrees.search(request.getText(), limit);
     }
     Directory.Builder reply = Directory.newBuilder();
@@ -160,7 +168,9 @@ public final class Roster {
 
   private Directory unknown(String user) {
     Optional<Rota> role = user.startsWith("@") ? decrees.rota(new UserId(user)) : Optional.empty();
-    return role.isPresent() ? decrees.duties(List.of(role.get())) : Directory.newBuilder().addCards(Card.newBuilder().setUser(user)).build();
+    return role.isPresent()
+        ? decrees.duties(List.of(role.get()))
+        : Directory.newBuilder().addCards(Card.newBuilder().setUser(user)).build();
   }
 
   private Directory describe(Staff.Member member, Lookup.Detail detail) {
@@ -184,7 +194,10 @@ public final class Roster {
     }
     List<Revocation> made =
         change.getRevocationsList().stream().map(r -> Revocation.decode(r.toByteArray())).toList();
-    made.forEach(this::revoke); if (change.hasDecreed()) { decrees.apply(change.getDecreed()); }
+    made.forEach(this::revoke);
+    if (change.hasDecreed()) {
+      decrees.apply(change.getDecreed());
+    }
     return made;
   }
 
@@ -235,7 +248,10 @@ public final class Roster {
   }
 
   private synchronized void revoke(Revocation revocation) {
-    revocations.add(revocation.encode()); if (revocation.isDeparture()) { departed.add(revocation.subject()); }
+    revocations.add(revocation.encode());
+    if (revocation.isDeparture()) {
+      departed.add(revocation.subject());
+    }
     revoked.put(revocation.certificate(), revocations.getLast());
     revocationList = revocation.appendTo(revocationList);
     if (staff.remove(revocation)) {

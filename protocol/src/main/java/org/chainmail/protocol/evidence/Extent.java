@@ -1,0 +1,62 @@
+package org.chainmail.protocol.evidence;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.MalformedException;
+
+/**
+ * Which part of a conversation an extract holds. The last four are only its exporter's word.
+ *
+ * @param snapshot the checkpoint from which it is verified, or no bytes to start at entry 0
+ * @param first the first entry of the range. Messages before it lack their bodies
+ * @param last the last entry, and its path under the export's receipt
+ * @param disowned the messages in the range that the exporter's device holds to be disowned
+ */
+public record Extent(
+    byte[] snapshot,
+    long first,
+    PrefixProof last,
+    String title,
+    long fromMillis,
+    long untilMillis,
+    List<Long> disowned) {
+  /**
+   * The checkpoint to start from, or -1. It lies beyond the reach of any base in the range, so
+   * every sender there has signed it or one that follows from it.
+   */
+  public static long checkpointFor(long first) {
+    return first < Limits.BASE_REACH ? -1 : ChainState.checkpointIndex(first - Limits.BASE_REACH);
+  }
+
+  ChainState start(ConversationId conversation) {
+    ChainState start =
+        snapshot.length == 0 ? ChainState.empty(conversation) : ChainState.fromSnapshot(snapshot);
+    if (!start.conversation().equals(conversation)
+        || start.head().index() != checkpointFor(first)
+        || last.earlier().index() < first) {
+      throw new MalformedException("its checkpoint does not go with its range");
+    }
+    return start;
+  }
+
+  Encoder write(Encoder out) {
+    last.write(out.blob(snapshot).u64(first)).blob(title.getBytes(StandardCharsets.UTF_8));
+    return out.u64(fromMillis).u64(untilMillis).list(disowned, (index, o) -> o.u64(index));
+  }
+
+  static Extent read(Decoder in) {
+    return new Extent(
+        in.blob(),
+        in.u64(),
+        PrefixProof.read(in),
+        new String(in.blob(), StandardCharsets.UTF_8),
+        in.u64(),
+        in.u64(),
+        in.list(Decoder::u64));
+  }
+}

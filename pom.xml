@@ -22,6 +22,7 @@
     <module>authority</module>
     <module>witness</module>
     <module>relay</module>
+    <module>page</module>
     <module>app</module>
     <module>web</module>
     <module>examples</module>
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>org.chainmail</groupId>
         <artifactId>chainmail-relay</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.chainmail</groupId>
+        <artifactId>chainmail-page</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -10,6 +10,10 @@
   <dependencies>
     <dependency>
       <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-page</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.chainmail</groupId>
       <artifactId>chainmail-client</artifactId>
     </dependency>
     <dependency>
@@ -48,7 +52,7 @@
     <resources>
       <resource>
         <directory>src/main/page</directory>
-        <targetPath>org/chainmail/app/page</targetPath>
+        <targetPath>org/chainmail/app/files</targetPath>
       </resource>
     </resources>
   </build>

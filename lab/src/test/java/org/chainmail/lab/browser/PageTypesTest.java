@@ -25,7 +25,7 @@ class PageTypesTest {
     Path compiler = unpackFolderOf("typescript/5.9.3/lib/tsc.js").resolve("tsc.js");
     Map<String, ?> paths =
         Map.of("/lib/*", List.of(unpackFolderOf("lit-html/3.3.1/lit-html.js") + "/*"));
-    String rules = Path.of("../app/tsconfig.json").toAbsolutePath().normalize().toString();
+    String rules = Path.of("../page/tsconfig.json").toAbsolutePath().normalize().toString();
     new ObjectMapper()
         .writeValue(
             dir.resolve("tsconfig.json").toFile(),

@@ -1,6 +1,6 @@
-// Every call to the device's process.
+// Every call to the device, through whichever host it runs in.
 
-import { keepRenewalKey, renewToken, token } from "./token.js";
+import { host } from "./host.js";
 
 /** A request can outlive its page only if it is under 64 KiB. */
 const KEEPALIVE_CHARS = 20_000;
@@ -15,41 +15,23 @@ export class ApiError extends Error {
   }
 }
 
-/** Once the process has gone, anything may have taken its port, and must not be sent a message. */
-let connected = false;
-
-const noAnswer = () => new ApiError(NO_ANSWER, "Chainmail is not answering on this device.");
-
-/** @param {string} path @param {RequestInit} [options] */
-async function call(path, options) {
-  if (!connected) throw noAnswer();
-  const headers = { Authorization: `Bearer ${token}` };
-  const response = await fetch(`/api/${path}`, { ...options, headers }).catch(() => {
-    throw noAnswer();
+/** @param {string} path @param {CallOptions} [options] */
+export async function call(path, options) {
+  const response = await host.call(path, options).catch(() => {
+    throw new ApiError(NO_ANSWER, "Chainmail is not answering on this device.");
   });
   if (!response.ok) throw new ApiError(response.status, await response.text());
   return response;
-}
-
-/** Comes before any other call, and again whenever the updates have ended. */
-export async function connect() {
-  if (!(await renewToken())) throw new ApiError(401, "This link no longer works.");
-  connected = true;
-  await keepRenewalKey(await (await call("renewal-key")).arrayBuffer());
-}
-
-export function disconnect() {
-  connected = false;
 }
 
 /** @param {Record<string, string | number>} values */
 const query = (values) => new URLSearchParams(Object.entries(values).map(([k, v]) => [k, `${v}`]));
 
 /** @param {string} path @param {Record<string, string | number>} [values] */
-const get = async (path, values = {}) => (await call(`${path}?${query(values)}`)).json();
+export const get = async (path, values = {}) => (await call(`${path}?${query(values)}`)).json();
 
 /** @param {string} path @param {object} [value] */
-const post = async (path, value = {}) =>
+export const post = async (path, value = {}) =>
   (await call(path, { method: "POST", body: JSON.stringify(value) })).json();
 
 /** Yields the whole list, then each change to it. @returns {AsyncGenerator<Update>} */
@@ -88,8 +70,6 @@ export const device = {
   refreshRead: () => post("refresh-read"),
   /** @returns {Promise<OwnDevices>} */
   devices: () => get("devices"),
-  /** @param {string} current @param {string} next */
-  setPassphrase: (current, next) => post("passphrase", { current, next }),
   /** @param {string} title @param {string[]} members @param {boolean} again though the title is in use @returns {Promise<string>} */
   create: (title, members, again) => post("conversations", { title, members, again }),
   /** @param {string} id */

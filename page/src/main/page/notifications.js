@@ -1,5 +1,6 @@
 // Getting the user's attention: the tab's title, a screen reader's voice and the desktop.
 
+import { host } from "./host.js";
 import { go } from "./navigation.js";
 import { isMe, now, redraw, state, unreadIn } from "./state.js";
 
@@ -43,15 +44,8 @@ function notify(summary, headline, topic) {
   const watching = document.hasFocus() && state.open?.id === summary.id;
   if (watching || !("Notification" in window) || Notification.permission !== "granted") return;
   const tag = `${summary.id} ${topic}`;
-  const notification = new Notification(headline, {
-    tag,
-    icon: "/icon.svg",
-    requireInteraction: topic !== ROUTINE,
-  });
-  notification.onclick = () => {
-    focus();
-    go(summary.id);
-  };
+  const options = { tag, icon: "icon.svg", requireInteraction: topic !== ROUTINE };
+  host.notify(headline, options, () => go(summary.id));
 }
 
 /** @param {Summary} summary @param {Summary | undefined} before */

@@ -256,3 +256,27 @@ interface Comparison {
   /** The code that brings the colleague to the same verdict. */
   reply: Code;
 }
+
+interface CallOptions {
+  method?: "POST";
+  body?: string | ArrayBuffer | Blob;
+  /** The call should be made even if the page is closing. */
+  keepalive?: boolean;
+}
+
+/** All that differs between the places where a device can run. */
+interface Host {
+  /** Comes before any call, and again whenever the updates have ended. Rejects with 401 if the page has no device. */
+  connect(): Promise<void>;
+  disconnect(): void;
+  /** Rejects only if nothing answers. */
+  call(path: string, options?: CallOptions): Promise<Response>;
+  /** The whole page, after a 401. */
+  denied(): unknown;
+  /** What to tell the user while nothing answers. */
+  stopped(): unknown;
+  /** Makes the host's part of "You and your devices", each time that it is opened. */
+  settings(): (own: OwnDevices | undefined) => unknown;
+  /** Shows a notification, and calls back if it is pressed. */
+  notify(headline: string, options: NotificationOptions, onPress: () => void): void;
+}

@@ -1,5 +1,6 @@
 import { dialogFrame } from "../dialogs/dialog.js";
 import { newConversation } from "../dialogs/new-conversation.js";
+import { host } from "../host.js";
 import { html, keyed, nothing } from "../lit.js";
 import { redraw, state } from "../state.js";
 import { banners } from "./banners.js";
@@ -9,7 +10,7 @@ import { sidebar } from "./sidebar.js";
 
 export function page() {
   if (state.link === "starting") return nothing;
-  if (state.link === "denied") return denied();
+  if (state.link === "denied") return host.denied();
   const { open, dialog } = state;
   return html`
     <main>
@@ -26,7 +27,7 @@ export function page() {
 
 const welcome = () => html`
   <div class="welcome">
-    <img src="/icon.svg" alt="" />
+    <img src="icon.svg" alt="" />
     <h2>Hello, <bdi>${state.me.name}</bdi></h2>
     <p>
       Only the people in a conversation can read it, and this device checks that you all see the
@@ -34,17 +35,6 @@ const welcome = () => html`
     </p>
     <button class="button primary" @click=${newConversation}>Start a conversation</button>
   </div>
-`;
-
-const denied = () => html`
-  <main class="welcome">
-    <img src="/icon.svg" alt="" />
-    <h1>This link no longer works</h1>
-    <p>
-      Chainmail makes a new link each time it starts. Open the one that
-      <code>chainmail app</code> or <code>chainmail up</code> printed last. Your messages are safe.
-    </p>
-  </main>
 `;
 
 function problem() {

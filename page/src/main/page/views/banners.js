@@ -4,6 +4,7 @@
 import { device } from "../api.js";
 import { thisDevice } from "../dialogs/this-device.js";
 import { hasUrgentUnsent, unsentIn } from "../handoff.js";
+import { host } from "../host.js";
 import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
 import { overdue, settleByPhone } from "../notifications.js";
@@ -131,14 +132,7 @@ const withheld = ({ id, title }, more) =>
   );
 
 function outage() {
-  if (state.link === "down") {
-    return banner(
-      "outage",
-      "offline",
-      html`<b>Chainmail has stopped on this device.</b> Start it again to send and receive. Nothing
-        is lost.`,
-    );
-  }
+  if (state.link === "down") return banner("outage", "offline", host.stopped());
   if (state.trouble && state.trouble !== "no-connection")
     return banner("caution", "offline", html`<b>${state.whyOffline}</b>`);
   if (state.online) return nothing;

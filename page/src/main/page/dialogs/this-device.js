@@ -1,28 +1,15 @@
 import { device } from "../api.js";
-import { html, nothing, ref } from "../lit.js";
+import { host } from "../host.js";
+import { html } from "../lit.js";
 import { state } from "../state.js";
 import { icon, personLine } from "../views/parts.js";
 import { moment } from "../words.js";
-import { askToConfirm, bringIntoSight, showDialog, work } from "./dialog.js";
+import { askToConfirm, showDialog, work } from "./dialog.js";
 
 export function thisDevice() {
   /** @type {OwnDevices | undefined} */
   let own;
-  let changed = false;
-  /** @param {SubmitEvent} event */
-  const setPassphrase = (event) => {
-    event.preventDefault();
-    const form = /** @type {HTMLFormElement} */ (event.target);
-    const { current = "", next, again } = Object.fromEntries(new FormData(form));
-    changed = false;
-    return work(async () => {
-      if (next !== again) throw new Error("The two passphrases are not the same.");
-      await device.setPassphrase(`${current}`, `${next}`);
-      form.reset();
-      changed = true;
-      if (own) own.locked = true;
-    });
-  };
+  const settings = host.settings();
   showDialog({
     title: "You and your devices",
     view: () => html`
@@ -36,15 +23,7 @@ export function thisDevice() {
       <p class="hint">
         ${own?.problem ?? "If one is lost, or you do not know it, revoke it and tell IT."}
       </p>
-      <h3>
-        ${own?.locked ? "Change this device's passphrase" : "Lock this device with a passphrase"}
-      </h3>
-      <form @submit=${setPassphrase}>
-        ${own?.locked ? secret("Current passphrase", "current") : nothing}
-        ${secret("New passphrase", "next")} ${secret("New passphrase again", "again")}
-        ${changed ? html`<p class="panel good" role="status" ${ref(bringIntoSight)}>Done. Chainmail will ask for it each time it starts.</p>` : nothing}
-        <div class="buttons end"><button class="button primary">Set passphrase</button></div>
-      </form>
+      ${settings(own)}
     `,
   });
   void work(async () => (own = await device.devices()));
@@ -81,9 +60,3 @@ const revoke = (own) =>
     verb: "Revoke",
     action: () => device.revoke(own.id),
   });
-
-/** @param {string} label @param {string} name */
-const secret = (label, name) =>
-  html`<label class="field"
-    >${label} <input type="password" name=${name} required autocomplete="off"
-  /></label>`;

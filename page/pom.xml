@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.chainmail</groupId>
+    <artifactId>chainmail</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>chainmail-page</artifactId>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/page</directory>
+        <targetPath>org/chainmail/page/files</targetPath>
+      </resource>
+    </resources>
+  </build>
+</project>

@@ -1,0 +1,120 @@
+import { ApiError, device, updates } from "./api.js";
+import { restoreDrafts, saveDrafts } from "./draft.js";
+import { host, useHost } from "./host.js";
+import { makeRoomForKeyboard } from "./keyboard.js";
+import { render } from "./lit.js";
+import { followHistory } from "./navigation.js";
+import { alertAbout, alertAboutSilence, pageTitle } from "./notifications.js";
+import { keepingAim } from "./pointer.js";
+import { drawWith, redraw, redrawWithin, state } from "./state.js";
+import { page } from "./views/page.js";
+
+const RECONNECT_MS = 1000;
+const CLOCK_MS = 5000;
+const LOAD_MS = 100;
+
+/** @param {Update} update */
+function apply(update) {
+  const { me, online, whyOffline = "", trouble, clockError, notices, unlisted } = update;
+  if (online && (!state.online || state.link !== "up")) {
+    void state.open?.catchUp();
+    state.open?.downloads.retryPhotos();
+  }
+  Object.assign(state, {
+    me,
+    online,
+    whyOffline,
+    trouble,
+    clockError,
+    notices,
+    unlisted,
+    link: "up",
+  });
+  const summaries = [...update.conversations, ...update.listed];
+  for (const summary of summaries) {
+    const before = state.conversations.get(summary.id);
+    state.conversations.set(summary.id, summary);
+    if (before || update.conversations.includes(summary)) alertAbout(summary, before);
+    if (!before && summary.id === history.state) followHistory();
+  }
+  if (summaries.some(({ id }) => id === state.open?.id)) {
+    state.open?.refresh();
+    // That load ends in a draw, and a frame drawn before it would only hold it up.
+    redrawWithin(LOAD_MS);
+  } else {
+    redraw();
+  }
+}
+
+async function followDevice() {
+  for (;;) {
+    try {
+      await host.connect();
+      if (state.me.user === "") await restoreDrafts();
+      else saveDrafts();
+      for await (const update of updates()) apply(update);
+      state.link = "down";
+    } catch (error) {
+      if (error instanceof ApiError && error.status === 401) state.link = "denied";
+      else if (state.link !== "starting") state.link = "down";
+    }
+    host.disconnect();
+    redraw();
+    await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
+  }
+}
+
+function draw() {
+  state.open?.viewport.beforeDraw();
+  const focused = document.activeElement;
+  render(page(), document.body);
+  // A line loses the focus when it moves up the list.
+  if (
+    document.activeElement === document.body &&
+    focused instanceof HTMLElement &&
+    focused !== document.body
+  )
+    focused.focus({ preventScroll: true });
+  state.open?.viewport.afterDraw();
+  const title = pageTitle();
+  if (document.title !== title) document.title = title;
+}
+
+/** Anywhere in the page, since a browser would otherwise leave it to show the file. @param {DragEvent} event */
+function takeDroppedFiles(event) {
+  if (!event.dataTransfer?.types.includes("Files")) return;
+  event.preventDefault();
+  if (event.type !== "drop") return;
+  if (state.open?.canWrite && !state.dialog) state.open.draft.attach(event.dataTransfer.files);
+  else state.problem = "Nothing was attached. Open a conversation that you can write in first.";
+  redraw();
+}
+
+function onVisibilityChange() {
+  if (document.hidden) state.open?.leave();
+  else state.open?.resume();
+  saveDrafts();
+  redraw();
+}
+
+function onClock() {
+  alertAboutSilence();
+  saveDrafts();
+  void state.open?.sight.report();
+  state.open?.refresh();
+  if (state.online) state.open?.downloads.retryPhotos();
+  redraw();
+}
+
+/** @param {Host} chosen */
+export function start(chosen) {
+  useHost(chosen);
+  drawWith(() => keepingAim(draw));
+  makeRoomForKeyboard();
+  addEventListener("dragover", takeDroppedFiles);
+  addEventListener("drop", takeDroppedFiles);
+  document.addEventListener("visibilitychange", onVisibilityChange);
+  addEventListener("focus", () => device.refreshRead().catch(() => {}));
+  setInterval(onClock, CLOCK_MS);
+  void followDevice();
+}

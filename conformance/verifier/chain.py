@@ -39,6 +39,9 @@ class Chain:
         erased = entry.kind == Kind.MESSAGE and index < erased_before
         _fault_if(entry.body is None and not erased, "MISSING_BODY")
         expected_seq = state.seqs.get(entry.sender.id, 0) + 1
+        if entry.sender.sign_in is not None:
+            _fault_if(expected_seq >= (entry.sender.sign_in + 1) << 20, "ENDED_SIGN_IN")
+            expected_seq = max(expected_seq, (entry.sender.sign_in << 20) + 1)
         _fault_if(entry.seq < expected_seq, "REPEATED_SEQ")
         _fault_if(entry.seq > expected_seq, "SKIPPED_SEQ")
         _fault_if((index == 0) != (entry.kind == Kind.FOUND), "BAD_FOUNDING")

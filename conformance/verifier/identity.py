@@ -3,8 +3,11 @@
 from dataclasses import dataclass
 from enum import IntEnum
 
-from .encoding import VERSION, ZERO, Reader, encode_name, tagged_hash, u64
+from .encoding import VERSION, ZERO, Malformed, Reader, encode_name, tagged_hash, u64
 from .signatures import is_signed
+
+
+NO_SIGNING_KEY = bytes.fromhex("52eafc3e2acaedb73e99acf5e6632b86176240a66ab7df588b10b72f2544d4b0")
 
 
 class Role(IntEnum):
@@ -40,21 +43,31 @@ class Certificate:
     subject: str
     signing_key: bytes
     attestation: Attestation
+    id: bytes
+    sign_in: int | None
 
     @staticmethod
     def read(reader: Reader) -> "Certificate":
         start = reader.offset
-        reader.expect(VERSION)
+        if reader.version() == 2:
+            reader.expect(VERSION)
+            spare = Certificate._read_claims(reader, start + 1)
+            if spare.role != Role.DEVICE or spare.signing_key != NO_SIGNING_KEY:
+                raise Malformed("only a spare key can have a sign-in")
+            number, _expiry, signing_key = reader.number(8, 1 << 42), reader.u64(), reader.take(32)
+            attestation = Attestation.finish("certificate", reader, start)
+            return Certificate(Role.DEVICE, spare.subject, signing_key, attestation, spare.id, number)
+        return Certificate._read_claims(reader, start)
+
+    @staticmethod
+    def _read_claims(reader: Reader, start: int) -> "Certificate":
         role = Role(reader.number(1, len(Role)))
         subject, _display_name, signing_key = reader.user(), reader.name(), reader.take(32)
         if role == Role.DEVICE:
             reader.take(32)
         attestation = Attestation.finish("certificate", reader, start)
-        return Certificate(role, subject, signing_key, attestation)
-
-    @property
-    def id(self) -> bytes:
-        return tagged_hash("certificate", self.attestation.encode())
+        name = tagged_hash("certificate", attestation.encode())
+        return Certificate(role, subject, signing_key, attestation, name, None)
 
     def is_certified(self, authority: bytes, role: Role) -> bool:
         return self.role == role and self.attestation.is_from(authority)

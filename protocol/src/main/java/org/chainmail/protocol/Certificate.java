@@ -1,6 +1,9 @@
 package org.chainmail.protocol;
 
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Certificate {
   private static final List<Role> ROLES = List.of(Role.values());
+
+  /** The first SHA-256("chainmail/1/spare-key", 0, u8 n) that is a point of prime order: n = 23. */
+  private static final byte[] NO_SIGNING_KEY =
+      HexFormat.of().parseHex("52eafc3e2acaedb73e99acf5e6632b86176240a66ab7df588b10b72f2544d4b0");
 
   /**
    * What is certified.
@@ -29,6 +36,10 @@ public final class Certificate {
       return role == Role.DEVICE ? 32 : 0;
     }
 
+    private Claims signingWith(byte[] key) {
+      return new Claims(role, subject, displayName, key, encryptionKey);
+    }
+
     private Encoder write() {
       Encoder out = new Encoder().version().u8(ROLES.indexOf(role));
       subject.write(out);
@@ -36,20 +47,44 @@ public final class Certificate {
     }
   }
 
+  private record Delegation(Certificate spare, SignIn signIn) {
+    Encoder write() {
+      return signIn.write(spare.write(new Encoder().version(true)));
+    }
+  }
+
   private final Claims claims;
+  private final @Nullable Delegation delegation;
   private final byte[] signature;
   private final byte[] encoded;
-  private final Hash id;
+  private final Hash digest;
 
-  private Certificate(Claims claims, byte[] signature) {
+  private Certificate(Claims claims, @Nullable Delegation delegation, byte[] signature) {
     this.claims = claims;
+    this.delegation = delegation;
     this.signature = signature;
-    this.encoded = claims.write().raw(signature).toBytes();
-    this.id = Purpose.CERTIFICATE.hash(encoded);
+    this.encoded = signed().raw(signature).toBytes();
+    this.digest = Purpose.CERTIFICATE.hash(encoded);
+  }
+
+  private Certificate(Delegation delegation, byte[] signature) {
+    this(
+        delegation.spare.claims.signingWith(delegation.signIn.signingKey()), delegation, signature);
   }
 
   public static Certificate issue(Claims claims, SigningKey authority) {
-    return new Certificate(claims, authority.sign(Purpose.CERTIFICATE, digest(claims)));
+    return new Certificate(claims, null, sign(claims.write(), authority));
+  }
+
+  /** The certificate of a sign-in under this spare key. */
+  public Certificate signedIn(SignIn signIn, SigningKey authority) {
+    Delegation next = new Delegation(requireSpare(this), signIn);
+    return new Certificate(next, sign(next.write(), authority));
+  }
+
+  /** What a spare key's certificate has for a signing key. Nobody knows its secret. */
+  public static byte[] noSigningKey() {
+    return NO_SIGNING_KEY.clone();
   }
 
   public static Certificate decode(byte[] bytes) {
@@ -57,7 +92,15 @@ public final class Certificate {
   }
 
   public static Certificate read(Decoder in) {
+    if (!in.isSecondVersion()) {
+      return readClaims(in);
+    }
     in.version();
+    Delegation delegation = new Delegation(requireSpare(readClaims(in)), SignIn.read(in));
+    return new Certificate(delegation, in.raw(Ed25519.SIGNATURE_BYTES));
+  }
+
+  private static Certificate readClaims(Decoder in) {
     Role role = in.choice(ROLES);
     Claims claims =
         new Claims(
@@ -66,7 +109,14 @@ public final class Certificate {
             in.name(),
             in.raw(Ed25519.KEY_BYTES),
             in.raw(Claims.encryptionKeyBytes(role)));
-    return new Certificate(claims, in.raw(Ed25519.SIGNATURE_BYTES));
+    return new Certificate(claims, null, in.raw(Ed25519.SIGNATURE_BYTES));
+  }
+
+  private static Certificate requireSpare(Certificate certificate) {
+    if (!certificate.isSpareKey()) {
+      throw new MalformedException("only a spare key can have a sign-in");
+    }
+    return certificate;
   }
 
   public Encoder write(Encoder out) {
@@ -77,9 +127,28 @@ public final class Certificate {
     return encoded.clone();
   }
 
-  /** The hash of the whole certificate, which is how a device or node is named. */
+  /** How a device or node is named. A sign-in goes by the name of its spare key. */
   public Hash id() {
-    return id;
+    return device().digest;
+  }
+
+  /** The hash of the whole certificate, by which to store or remember it. */
+  public Hash digest() {
+    return digest;
+  }
+
+  /** Whether it only receives keys, for a phrase or a passkey to open. */
+  public boolean isSpareKey() {
+    return claims.role == Role.DEVICE && Arrays.equals(claims.signingKey, NO_SIGNING_KEY);
+  }
+
+  /** The certificate that the id names: this one, or a sign-in's spare key. */
+  public Certificate device() {
+    return delegation == null ? this : delegation.spare;
+  }
+
+  public Optional<SignIn> signIn() {
+    return delegation == null ? Optional.empty() : Optional.of(delegation.signIn);
   }
 
   public Claims claims() {
@@ -95,26 +164,31 @@ public final class Certificate {
   }
 
   boolean issuedBy(Trust trust) {
-    return trust.authoritySigned(Purpose.CERTIFICATE, digest(claims), signature)
+    return trust.authoritySigned(
+            Purpose.CERTIFICATE, Purpose.CERTIFICATE.hash(signed().toBytes()), signature)
         && Ed25519.isValidKey(claims.signingKey);
   }
 
-  private static Hash digest(Claims claims) {
-    return Purpose.CERTIFICATE.hash(claims.write().toBytes());
+  private Encoder signed() {
+    return delegation == null ? claims.write() : delegation.write();
+  }
+
+  private static byte[] sign(Encoder signed, SigningKey authority) {
+    return authority.sign(Purpose.CERTIFICATE, Purpose.CERTIFICATE.hash(signed.toBytes()));
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Certificate certificate && id.equals(certificate.id);
+    return other instanceof Certificate certificate && digest.equals(certificate.digest);
   }
 
   @Override
   public int hashCode() {
-    return id.hashCode();
+    return digest.hashCode();
   }
 
   @Override
   public String toString() {
-    return claims.role + " " + claims.subject + " " + id.toString().substring(0, 12);
+    return claims.role + " " + claims.subject + " " + id().toString().substring(0, 12);
   }
 }

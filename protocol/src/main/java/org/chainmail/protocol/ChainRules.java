@@ -1,6 +1,7 @@
 package org.chainmail.protocol;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -86,9 +87,12 @@ public final class ChainRules {
     if (entry.isErased() && !(message && state.head().index() + 1 < history.erasedBefore())) {
       return Fault.MISSING_BODY;
     }
-    long lastSeq = state.lastSeq(header.device());
-    if (header.seq() != lastSeq + 1) {
-      return header.seq() <= lastSeq ? Fault.REPEATED_SEQ : Fault.SKIPPED_SEQ;
+    OptionalLong nextSeq = state.nextSeq(entry.sender());
+    if (nextSeq.isEmpty()) {
+      return Fault.ENDED_SIGN_IN;
+    }
+    if (header.seq() != nextSeq.getAsLong()) {
+      return header.seq() < nextSeq.getAsLong() ? Fault.REPEATED_SEQ : Fault.SKIPPED_SEQ;
     }
     if (state.isEmpty() != (header.kind() == Kind.FOUND)) {
       return Fault.BAD_FOUNDING;

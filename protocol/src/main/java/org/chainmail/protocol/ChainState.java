@@ -3,6 +3,7 @@ package org.chainmail.protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.pcollections.TreePMap;
 
 /**
@@ -48,6 +49,18 @@ public record ChainState(
   /** 0 if the device has no entry here. */
   public long lastSeq(Hash device) {
     return seqs.getOrDefault(device, 0L);
+  }
+
+  /** The seq of a sender's next entry. Empty for a sign-in that a later one has followed here. */
+  public OptionalLong nextSeq(Certificate sender) {
+    long next = lastSeq(sender.id()) + 1;
+    SignIn signIn = sender.signIn().orElse(null);
+    if (signIn == null) {
+      return OptionalLong.of(next);
+    }
+    return next > signIn.lastSeq()
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(next, signIn.firstSeq()));
   }
 
   /** The digest of the newest checkpoint, or zero. */

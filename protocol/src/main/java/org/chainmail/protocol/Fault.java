@@ -18,6 +18,7 @@ public enum Fault {
   REVOKED_DEVICE("its sender's device is revoked"),
   REPEATED_SEQ("its device has already used this seq"),
   SKIPPED_SEQ("an earlier entry of its device is missing"),
+  ENDED_SIGN_IN("its sender has since signed in elsewhere"),
   STALE_BASE("its base is too far back, or before its sender was admitted"),
   FOREIGN_BASE("its base is not on this chain"),
   WRONG_CHECKPOINT("it cites a checkpoint that is not on this chain"),

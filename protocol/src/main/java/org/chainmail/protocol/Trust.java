@@ -42,7 +42,7 @@ public final class Trust {
   /** Whether the authority issued this certificate, for this role and a sound key. */
   public boolean certifies(Certificate certificate, Role role) {
     return certificate.role() == role
-        && wasIssued(certificate.id(), () -> certificate.issuedBy(this));
+        && wasIssued(certificate.digest(), () -> certificate.issuedBy(this));
   }
 
   /** Checks each statement of the authority once. The id must cover its signature. */

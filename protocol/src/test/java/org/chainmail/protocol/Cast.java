@@ -37,6 +37,25 @@ final class Cast {
     return new Signer(Certificate.issue(claims, authority), key);
   }
 
+  static Certificate spareKeyOf(Signer device) {
+    Certificate.Claims own = device.certificate().claims();
+    return Certificate.issue(
+        new Certificate.Claims(
+            Role.DEVICE,
+            own.subject(),
+            own.displayName(),
+            Certificate.noSigningKey(),
+            hash("spare key").bytes()),
+        AUTHORITY);
+  }
+
+  static Signer signedIn(Signer device, long number, SigningKey authority) {
+    SigningKey key = key("sign-in " + number);
+    return new Signer(
+        spareKeyOf(device).signedIn(new SignIn(number, number + 1, key.publicKey()), authority),
+        key);
+  }
+
   static UserId user(Signer device) {
     return device.certificate().subject();
   }

@@ -24,7 +24,7 @@ final class Draft {
     this.chain = chain;
     this.signer = signer;
     this.sender = signer.certificate();
-    this.seq = state.lastSeq(sender.id()) + 1;
+    this.seq = state.nextSeq(sender).orElse(state.lastSeq(sender.id()) + 1);
     this.kind = kind;
     this.epoch = epoch;
     this.base = state.isEmpty() ? Head.ZERO : state.head();

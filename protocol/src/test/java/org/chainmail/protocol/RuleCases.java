@@ -38,6 +38,7 @@ final class RuleCases {
     rules.founding();
     rules.signatures();
     rules.seqsAndBases();
+    rules.signIns();
     rules.membership();
     rules.epochs();
     rules.revocations();
@@ -81,6 +82,51 @@ final class RuleCases {
         c -> c.message(BOB, "hi").with(d -> d.sender = ALICE.certificate()));
     Entry loser = ward().message(BOB, "give dose").sign();
     judge("signed for an earlier head", ward().post(CAROL, "stop"), loser, Fault.BAD_SIGNATURE);
+  }
+
+  private void signIns() {
+    Signer morning = Cast.signedIn(BOB, 1_800_000_000_000L, AUTHORITY);
+    Signer evening = Cast.signedIn(BOB, 1_800_040_000_000L, AUTHORITY);
+    Signer selfMade = Cast.signedIn(BOB, 1_800_040_000_000L, BOB.key());
+    Supplier<TestChain> used = () -> ward().post(morning, "a").post(morning, "b");
+    valid("a sign-in starts its own range", ward(), c -> c.message(morning, "a"));
+    valid("a sign-in goes on", used.get(), c -> c.message(morning, "c"));
+    valid("a later sign-in", used.get(), c -> c.message(evening, "c"));
+    broken(
+        "a sign-in counts from 1",
+        Fault.REPEATED_SEQ,
+        ward(),
+        c -> c.message(morning, "a").with(d -> d.seq = 1));
+    broken(
+        "a sign-in skips its first",
+        Fault.SKIPPED_SEQ,
+        used.get(),
+        c -> c.message(evening, "c").with(d -> d.seq++));
+    broken(
+        "a sign-in counts on from an earlier one",
+        Fault.REPEATED_SEQ,
+        used.get(),
+        c -> c.message(evening, "c").with(d -> d.seq = c.message(morning, "").seq));
+    broken(
+        "a sign-in after a later one",
+        Fault.ENDED_SIGN_IN,
+        used.get().post(evening, "c"),
+        c -> c.message(morning, "d"));
+    broken(
+        "a self-made sign-in",
+        Fault.BAD_SIGNATURE,
+        ward().post(morning, "a"),
+        c -> c.message(selfMade, "b"));
+    broken(
+        "a spare key signs nothing",
+        Fault.BAD_SIGNATURE,
+        ward(),
+        c -> c.message(new Signer(Cast.spareKeyOf(BOB), BOB.key()), "a"));
+    broken(
+        "a sign-in under a revoked spare key",
+        Fault.REVOKED_DEVICE,
+        used.get().post(ALICE, Cast.revoke(morning)),
+        c -> c.message(evening, "c"));
   }
 
   private void seqsAndBases() {

@@ -16,7 +16,6 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
@@ -133,7 +132,7 @@ final class PartitionOwner {
   }
 
   private void onReport(Subscribers.Subscriber from, Errand errand) {
-    Hash device = deviceOf(from, errand);
+    MemberSignature.Author device = deviceOf(from, errand);
     Report report = errand.getReport();
     HeldConversation held = load(Protos.conversation(report.getConversation()));
     Optional<Receipt> known = held.receiptFor(Protos.hash(report.getDigest()));
@@ -158,8 +157,7 @@ final class PartitionOwner {
     }
     news |=
         held.endorse(
-            new MemberSignature(
-                receipt, from.user(), device, errand.getEndorsement().toByteArray()),
+            device.signed(receipt, from.user(), errand.getEndorsement().toByteArray()),
             this::isGood);
     if (news) {
       save(held, wasForked);
@@ -169,10 +167,10 @@ final class PartitionOwner {
     }
   }
 
-  private Hash deviceOf(Subscribers.Subscriber from, Errand errand) {
+  private MemberSignature.Author deviceOf(Subscribers.Subscriber from, Errand errand) {
     if (!errand.getDevice().isEmpty()) {
       Certificate device = Certificate.decode(errand.getDevice().toByteArray());
-      from.setDevice(store.certificates().keep(device));
+      from.setDevice(MemberSignature.Author.of(device, store.certificates()));
     }
     return from.device().orElseThrow(() -> new MalformedException("its device is not known"));
   }

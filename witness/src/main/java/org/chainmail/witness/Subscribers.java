@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ final class Subscribers {
     private final int session;
     private final UserId user;
     private final long bookmark;
-    private @Nullable Hash device;
+    private MemberSignature.@Nullable Author device;
 
     private Subscriber(SubscriberLink link, int session, UserId user, long bookmark) {
       this.link = link;
@@ -55,12 +54,12 @@ final class Subscribers {
     }
 
     /** Known from its first report on. */
-    Optional<Hash> device() {
+    Optional<MemberSignature.Author> device() {
       return Optional.ofNullable(device);
     }
 
-    void setDevice(Hash id) {
-      device = id;
+    void setDevice(MemberSignature.Author author) {
+      device = author;
     }
   }
 

@@ -33,7 +33,9 @@ public final class Disconnect extends IOException {
     /** The server's TLS certificate is not good for the role. */
     UNTRUSTED_SERVER(4006),
     /** The network or the peer's process failed. */
-    LOST(4007);
+    LOST(4007),
+    /** A sign-in at a shared PC has run out. */
+    EXPIRED(4008);
 
     private final int code;
 

@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.chainmail.consensus.Cluster;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
@@ -85,6 +87,10 @@ final class Requests {
               CompletableFuture.supplyAsync(() -> roster.search(frame.getSearch()), slowWork),
               found -> answer(session, frame, RelayFrame.newBuilder().setDirectory(found)));
       case SYNC -> sync(session, frame);
+      case FETCH_KEYS -> {
+        requireOwnSpareKey(session.peer(), frame.getFetchKeys().getSpareKey());
+        forward(session, frame, screening.slotOf(frame));
+      }
       case IMPORT_RUNS ->
           later(
               session,
@@ -103,6 +109,15 @@ final class Requests {
                       frame,
                       RelayFrame.newBuilder().setClusterReply(Protos.bytes(reply))));
       default -> forward(session, frame, screening.slotOf(frame));
+    }
+  }
+
+  /** Whoever has stolen a key must not get its wraps through some other member's device. */
+  private void requireOwnSpareKey(Certificate device, ByteString id) {
+    if (!id.isEmpty()
+        && roster.devices(device.subject()).stream()
+            .noneMatch(own -> own.isSpareKey() && own.id().equals(Protos.hash(id)))) {
+      throw new MalformedException("that is not one of this user's spare keys");
     }
   }
 

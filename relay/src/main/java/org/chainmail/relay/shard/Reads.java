@@ -96,6 +96,9 @@ final class Reads {
     List<Hash> epochs = Protos.hashes(request.getEpochsList());
     Keys.Builder keys = Keys.newBuilder();
     keys.addAllWraps(store.keys().wraps(view.id(), device.id(), epochs));
+    if (!request.getSpareKey().isEmpty()) {
+      keys.addAllWraps(store.keys().wraps(view.id(), Protos.hash(request.getSpareKey()), epochs));
+    }
     if (view.state.access().isMember(device.subject()) && store.summary(view.id()).keysWanted()) {
       keys.addAllWanted(store.keys().wishes(view.id()));
     }

@@ -38,7 +38,7 @@ final class EntryWriter {
   /** Gives the conversation's latest addresses after this entry. */
   Addresses append(
       Verdict.Extends step, Entry entry, ByteString encoded, Addresses latest, Changes changes) {
-    Hash device = entry.header().device();
+    Hash device = entry.sender().digest();
     if (!storedCertificates.contains(device) && newCertificates.add(device)) {
       changes.put(Table.CERTIFICATE, PackedEntry.certificateKey(device), entry.sender().encode());
     }

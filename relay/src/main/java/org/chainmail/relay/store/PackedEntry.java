@@ -23,7 +23,7 @@ import org.chainmail.wire.Protos;
  * hash of its base, and the smallest Merkle subtrees. That saves over a third of a typical message.
  *
  * <pre>
- * hash (32), the subtrees from level 3 up that end here (32 each), the start of the sender's id (16),
+ * hash (32), the subtrees from level 3 up that end here (32 each), the start of the sender's digest (16),
  * varint distance to the base (0 in a founding), version, varint seq, kind, epoch (32),
  * bool and checkpoint (32) unless it is zero, the entry up to its certificate, signature (64)
  * </pre>
@@ -66,7 +66,7 @@ final class PackedEntry {
 
   private static byte[] pack(Encoder out, long index, Entry entry, ByteString encoded) {
     Header header = entry.header();
-    out.raw(Arrays.copyOf(header.device().bytes(), ID_BYTES));
+    out.raw(Arrays.copyOf(entry.sender().digest().bytes(), ID_BYTES));
     out.raw(varint(index - header.base().index())).u8(encoded.byteAt(0));
     out.raw(varint(header.seq())).u8(encoded.byteAt(KIND_AT)).hash(header.epoch());
     boolean hasCheckpoint = !header.checkpoint().equals(Hash.ZERO);

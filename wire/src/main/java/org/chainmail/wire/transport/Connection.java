@@ -228,12 +228,14 @@ public final class Connection {
   }
 
   void closeAfter(Duration limit, String what) {
-    Runnable expire =
-        () ->
-            closeNow(
-                new Disconnect(
-                    Disconnect.Reason.TIMED_OUT, what + " over " + limit.toSeconds() + " s"));
-    deadline = channel.eventLoop().schedule(expire, limit.toMillis(), TimeUnit.MILLISECONDS);
+    closeAfter(
+        limit,
+        new Disconnect(Disconnect.Reason.TIMED_OUT, what + " over " + limit.toSeconds() + " s"));
+  }
+
+  void closeAfter(Duration limit, Disconnect why) {
+    deadline =
+        channel.eventLoop().schedule(() -> closeNow(why), limit.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** On the event loop, and outside any call to the handler. */

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.SignIn;
 import org.chainmail.protocol.Trust;
 import org.chainmail.wire.channel.Admission;
 import org.chainmail.wire.channel.Greeting;
@@ -39,6 +40,9 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
     implements FrameHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ServerHandshake.class);
   private static final Duration GUEST_STAY = Duration.ofSeconds(30);
+
+  /** Some identity providers' codes are of several KiB. */
+  private static final int GUEST_FRAME_BYTES = 8 << 10;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -109,14 +113,20 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
     }
     Optional<Certificate> peer =
         Admission.check(ByteBufUtil.getBytes(frame), challenge, name, trust);
+    Optional<Duration> stay = peer.flatMap(Certificate::signIn).map(ServerHandshake::timeLeft);
+    if (stay.isPresent() && !stay.get().isPositive()) {
+      throw expired();
+    }
     connection.oweAdmission();
     FrameHandler handler =
         peer.isPresent() ? gate.admit(connection, peer.get()) : gate.admitGuest(connection);
     connection.handOver(handler);
     if (peer.isPresent()) {
       Lobby.admit(connection.channel());
-      allowLargeFrames(connection.channel().pipeline());
+      allowFrames(Limits.FRAME_BYTES);
+      stay.ifPresent(left -> connection.closeAfter(left, expired()));
     } else {
+      allowFrames(GUEST_FRAME_BYTES);
       connection.closeAfter(GUEST_STAY, "the guest stayed");
     }
     connection.confirmAdmission();
@@ -128,8 +138,17 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
     LOG.debug("Did not admit {}: {}", connection.channel().remoteAddress(), why.detail());
   }
 
-  private void allowLargeFrames(ChannelPipeline pipeline) {
-    int most = Limits.FRAME_BYTES + (connection.isSealed() ? SealedFrames.OVERHEAD_BYTES : 0);
+  private static Duration timeLeft(SignIn signIn) {
+    return Duration.ofMillis(signIn.expiresAtMillis() - System.currentTimeMillis());
+  }
+
+  private static Disconnect expired() {
+    return new Disconnect(Disconnect.Reason.EXPIRED, "the sign-in has run out: sign in again");
+  }
+
+  private void allowFrames(int frameBytes) {
+    ChannelPipeline pipeline = connection.channel().pipeline();
+    int most = frameBytes + (connection.isSealed() ? SealedFrames.OVERHEAD_BYTES : 0);
     pipeline.replace(WebSocketFrameAggregator.class, null, new WebSocketFrameAggregator(most));
     MeteredDecoder.install(connection, most, unfinished);
   }

@@ -17,5 +17,15 @@
       <artifactId>commons-csv</artifactId>
       <version>1.14.1</version>
     </dependency>
+    <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>oauth2-oidc-sdk</artifactId>
+      <version>11.39</version>
+    </dependency>
+    <dependency>
+      <groupId>com.zerodeplibs</groupId>
+      <artifactId>zerodep-web-push-java</artifactId>
+      <version>2.1.5</version>
+    </dependency>
   </dependencies>
 </project>

@@ -25,6 +25,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.Account;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Feed;
@@ -60,12 +61,18 @@ public final class Authority implements AutoCloseable {
   public static final String KEY_FILE = "authority-key";
   public static final int CERTIFICATES_PER_NAME = 100;
 
+  /** Each costs a wrap in every epoch of every conversation of its user. */
+  static final int SPARE_KEYS_PER_USER = 4;
+
+  private static final Duration NEW_DEVICE = Duration.ofHours(1);
+  private static final Duration SIGNED_IN = Duration.ofMinutes(10);
   private static final Logger LOG = LoggerFactory.getLogger(Authority.class);
   private static final int FEED_BYTES = 1024 * 1024;
 
   /** Fits a frame even if each is a leaver with all the certificates that one may have. */
   private static final int ORDERS_PER_RECORD = 256;
 
+  private final Path folder;
   private final Issuer issuer;
   private final InstantSource clock;
   private final Roster roster = new Roster();
@@ -79,6 +86,7 @@ public final class Authority implements AutoCloseable {
   private boolean closed;
 
   private Authority(Path folder, Issuer issuer, InstantSource clock) throws IOException {
+    this.folder = folder;
     this.issuer = issuer;
     this.clock = clock;
     this.invitations = new Invitations(issuer);
@@ -289,17 +297,100 @@ public final class Authority implements AutoCloseable {
 
   /** The same, for an invitation's text or its code. */
   synchronized Certificate redeem(Redeem asked) throws IOException {
-    byte[] signingKey = asked.getSigningKey().toByteArray();
-    byte[] encryptionKey = asked.getEncryptionKey().toByteArray();
-    Optional<Hash> secret = Invitation.secretOf(asked.getInvitation());
-    if (secret.isEmpty()) {
-      return redeem(
-          Invitation.parse(asked.getInvitation()), signingKey, encryptionKey, asked.getLabel());
+    return useUp(
+        genuine(asked.getInvitation()),
+        asked.getSigningKey().toByteArray(),
+        asked.getEncryptionKey().toByteArray(),
+        asked.getLabel());
+  }
+
+  /**
+   * A spare key outlives the device that made it, so a thief with a phone must not be able to add
+   * one. Only a device that has just been enrolled needs no invitation.
+   */
+  synchronized Certificate addSpareKey(Redeem asked, Certificate device) throws IOException {
+    if (!Arrays.equals(asked.getSigningKey().toByteArray(), Certificate.noSigningKey())
+        || device.signIn().isPresent()) {
+      throw new Refusal("a user's own device may add a spare key, and nothing else");
     }
-    Invitation invitation =
-        invitations.withSecret(
-            secret.get(), user -> registrar.nameAfter(Order.newBuilder().setUser(user).build()));
-    return useUp(invitation, signingKey, encryptionKey, asked.getLabel());
+    if (!asked.getInvitation().isEmpty()) {
+      if (!genuine(asked.getInvitation()).user().equals(device.subject())) {
+        throw new Refusal("that sign-in or invitation is someone else's");
+      }
+      return redeem(asked);
+    }
+    if (clock.millis() - devices.of(device).getEnrolledMs() > NEW_DEVICE.toMillis()) {
+      throw new Refusal(
+          "this device was enrolled over an hour ago, so a spare key needs a sign-in or an invitation");
+    }
+    Vetting.checkDisplayName(device.subject(), asked.getLabel());
+    Certificate.Claims claims =
+        new Certificate.Claims(
+            Role.DEVICE,
+            device.subject(),
+            device.claims().displayName(),
+            Certificate.noSigningKey(),
+            asked.getEncryptionKey().toByteArray());
+    Certificate spare = issue(List.of(claims)).getFirst();
+    list(List.of(spare), DirectoryChange.newBuilder().setLabel(asked.getLabel()));
+    LOG.info("{} added the spare key {}", device, spare);
+    return spare;
+  }
+
+  Optional<Certificate> spareKey(ByteString encryptionKey) {
+    return devices.spareKey(encryptionKey);
+  }
+
+  /** Passes if the invitation could enrol a device for that user, or has just enrolled that key. */
+  synchronized void checkVouchesFor(String text, Certificate spare) throws Refusal {
+    Invitation invitation = genuine(text);
+    if (!invitation.user().equals(spare.subject())) {
+      throw new Refusal("that passkey or phrase is not " + invitation.user() + "'s");
+    }
+    if (!invitations.wasUsedFor(invitation, spare)
+        || clock.millis() - devices.of(spare).getEnrolledMs() > SIGNED_IN.toMillis()) {
+      invitations.checkUsable(invitation, clock.instant());
+    }
+  }
+
+  /** For someone whom the provider has vouched for. Only their first sign-in is recorded. */
+  synchronized Invitation inviteSignedIn(String login, Hash account, List<HostAndPort> addresses)
+      throws IOException {
+    Staff.Member member =
+        roster
+            .staff()
+            .find(login)
+            .filter(it -> !it.left())
+            .orElseThrow(
+                () ->
+                    new Refusal(
+                        "you signed in as '" + login + "', who is not on Chainmail's staff list"));
+    ByteString digest = Protos.bytes(account);
+    Optional<ByteString> known = invitations.accountOf(login);
+    if (known.isEmpty()) {
+      commit(
+          List.of(
+              DirectoryChange.newBuilder()
+                  .addAccounts(Account.newBuilder().setUser(login).setDigest(digest))));
+    } else if (!known.get().equals(digest)) {
+      throw new Refusal(
+          "'"
+              + login
+              + "' has signed in before with another account. An operator must confirm that you are the same person");
+    }
+    return invitations.issue(
+        member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, log.end().offset());
+  }
+
+  private Invitation genuine(String textOrCode) throws Refusal {
+    Optional<Hash> secret = Invitation.secretOf(textOrCode);
+    if (secret.isPresent()) {
+      return invitations.withSecret(
+          secret.get(), user -> registrar.nameAfter(Order.newBuilder().setUser(user).build()));
+    }
+    Invitation invitation = Invitation.parse(textOrCode);
+    invitations.checkGenuine(invitation);
+    return invitation;
   }
 
   private Certificate useUp(
@@ -356,6 +447,10 @@ public final class Authority implements AutoCloseable {
 
   public synchronized void cancelInvitations(UserId user) throws IOException {
     commit(List.of(DirectoryChange.newBuilder().addUninvited(user.name())));
+  }
+
+  Path folder() {
+    return folder;
   }
 
   long nowMillis() {
@@ -430,6 +525,9 @@ public final class Authority implements AutoCloseable {
       if (ofSubject.add(certificate)) {
         change.addCertificates(Protos.bytes(certificate.encode()));
       }
+      if (certificate.isSpareKey()) {
+        checkSpareKey(certificate, ofSubject);
+      }
       if (ofSubject.size() > CERTIFICATES_PER_NAME) {
         throw new Refusal(
             "%s would have over %d certificates: revoke some first"
@@ -438,6 +536,19 @@ public final class Authority implements AutoCloseable {
     }
     if (change.getCertificatesCount() > 0) {
       commit(List.of(change.setAtMs(clock.millis())));
+    }
+  }
+
+  /** A sign-in finds its user by the key, so nobody may claim one that has been seen. */
+  private void checkSpareKey(Certificate spare, Set<Certificate> ofSubject) throws Refusal {
+    if (spareKey(Protos.bytes(spare.claims().encryptionKey()))
+        .filter(it -> !it.equals(spare))
+        .isPresent()) {
+      throw new Refusal("that passkey or phrase has been used before: make a new one");
+    }
+    if (ofSubject.stream().filter(Certificate::isSpareKey).count() > SPARE_KEYS_PER_USER) {
+      throw new Refusal(
+          "one person may have " + SPARE_KEYS_PER_USER + " spare keys: revoke one first");
     }
   }
 

@@ -4,9 +4,8 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.wire.Settings;
-import org.chainmail.wire.transport.PublicTls;
 
 /**
  * Where the authority listens, and the addresses that it hands out.
@@ -20,30 +19,30 @@ public record AuthorityConfig(
     List<HostAndPort> advertise,
     List<HostAndPort> relays,
     List<HostAndPort> witnesses,
-    Optional<PublicTls> forBrowsers) {
+    BrowserConfig browsers) {
   /** Keeps an invitation within the frame that a guest may send. */
   private static final int ADVERTISED_CHARS = 600;
 
   /** On this machine only, on a free port. */
   public static AuthorityConfig local(List<HostAndPort> relays, List<HostAndPort> witnesses) {
-    return new AuthorityConfig("127.0.0.1", 0, List.of(), relays, witnesses, Optional.empty());
+    return new AuthorityConfig("127.0.0.1", 0, List.of(), relays, witnesses, BrowserConfig.DEFAULT);
   }
 
   /** Reads {@code authority.toml}. */
   public static Settings settings(Path file) throws IOException {
+    Stream<String> own =
+        Stream.of(
+            "data",
+            "key",
+            "listen",
+            "port",
+            "advertise",
+            "relays",
+            "witnesses",
+            "metrics_port",
+            "primary");
     return Settings.load(
-        file,
-        "data",
-        "key",
-        "listen",
-        "port",
-        "advertise",
-        "relays",
-        "witnesses",
-        "metrics_port",
-        "primary",
-        PublicTls.CERTIFICATE,
-        PublicTls.KEY);
+        file, Stream.concat(own, BrowserConfig.SETTINGS.stream()).toArray(String[]::new));
   }
 
   public static AuthorityConfig of(Settings settings) throws IOException {
@@ -65,6 +64,6 @@ public record AuthorityConfig(
         advertise,
         relays,
         settings.addresses("witnesses"),
-        PublicTls.of(settings));
+        BrowserConfig.of(settings));
   }
 }

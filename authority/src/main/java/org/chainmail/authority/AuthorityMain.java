@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
+import org.chainmail.authority.page.PageServer;
+import org.chainmail.authority.page.Site;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.Monitor;
 import org.chainmail.wire.ServerMain;
@@ -53,6 +55,15 @@ public final class AuthorityMain {
       server.bindTo(registry);
       whyNotReady = server::whyNotReady;
       LOG.info("Serving {} at {}", authority.anchor(), server.address());
+      if (config.browsers().pagePort().isPresent()) {
+        Site site = Site.of(authority.anchor(), server.site());
+        PageServer page =
+            new PageServer(
+                site,
+                Transport.address(config.listen(), config.browsers().pagePort().get()),
+                config.browsers().tls());
+        LOG.info("Serving the page on port {}. Its digest is {}", page.port(), site.digest());
+      }
     }
     if (metricsPort.isPresent()) {
       Monitor.start(Transport.address(config.listen(), metricsPort.get()), registry, whyNotReady);

@@ -20,6 +20,7 @@ import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.SiteSettings;
 import org.chainmail.wire.channel.Greeting;
 import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.identity.ServerName;
@@ -44,6 +45,7 @@ public final class AuthorityServer implements AutoCloseable {
   private final Authority authority;
   private final AuthorityConfig config;
   private final Followers followers = new Followers();
+  private final DeviceDesk devices;
   private final Desk desk;
   private final EventLoopGroup group = Transport.newGroup("authority", 2);
   private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
@@ -53,19 +55,21 @@ public final class AuthorityServer implements AutoCloseable {
   private AuthorityServer(Authority authority, AuthorityConfig config) throws IOException {
     this.authority = authority;
     this.config = config;
-    this.desk = new Desk(authority, config, this::advertised, followers);
+    this.devices = new DeviceDesk(authority, config, this::advertised);
+    this.desk = new Desk(authority, devices, this::advertised, followers);
     this.tls = authority.issuer().newTlsCredentials(ServerName.AUTHORITY, Instant.now());
     try {
       this.server =
           new WebSocketServer(
               () -> tls,
               new Greeting.ServerKey(null, authority.issuer().signingKey()),
-              config.forBrowsers(),
+              config.browsers().tls(),
               authority.anchor().newTrust(Ed25519.fastest()),
               Transport.address(config.listen(), config.port()),
               group,
               new Door());
     } catch (IOException e) {
+      devices.close();
       Transport.shutDown(group);
       throw e;
     }
@@ -87,18 +91,24 @@ public final class AuthorityServer implements AutoCloseable {
     return advertised().getFirst();
   }
 
+  SiteSettings site() {
+    return devices.site();
+  }
+
   public Optional<String> whyNotReady() {
     return desk.whyBehind();
   }
 
   public void bindTo(MeterRegistry registry) {
     authority.directory().bindTo(registry);
+    devices.bindTo(registry);
     Gauge.builder("chainmail.authority.mirrors", followers::count).register(registry);
   }
 
   @Override
   public void close() {
     server.close();
+    devices.close();
     Transport.shutDown(group);
     requests.shutdownNow();
     requests.close();

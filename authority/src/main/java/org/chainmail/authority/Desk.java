@@ -25,10 +25,8 @@ import org.chainmail.wire.authority.Certificates;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
 import org.chainmail.wire.authority.Decreed;
-import org.chainmail.wire.authority.Enrolled;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
-import org.chainmail.wire.authority.Redeem;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -45,18 +43,18 @@ final class Desk {
   private static final Duration FOLLOW_PATIENCE = Duration.ofSeconds(20);
 
   private final Authority authority;
-  private final AuthorityConfig config;
+  private final DeviceDesk devices;
   private final StaffDesk staff;
   private final Followers followers;
   private final Map<UserId, Certificate> ahead = new ConcurrentHashMap<>();
 
   Desk(
       Authority authority,
-      AuthorityConfig config,
+      DeviceDesk devices,
       Supplier<List<HostAndPort>> advertised,
       Followers followers) {
     this.authority = authority;
-    this.config = config;
+    this.devices = devices;
     this.staff = new StaffDesk(authority, advertised);
     this.followers = followers;
   }
@@ -67,19 +65,21 @@ final class Desk {
       throws IOException, InterruptedException {
     AuthorityReply.Builder reply = AuthorityReply.newBuilder();
     if (peer == null) {
-      if (request.hasTime()) {
-        return reply.setTimeMs(authority.nowMillis());
+      if (request.hasRedeem() || request.hasFinishSignIn()) {
+        refuseDuringRepair();
       }
-      if (request.hasRevocationOf()) {
-        return reply.setRevocation(
-            authority.directory().revocationOf(Protos.hash(request.getRevocationOf())));
-      }
-      if (!request.hasRedeem()) {
-        throw new Refusal("without a certificate, only an invitation can be redeemed");
-      }
-      return reply.setEnrolled(enrol(request.getRedeem()));
+      return request.hasRedeem()
+          ? enrolled(authority.redeem(request.getRedeem()))
+          : devices.answerGuest(request);
     }
     refuseIfRevoked(peer);
+    if (DeviceDesk.serves(request, peer)) {
+      return devices.answer(request, peer);
+    }
+    if (request.hasRedeem() && peer.role() == Role.DEVICE) {
+      refuseDuringRepair();
+      return enrolled(authority.addSpareKey(request.getRedeem(), peer));
+    }
     if (!isAllowed(request, peer)) {
       throw new Refusal("only an operator may ask that, and this is " + peer);
     }
@@ -108,8 +108,18 @@ final class Desk {
       case NAME_KEEPER, LIST_ROLES, ANNOUNCE_RESTORE ->
           inForce(reply.setDecreed(decree(request, peer)));
       case REVOKE -> inForce(reply.setCertificates(encode(revoke(request.getRevoke(), peer))));
-      case REDEEM, TIME, REVOCATION_OF, KIND_NOT_SET ->
-          throw new Refusal("this release does not know that request");
+      case SITE -> reply.setSite(devices.site());
+      case REDEEM,
+          TIME,
+          REVOCATION_OF,
+          START_SIGN_IN,
+          FINISH_SIGN_IN,
+          SHARED_PC,
+          KEEP_HEADS,
+          PUSH_ENDPOINT,
+          WAKE,
+          KIND_NOT_SET ->
+          throw new Refusal("this release takes no such request from " + peer);
     };
   }
 
@@ -178,17 +188,16 @@ final class Desk {
     return authority.feed(follow, FOLLOW_PATIENCE);
   }
 
-  private Enrolled enrol(Redeem redeem) throws IOException, InterruptedException {
+  private void refuseDuringRepair() throws Refusal {
     if (whyBehind().isPresent()) {
       throw new Refusal("the authority is being repaired, so try again later");
     }
-    Certificate certificate = authority.redeem(redeem);
+  }
+
+  private AuthorityReply.Builder enrolled(Certificate certificate) throws InterruptedException {
     followers.awaitAllReach(authority.directoryBytes());
-    return Enrolled.newBuilder()
-        .setCertificate(Protos.bytes(certificate.encode()))
-        .addAllRelays(config.relays().stream().map(HostAndPort::toString).toList())
-        .addAllWitnesses(config.witnesses().stream().map(HostAndPort::toString).toList())
-        .build();
+    return AuthorityReply.newBuilder()
+        .setEnrolled(devices.directions().setCertificate(Protos.bytes(certificate.encode())));
   }
 
   private List<Certificate> certify(Certify certify, Certificate operator) throws IOException {

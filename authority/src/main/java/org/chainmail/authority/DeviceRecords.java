@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.chainmail.protocol.Certificate;
@@ -29,6 +30,7 @@ final class DeviceRecords {
 
   private final Path file;
   private final Map<Hash, DeviceRecord> records = new ConcurrentHashMap<>();
+  private final Map<ByteString, ByteString> spareKeys = new ConcurrentHashMap<>();
   private final AtomicBoolean unsaved = new AtomicBoolean();
 
   DeviceRecords(Path folder) {
@@ -37,11 +39,16 @@ final class DeviceRecords {
 
   void apply(DirectoryChange change) {
     for (ByteString encoded : change.getCertificatesList()) {
-      Hash id = Certificate.decode(encoded.toByteArray()).id();
+      Certificate certificate = Certificate.decode(encoded.toByteArray());
+      Hash id = certificate.id();
+      if (certificate.isSpareKey()) {
+        spareKeys.putIfAbsent(Protos.bytes(certificate.claims().encryptionKey()), encoded);
+      }
       records.put(
           id,
           DeviceRecord.newBuilder()
               .setId(Protos.bytes(id))
+              .setSpareKey(certificate.isSpareKey())
               .setLabel(change.getLabel())
               .setEnrolledMs(change.getAtMs())
               .build());
@@ -51,6 +58,12 @@ final class DeviceRecords {
   DeviceRecord of(Certificate device) {
     return records.getOrDefault(
         device.id(), DeviceRecord.newBuilder().setId(Protos.bytes(device.id())).build());
+  }
+
+  /** The first that had this encryption key, even if it has been revoked. */
+  Optional<Certificate> spareKey(ByteString encryptionKey) {
+    return Optional.ofNullable(spareKeys.get(encryptionKey))
+        .map(it -> Certificate.decode(it.toByteArray()));
   }
 
   void onUsed(Hash device, long atMillis) {

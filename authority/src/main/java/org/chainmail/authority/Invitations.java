@@ -6,7 +6,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
-import java.nio.charset.StandardCharsets;
+import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +14,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
@@ -40,15 +41,13 @@ final class Invitations {
   private final HashFunction mac;
   private final Map<Hash, Hash> certificateByInvitation = new HashMap<>();
   private final Map<Hash, Invite> issued = new HashMap<>();
+  private final Map<String, ByteString> accounts = new HashMap<>();
   private final Map<String, Long> cancelledBeforeOffset = new HashMap<>();
   private final Multimap<String, Invite> unused = ArrayListMultimap.create(16, 1);
 
   Invitations(Issuer issuer) {
     anchor = issuer.anchor();
-    HashCode key =
-        Hashing.hmacSha256(issuer.signingKey().seed())
-            .hashString("chainmail/1/invitation", StandardCharsets.US_ASCII);
-    mac = Hashing.hmacSha256(key.asBytes());
+    mac = Hashing.hmacSha256(issuer.secretFor("invitation"));
   }
 
   Invitation issue(
@@ -104,6 +103,11 @@ final class Invitations {
         secret);
   }
 
+  /** The provider's account with which a user has signed in before. */
+  Optional<ByteString> accountOf(String user) {
+    return Optional.ofNullable(accounts.get(user));
+  }
+
   void checkGenuine(Invitation invitation) throws Refusal {
     // HashCode compares in constant time.
     if (!secret(invitation.terms()).equals(HashCode.fromBytes(invitation.secret().bytes()))) {
@@ -142,7 +146,9 @@ final class Invitations {
     for (String user : change.getUninvitedList()) {
       cancelledBeforeOffset.put(user, offsetAfter);
       unused.removeAll(user);
+      accounts.remove(user);
     }
+    change.getAccountsList().forEach(it -> accounts.put(it.getUser(), it.getDigest()));
     for (Invite invited : change.getInvitedList()) {
       issued.put(Protos.hash(invited.getId()), invited);
       unused.put(invited.getUser(), invited);

@@ -3,12 +3,12 @@ package org.chainmail.authority;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -17,9 +17,13 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Ports;
+import org.chainmail.wire.authority.AuthorityReply;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.directory.AuthorityCall;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.Enrolment;
@@ -27,6 +31,7 @@ import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
+import org.jspecify.annotations.Nullable;
 
 /** A real authority on a real socket, with a clock that a test can move. */
 final class Hospital implements AutoCloseable {
@@ -41,6 +46,7 @@ final class Hospital implements AutoCloseable {
 
   private final EventLoopGroup devices = Transport.newGroup("devices", 1);
   private final List<DirectoryMirror> mirrors = new ArrayList<>();
+  private final BrowserConfig browsers;
   private AuthorityServer server;
   private AuthorityClient operator;
 
@@ -58,6 +64,15 @@ final class Hospital implements AutoCloseable {
   }
 
   Hospital(Path root) throws IOException {
+    this(root, "");
+  }
+
+  Hospital(Path root, String settings) throws IOException {
+    browsers =
+        BrowserConfig.of(
+            AuthorityConfig.settings(
+                Files.writeString(
+                    Files.createDirectories(root).resolve("authority.toml"), settings)));
     this.root = root;
     try (Authority created = Authority.create(folder())) {
       operatorIdentity = created.newIdentity(Role.OPERATOR, "olga");
@@ -80,7 +95,7 @@ final class Hospital implements AutoCloseable {
         AuthorityServer.start(
             authority,
             new AuthorityConfig(
-                "127.0.0.1", port, List.of(), List.of(RELAY), List.of(WITNESS), Optional.empty()));
+                "127.0.0.1", port, List.of(), List.of(RELAY), List.of(WITNESS), browsers));
     operator = AuthorityClient.connect(operatorIdentity, List.of(server.address()));
   }
 
@@ -117,6 +132,17 @@ final class Hospital implements AutoCloseable {
 
   Certificate enrol(String user) throws Exception {
     return redeem(invite(user), Keys.fresh()).certificate();
+  }
+
+  Signer device(String user) throws Exception {
+    SigningKey key = SigningKey.generate(Ed25519.fastest());
+    return new Signer(
+        redeem(invite(user), new Keys(key.publicKey(), Keys.fresh().encryption)).certificate(),
+        key);
+  }
+
+  AuthorityReply ask(@Nullable Signer device, AuthorityRequest.Builder request) throws IOException {
+    return AuthorityCall.ask(authority.anchor(), List.of(address), device, request);
   }
 
   DirectoryMirror mirror(Identity node, Consumer<Revocation> onRevoked) throws IOException {

@@ -64,7 +64,7 @@ final class InvitationOptions {
   }
 
   /** The file comes first, so that nothing is changed unless its invitations can be handed out. */
-  List<Invitation> apply(Draft draft) throws IOException {
+  List<Invitation> apply(Draft draft, String page) throws IOException {
     List<Invitation> invitations =
         draft.rulings().stream()
             .map(Ruling::getInvitation)
@@ -79,7 +79,7 @@ final class InvitationOptions {
       throw new CommandFailure(file + " already exists. Choose another name.");
     }
     // Without the byte-order mark, a spreadsheet would garble accented names.
-    String text = table(invitations).collect(Collectors.joining("\r\n", "\uFEFF", "\r\n"));
+    String text = table(invitations, page).collect(Collectors.joining("\r\n", "\uFEFF", "\r\n"));
     PrivateFiles.write(file, text.getBytes(StandardCharsets.UTF_8));
     try {
       draft.apply();
@@ -90,10 +90,15 @@ final class InvitationOptions {
     return invitations;
   }
 
-  static Stream<String> table(List<Invitation> invitations) {
+  /** With a column of links, unless the page's address is empty. */
+  static Stream<String> table(List<Invitation> invitations, String page) {
     return Stream.concat(
-        Stream.of("user,name,expires,invitation"),
-        invitations.stream().map(InvitationOptions::row));
+        Stream.of("user,name,expires,invitation" + (page.isEmpty() ? "" : ",link")),
+        invitations.stream()
+            .map(
+                it ->
+                    row(it)
+                        + (page.isEmpty() ? "" : "," + CSVFormat.DEFAULT.format(it.linkAt(page)))));
   }
 
   private static String row(Invitation invitation) {

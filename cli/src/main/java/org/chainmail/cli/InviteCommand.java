@@ -9,6 +9,7 @@ import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.Draft;
 import org.chainmail.wire.directory.Invitation;
+import org.chainmail.wire.identity.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,20 +35,52 @@ final class InviteCommand extends AuthorityAction {
       description = "In place of USER: a staff list. Prints a CSV file of invitations.")
   @Nullable Path staff;
 
+  @Option(
+      names = "--link",
+      description = "Print it as a link, which enrols the browser that opens it.")
+  boolean link;
+
+  @Option(names = "--qr", description = "Print the link, and draw it as a QR code.")
+  boolean qr;
+
+  @Option(
+      names = "--png",
+      paramLabel = "FILE",
+      description = "Print the link, and save its QR code.")
+  @Nullable Path picture;
+
   @Mixin InvitationOptions options;
 
   @Override
   int run(AuthorityClient authority) throws IOException {
-    List<Invitation> invitations = options.apply(draft(authority));
+    String page = authority.site().getPage();
+    boolean asLink = link || qr || picture != null;
+    if (asLink && page.isEmpty()) {
+      throw new CommandFailure("A link needs 'page' in the authority's settings.");
+    }
+    if (asLink && (staff != null || options.file != null)) {
+      throw misuse("--link, --qr and --png are for one USER. A CSV file has a column of links.");
+    }
+    List<Invitation> invitations = options.apply(draft(authority), page);
     if (options.file != null) {
       return Exit.DONE;
     }
     if (staff != null && !json) {
-      InvitationOptions.table(invitations).forEach(out()::println);
+      InvitationOptions.table(invitations, page).forEach(out()::println);
     } else {
-      invitations.forEach(invitation -> print(invitation.toText(), json(invitation)));
+      for (Invitation invitation : invitations) {
+        print(
+            asLink ? drawn(invitation.linkAt(page)) : invitation.toText(), json(invitation, page));
+      }
     }
     return Exit.DONE;
+  }
+
+  private String drawn(String address) throws IOException {
+    if (picture != null) {
+      PrivateFiles.write(picture, new QrSymbol(address).toPng());
+    }
+    return qr ? new QrSymbol(address).toText() + address : address;
   }
 
   private Draft draft(AuthorityClient authority) throws IOException {
@@ -75,11 +108,13 @@ final class InviteCommand extends AuthorityAction {
     return options.confirmed(order.setInvitationMs(options.lifetime().toMillis()));
   }
 
-  private static JsonObject json(Invitation invitation) {
-    return new JsonObject()
-        .put("user", invitation.user())
-        .put("name", invitation.terms().displayName())
-        .put("expires", invitation.terms().expiry())
-        .put("invitation", invitation.toText());
+  private static JsonObject json(Invitation invitation, String page) {
+    JsonObject json =
+        new JsonObject()
+            .put("user", invitation.user())
+            .put("name", invitation.terms().displayName())
+            .put("expires", invitation.terms().expiry())
+            .put("invitation", invitation.toText());
+    return page.isEmpty() ? json : json.put("link", invitation.linkAt(page));
   }
 }

@@ -68,6 +68,7 @@ public final class Main {
           PassphraseCommand.class,
           ClusterCommands.class,
           AuthorityCommands.class,
+          PageCommands.class,
           ServeCommands.Node.class,
           ServeCommands.RunWitness.class);
 

@@ -69,7 +69,7 @@ final class SyncCommand extends AuthorityAction {
     if (options.file == null && orders.stream().anyMatch(Order::hasInvitationMs)) {
       throw new CommandFailure("Nothing was changed. Say where the invitations go, with --out.");
     }
-    int invited = options.apply(draft).size();
+    int invited = options.apply(draft, authority.site().getPage()).size();
     tell(
         invited == 0 ? "Done." : "Done. %s holds %d invitations.".formatted(options.file, invited));
     return Exit.DONE;

@@ -32,6 +32,8 @@ public enum Purpose {
   HEAD_CODE,
   ADMISSION,
   GREETING,
+  SIGN_IN,
+  SPARE_KEY,
   READ_MARK;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never handed out.

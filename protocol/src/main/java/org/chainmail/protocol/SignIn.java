@@ -12,7 +12,7 @@ public record SignIn(long number, long expiresAtMillis, byte[] signingKey) {
   private static final int SEQ_BITS = 20;
 
   public SignIn {
-    MalformedException.requireAtMost(number, (1L << 62 - SEQ_BITS) - 1, "a sign-in's number");
+    MalformedException.requireAtMost(number, (1L << (62 - SEQ_BITS)) - 1, "a sign-in's number");
     if (signingKey.length != Ed25519.KEY_BYTES) {
       throw new MalformedException("a sign-in's key has the wrong length");
     }
@@ -23,7 +23,7 @@ public record SignIn(long number, long expiresAtMillis, byte[] signingKey) {
   }
 
   public long lastSeq() {
-    return (number + 1 << SEQ_BITS) - 1;
+    return ((number + 1) << SEQ_BITS) - 1;
   }
 
   static SignIn read(Decoder in) {

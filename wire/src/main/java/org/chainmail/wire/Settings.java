@@ -3,6 +3,8 @@ package org.chainmail.wire;
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -127,6 +129,25 @@ public final class Settings {
     } catch (InvalidPathException e) {
       throw mistake(key, "is not a path: " + e.getReason());
     }
+  }
+
+  /** An {@code https} address, or an {@code http} one on this machine. */
+  public URI secureUrl(String key) throws Mistake {
+    try {
+      URI url = new URI(string(key));
+      if (Urls.isSecure(url)) {
+        return url;
+      }
+      throw mistake(key, "must start with https://, unless it is on localhost");
+    } catch (URISyntaxException e) {
+      throw mistake(key, "is not an address: " + e.getReason());
+    }
+  }
+
+  public List<String> strings(String key) throws Mistake {
+    return value(key, TomlArray.class, "a list of texts").toList().stream()
+        .map(Object::toString)
+        .toList();
   }
 
   public HostAndPort address(String key) throws Mistake {

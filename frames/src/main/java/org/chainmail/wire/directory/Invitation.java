@@ -97,6 +97,11 @@ public record Invitation(Terms terms, Hash secret) {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(secret.bytes());
   }
 
+  /** A browser keeps what follows the # to itself, so no server logs it. */
+  public String linkAt(String page) {
+    return page + "#join=" + code();
+  }
+
   /** The secret in a code, or empty if the text does not have a code's form. */
   public static Optional<Hash> secretOf(String code) {
     return code.length() == CODE_CHARS && CODE.matchesAllOf(code)

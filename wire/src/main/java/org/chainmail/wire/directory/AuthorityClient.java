@@ -36,6 +36,7 @@ import org.chainmail.wire.authority.Orders;
 import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.authority.Ruling;
+import org.chainmail.wire.authority.SiteSettings;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.identity.TlsCredentials;
@@ -119,6 +120,14 @@ public final class AuthorityClient implements AutoCloseable {
     return ask(AuthorityRequest.newBuilder().setOrders(orders.setDraft(draft)))
         .getRulings()
         .getRulingsList();
+  }
+
+  public TrustAnchor anchor() {
+    return anchor;
+  }
+
+  public SiteSettings site() throws IOException {
+    return ask(AuthorityRequest.newBuilder().setSite(true)).getSite();
   }
 
   public Optional<PersonRecord> person(UserId user) throws IOException {

@@ -2,6 +2,7 @@ package org.chainmail.wire.identity;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.PrivateKey;
@@ -24,6 +25,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.crypto.Primitives;
 
 /** The authority's private keys and what they sign. It keeps no records. Thread-safe. */
 public final class Issuer {
@@ -74,6 +76,12 @@ public final class Issuer {
 
   public SigningKey signingKey() {
     return signingKey;
+  }
+
+  /** A secret for one other use, which a standby or a restored authority derives alike. */
+  public byte[] secretFor(String use) {
+    return Primitives.hmacSha256(
+        signingKey.seed(), ("chainmail/1/" + use).getBytes(StandardCharsets.US_ASCII));
   }
 
   /** Deterministic: the same claims always give the same certificate. */

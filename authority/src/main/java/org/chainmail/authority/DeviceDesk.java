@@ -1,0 +1,144 @@
+package org.chainmail.authority;
+
+import com.google.common.base.Ascii;
+import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.function.Supplier;
+import org.chainmail.authority.push.Waker;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Role;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.AuthorityReply;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Enrolled;
+import org.chainmail.wire.authority.KeepHeads;
+import org.chainmail.wire.authority.SharedPcSignIn;
+import org.chainmail.wire.authority.SignedIn;
+import org.chainmail.wire.authority.SiteSettings;
+import org.chainmail.wire.directory.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** Answers devices, and guests that are about to be one. Its calls block. */
+final class DeviceDesk implements AutoCloseable {
+  private final Authority authority;
+  private final AuthorityConfig config;
+  private final Supplier<List<HostAndPort>> advertised;
+  private final ProviderDesk provider;
+  private final SharedPcDesk sharedPcs;
+  private final KeptHeads heads;
+  private final Waker waker;
+
+  DeviceDesk(Authority authority, AuthorityConfig config, Supplier<List<HostAndPort>> advertised)
+      throws IOException {
+    BrowserConfig browsers = config.browsers();
+    this.authority = authority;
+    this.config = config;
+    this.advertised = advertised;
+    provider = new ProviderDesk(authority, browsers, advertised);
+    sharedPcs = new SharedPcDesk(authority, browsers);
+    heads = new KeptHeads(authority.folder());
+    waker =
+        new Waker(
+            browsers.push(),
+            browsers.page().map(URI::toString).orElse("mailto:"),
+            authority.issuer().secretFor("push"),
+            authority.directory(),
+            authority.folder());
+  }
+
+  /** Whether this desk answers a request from a certified peer. */
+  static boolean serves(AuthorityRequest request, Certificate peer) {
+    boolean signedIn = peer.signIn().isPresent();
+    return peer.role() == Role.DEVICE
+        && switch (request.getKindCase()) {
+          case WAKE, KEEP_HEADS -> true;
+          case SHARED_PC -> signedIn;
+          case PUSH_ENDPOINT -> !signedIn;
+          default -> false;
+        };
+  }
+
+  AuthorityReply.Builder answerGuest(AuthorityRequest request) throws IOException {
+    AuthorityReply.Builder reply = AuthorityReply.newBuilder();
+    return switch (request.getKindCase()) {
+      case TIME -> reply.setTimeMs(authority.nowMillis());
+      case REVOCATION_OF ->
+          reply.setRevocation(
+              authority.directory().revocationOf(Protos.hash(request.getRevocationOf())));
+      case START_SIGN_IN -> reply.setSignInAddress(provider.start(request.getStartSignIn()));
+      case FINISH_SIGN_IN ->
+          reply.setInvitation(provider.finish(request.getFinishSignIn()).toText());
+      case SHARED_PC -> reply.setSignedIn(signIn(request.getSharedPc(), null));
+      default -> throw new Refusal("that needs a certificate");
+    };
+  }
+
+  AuthorityReply.Builder answer(AuthorityRequest request, Certificate device) throws IOException {
+    switch (request.getKindCase()) {
+      case SHARED_PC -> {
+        return AuthorityReply.newBuilder().setSignedIn(signIn(request.getSharedPc(), device));
+      }
+      case WAKE -> waker.wake(device.subject(), request.getWake().getUsersList());
+      case PUSH_ENDPOINT -> waker.subscribe(device, request.getPushEndpoint());
+      case KEEP_HEADS -> keep(request.getKeepHeads(), device);
+      default -> throw new IllegalArgumentException(request.getKindCase() + " is for another desk");
+    }
+    return AuthorityReply.newBuilder().setDone(true);
+  }
+
+  /** Where a new device finds the other servers. */
+  Enrolled.Builder directions() {
+    return Enrolled.newBuilder()
+        .addAllRelays(texts(config.relays()))
+        .addAllWitnesses(texts(config.witnesses()));
+  }
+
+  SiteSettings site() {
+    BrowserConfig browsers = config.browsers();
+    return SiteSettings.newBuilder()
+        .setPage(browsers.page().map(URI::toString).orElse(""))
+        .addAllAuthority(texts(advertised.get()))
+        .setVia(browsers.via())
+        .setProvider(browsers.provider().isPresent())
+        .setSharedPcs(Ascii.toLowerCase(browsers.sharedPcs().name()))
+        .setPushKey(Protos.bytes(waker.publicKey()))
+        .build();
+  }
+
+  void bindTo(MeterRegistry registry) {
+    waker.bindTo(registry);
+  }
+
+  @Override
+  public void close() {
+    waker.close();
+  }
+
+  private SignedIn signIn(SharedPcSignIn asked, @Nullable Certificate peer) throws IOException {
+    Certificate signIn = sharedPcs.signIn(asked, peer);
+    return SignedIn.newBuilder()
+        .setSealed(SharedPcDesk.sealed(signIn))
+        .setServers(directions())
+        .addAllHeads(heads.of(signIn.device()))
+        .build();
+  }
+
+  private void keep(KeepHeads asked, Certificate device) throws IOException {
+    for (KeepHeads.Sealed each : asked.getSealedList()) {
+      Hash id = Protos.hash(each.getSpareKey());
+      for (Certificate own : authority.directory().devices(device.subject())) {
+        if (own.isSpareKey() && own.id().equals(id)) {
+          heads.put(own, device, each.getHeads());
+        }
+      }
+    }
+  }
+
+  private static List<String> texts(List<HostAndPort> addresses) {
+    return addresses.stream().map(HostAndPort::toString).toList();
+  }
+}

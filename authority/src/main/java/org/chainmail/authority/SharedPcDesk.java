@@ -1,0 +1,86 @@
+package org.chainmail.authority;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Purpose;
+import org.chainmail.protocol.SignIn;
+import org.chainmail.protocol.crypto.Primitives;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.SharedPcSignIn;
+import org.chainmail.wire.directory.Refusal;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Certifies sign-ins at shared PCs. They are logged, and leave nothing in the directory. */
+final class SharedPcDesk {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedPcDesk.class);
+
+  private final Authority authority;
+  private final BrowserConfig config;
+  private final AtomicLong lastNumber = new AtomicLong();
+
+  SharedPcDesk(Authority authority, BrowserConfig config) {
+    this.authority = authority;
+    this.config = config;
+  }
+
+  /**
+   * A sign-in that asks for another, as after a lock, gets no more time than it had.
+   *
+   * @param peer null for a guest
+   */
+  Certificate signIn(SharedPcSignIn asked, @Nullable Certificate peer) throws Refusal {
+    if (config.sharedPcs() == BrowserConfig.SharedPcs.OFF) {
+      throw new Refusal("this hospital allows no sign-in at shared PCs");
+    }
+    byte[] signingKey = asked.getSigningKey().toByteArray();
+    if (!Ed25519.isValidKey(signingKey) || Arrays.equals(signingKey, Certificate.noSigningKey())) {
+      throw new Refusal("the signing key is not a sound public key");
+    }
+    long now = authority.nowMillis();
+    Certificate spare = peer == null ? spareKeyOfGuest(asked) : peer.device();
+    long expiry =
+        peer == null
+            ? now + config.stay().toMillis()
+            : peer.signIn().orElseThrow().expiresAtMillis();
+    long number = lastNumber.updateAndGet(last -> Math.max(last + 1, now));
+    LOG.info("Certified sign-in {} of {}", number, spare);
+    return spare.signedIn(new SignIn(number, expiry, signingKey), authority.issuer().signingKey());
+  }
+
+  /**
+   * Only the holder of the spare key can open it. With a password alone, a thief could otherwise
+   * open epochs under keys of their own, and read what colleagues then send.
+   */
+  static ByteString sealed(Certificate signIn) {
+    return Protos.bytes(
+        Primitives.hpkeSeal(
+                signIn.claims().encryptionKey(),
+                Purpose.SIGN_IN.message(Hash.ZERO),
+                signIn.encode())
+            .orElseThrow());
+  }
+
+  private Certificate spareKeyOfGuest(SharedPcSignIn asked) throws Refusal {
+    boolean vouchedFor = !asked.getInvitation().isEmpty();
+    if (!vouchedFor && config.sharedPcs() != BrowserConfig.SharedPcs.KEY) {
+      throw new Refusal("sign in with the hospital's sign-in service first");
+    }
+    Certificate spare =
+        authority
+            .spareKey(asked.getSpareKey())
+            .orElseThrow(() -> new Refusal("that passkey or phrase is nobody's spare key here"));
+    if (vouchedFor) {
+      authority.checkVouchesFor(asked.getInvitation(), spare);
+    }
+    if (authority.directory().isRevoked(spare.id())) {
+      throw new Refusal("that spare key has been revoked");
+    }
+    return spare;
+  }
+}

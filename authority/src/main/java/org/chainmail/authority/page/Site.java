@@ -1,0 +1,113 @@
+package org.chainmail.authority.page;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Joiner;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import java.io.IOException;
+import java.net.JarURLConnection;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.chainmail.protocol.Hash;
+import org.chainmail.wire.authority.SiteSettings;
+import org.chainmail.wire.identity.TrustAnchor;
+
+/**
+ * The page as static files: this release's own, {@value #SETTINGS} for one hospital, and {@value
+ * #SUMS}, which lists them all as {@code sha256sum} would. The hash of that list is the digest.
+ */
+public final class Site {
+  public static final String SUMS = "SHA256SUMS";
+  public static final String INDEX = "index.html";
+  static final String SETTINGS = "site.json";
+  private static final String BUILT_FILES = "org/chainmail/web/site/";
+
+  private final SortedMap<String, byte[]> files;
+
+  Site(Map<String, byte[]> program, TrustAnchor anchor, SiteSettings settings) {
+    files = new TreeMap<>(program);
+    files.put(SETTINGS, json(anchor, settings).getBytes(UTF_8));
+    StringBuilder sums = new StringBuilder();
+    files.forEach((path, bytes) -> sums.append(Hash.digest(bytes) + "  " + path + "\n"));
+    files.put(SUMS, sums.toString().getBytes(UTF_8));
+  }
+
+  public static Site of(TrustAnchor anchor, SiteSettings settings) throws IOException {
+    return new Site(builtFiles(), anchor, settings);
+  }
+
+  public Hash digest() {
+    return Hash.digest(Objects.requireNonNull(files.get(SUMS)));
+  }
+
+  SortedMap<String, byte[]> files() {
+    return files;
+  }
+
+  /** Refuses a folder that holds anything, since a stray file would be served with the page. */
+  public void writeTo(Path folder) throws IOException {
+    Files.createDirectories(folder);
+    try (Stream<Path> present = Files.list(folder)) {
+      if (present.findAny().isPresent()) {
+        throw new IOException(folder + " is not empty");
+      }
+    }
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      Path path = folder.resolve(file.getKey());
+      Files.createDirectories(path.getParent());
+      Files.write(path, file.getValue());
+    }
+  }
+
+  private static String json(TrustAnchor anchor, SiteSettings settings) {
+    Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
+    Map<String, Object> json = new LinkedHashMap<>();
+    json.put("authorityKey", HexFormat.of().formatHex(anchor.authorityKey()));
+    json.put("anchor", base64.encodeToString(anchor.encode()));
+    json.put("authority", settings.getAuthorityList());
+    json.put("via", settings.getVia());
+    json.put("provider", settings.getProvider());
+    json.put("sharedPcs", settings.getSharedPcs());
+    json.put("pushKey", base64.encodeToString(settings.getPushKey().toByteArray()));
+    return JSONObjectUtils.toJSONString(json) + "\n";
+  }
+
+  private static Map<String, byte[]> builtFiles() throws IOException {
+    URL index = Site.class.getClassLoader().getResource(BUILT_FILES + INDEX);
+    if (index == null) {
+      throw new IOException("this build of Chainmail holds no page");
+    }
+    try {
+      if (index.openConnection() instanceof JarURLConnection inJar) {
+        try (FileSystem jar = FileSystems.newFileSystem(Path.of(inJar.getJarFileURL().toURI()))) {
+          return filesUnder(jar.getPath(BUILT_FILES));
+        }
+      }
+      return filesUnder(Objects.requireNonNull(Path.of(index.toURI()).getParent()));
+    } catch (URISyntaxException e) {
+      throw new IOException("cannot find the page's files", e);
+    }
+  }
+
+  private static Map<String, byte[]> filesUnder(Path root) throws IOException {
+    Map<String, byte[]> found = new TreeMap<>();
+    try (Stream<Path> all = Files.walk(root)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        found.put(Joiner.on('/').join(root.relativize(file)), Files.readAllBytes(file));
+      }
+    }
+    return found;
+  }
+}

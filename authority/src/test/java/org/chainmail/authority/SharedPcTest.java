@@ -1,0 +1,135 @@
+package org.chainmail.authority;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.chainmail.authority.Hospital.Keys;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Purpose;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.crypto.Primitives;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.SharedPcSignIn;
+import org.chainmail.wire.directory.Enrolling;
+import org.chainmail.wire.directory.Refusal;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Who may add a spare key, and who may sign in under one. */
+class SharedPcTest {
+  private final byte[] secret = Keys.fresh().encryption();
+  private final SigningKey key = SigningKey.generate(Ed25519.fastest());
+  @TempDir Path root;
+  private Hospital hospital;
+  private Signer phone;
+  private Certificate spare;
+
+  @BeforeEach
+  void aliceHasAPhoneAndASpareKey() throws Exception {
+    hospital = new Hospital(root);
+    phone = hospital.device("alice");
+    spare = addSpareKey(phone, secret, "");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    hospital.close();
+  }
+
+  @Test
+  void signInsHaveRisingNumbersAndLeaveNothingInTheDirectory() throws Exception {
+    String vouched = hospital.invite("alice").toText();
+    long directoryBytes = hospital.authority.directoryBytes();
+
+    Certificate first = signIn(null, vouched);
+    Certificate second = signIn(null, vouched);
+
+    assertThat(first.id()).isEqualTo(spare.id());
+    assertThat(hospital.operatorIdentity.trust().certifies(first, Role.DEVICE)).isTrue();
+    assertThat(second.signIn().orElseThrow().firstSeq())
+        .isGreaterThan(first.signIn().orElseThrow().lastSeq());
+    assertThat(hospital.authority.directoryBytes()).isEqualTo(directoryBytes);
+  }
+
+  @Test
+  void neitherTheKeyAloneNorAColleaguesSignInWillDo() throws Exception {
+    assertThatThrownBy(() -> signIn(null, "")).hasMessageContaining("sign-in service first");
+    String bobs = hospital.invite("bob").toText();
+    assertThatThrownBy(() -> signIn(null, bobs)).hasMessageContaining("is not bob's");
+    assertThatThrownBy(() -> signIn(phone, "")).isInstanceOf(Refusal.class);
+    Signer bob = hospital.device("bob");
+    assertThatThrownBy(() -> addSpareKey(bob, secret, "")).hasMessageContaining("used before");
+  }
+
+  @Test
+  void unlockingGainsNoTimeAndRevokingTheSpareKeyEndsEverySignIn() throws Exception {
+    String vouched = hospital.invite("alice").toText();
+    Signer signedIn = new Signer(signIn(null, vouched), key);
+    hospital.clockAhead = Duration.ofHours(1);
+
+    assertThat(signIn(signedIn, "").signIn().orElseThrow().expiresAtMillis())
+        .isEqualTo(signedIn.certificate().signIn().orElseThrow().expiresAtMillis());
+    assertThatThrownBy(() -> addSpareKey(signedIn, Keys.fresh().encryption(), ""))
+        .isInstanceOf(Refusal.class);
+
+    hospital.operator().revoke(spare.subject(), spare.id());
+    assertThatThrownBy(() -> signIn(signedIn, "")).hasMessageContaining("revoked");
+    assertThatThrownBy(() -> signIn(null, vouched)).hasMessageContaining("revoked");
+  }
+
+  @Test
+  void aSignInThatHasRunOutIsTurnedAway() throws Exception {
+    hospital.clockAhead = Duration.ofHours(-15);
+    Signer yesterdays = new Signer(signIn(null, hospital.invite("alice").toText()), key);
+
+    assertThatThrownBy(() -> signIn(yesterdays, "")).hasMessageContaining("has run out");
+  }
+
+  @Test
+  void aThiefWithAnOldPhoneCannotAddAKeyThatWouldOutliveIt() throws Exception {
+    hospital.clockAhead = Duration.ofHours(2);
+    byte[] other = Keys.fresh().encryption();
+    String bobs = hospital.invite("bob").toText();
+
+    assertThatThrownBy(() -> addSpareKey(phone, other, "")).hasMessageContaining("needs a sign-in");
+    assertThatThrownBy(() -> addSpareKey(phone, other, bobs))
+        .hasMessageContaining("someone else's");
+    assertThat(addSpareKey(phone, other, hospital.invite("alice").code()).isSpareKey()).isTrue();
+  }
+
+  private Certificate addSpareKey(Signer device, byte[] secret, String invitation)
+      throws IOException {
+    Enrolling enrolling =
+        new Enrolling(Certificate.noSigningKey(), Primitives.x25519PublicKey(secret), "");
+    return enrolling.accept(
+        hospital.ask(device, enrolling.redeem(invitation)).getEnrolled(),
+        hospital.operatorIdentity.trust());
+  }
+
+  private Certificate signIn(@Nullable Signer peer, String invitation) throws IOException {
+    SharedPcSignIn.Builder asked =
+        SharedPcSignIn.newBuilder()
+            .setInvitation(invitation)
+            .setSpareKey(Protos.bytes(Primitives.x25519PublicKey(secret)))
+            .setSigningKey(Protos.bytes(key.publicKey()));
+    byte[] sealed =
+        hospital
+            .ask(peer, AuthorityRequest.newBuilder().setSharedPc(asked))
+            .getSignedIn()
+            .getSealed()
+            .toByteArray();
+    return Certificate.decode(
+        Primitives.hpkeOpen(secret, Purpose.SIGN_IN.message(Hash.ZERO), sealed).orElseThrow());
+  }
+}

@@ -1,0 +1,152 @@
+package org.chainmail.authority;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpServer;
+import com.zerodeplibs.webpush.key.PublicKeySources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Wake;
+import org.chainmail.wire.transport.Transport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Web Push, from a real authority to a push service on this machine. */
+class WakingTest {
+  private record Push(String path, Headers headers, byte[] body) {}
+
+  private final BlockingQueue<Push> pushes = new LinkedBlockingQueue<>();
+  private final Queue<Integer> answers = new ConcurrentLinkedQueue<>();
+  @TempDir Path root;
+  private HttpServer service;
+  private String origin;
+  private Hospital hospital;
+  private Signer alice;
+  private Signer bob;
+
+  @BeforeEach
+  void start() throws Exception {
+    service = HttpServer.create(Transport.address("127.0.0.1", 0), 0);
+    origin = "http://127.0.0.1:" + service.getAddress().getPort();
+    service.createContext(
+        "/",
+        exchange -> {
+          pushes.add(
+              new Push(
+                  exchange.getRequestURI().getPath(),
+                  exchange.getRequestHeaders(),
+                  exchange.getRequestBody().readAllBytes()));
+          exchange.getResponseHeaders().add("Location", origin + "/elsewhere");
+          exchange.sendResponseHeaders(Objects.requireNonNullElse(answers.poll(), 201), -1);
+          exchange.close();
+        });
+    service.start();
+    hospital =
+        new Hospital(root, "page = 'https://chat.example/'\n[push]\nservices = ['" + origin + "']");
+    alice = hospital.device("alice");
+    bob = hospital.device("bob");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    hospital.close();
+    service.stop(0);
+  }
+
+  @Test
+  void aPushIsSignedByTheKeyThatThePageHoldsAndCarriesNothing() throws Exception {
+    subscribe(bob, "/bob");
+    byte[] pageKey = hospital.operator().site().getPushKey().toByteArray();
+    hospital.restart();
+
+    wake("bob");
+
+    Push push = next();
+    assertThat(push.path).isEqualTo("/bob");
+    assertThat(push.body).isEmpty();
+    assertThat(push.headers.getFirst("Urgency")).isEqualTo("high");
+    SignedJWT token =
+        SignedJWT.parse(push.headers.getFirst("Authorization").replaceAll("vapid t=|,.*", ""));
+    assertThat(
+            token.verify(
+                new ECDSAVerifier(PublicKeySources.ofUncompressedBytes(pageKey).extract())))
+        .isTrue();
+    assertThat(token.getJWTClaimsSet().getAudience()).containsExactly(origin);
+    assertThat(token.getJWTClaimsSet().getClaims()).containsOnlyKeys("aud", "exp", "sub");
+  }
+
+  @Test
+  void aServiceThatIsNotListedIsRefusedAndByDefaultThatIsAnyLocalOne(@TempDir Path other)
+      throws Exception {
+    try (Hospital plain = new Hospital(other)) {
+      Signer device = plain.device("bob");
+      assertThatThrownBy(
+              () ->
+                  plain.ask(device, AuthorityRequest.newBuilder().setPushEndpoint(origin + "/bob")))
+          .hasMessageContaining("does not use that browser's push service");
+    }
+  }
+
+  @Test
+  void aBusyServiceIsAskedAgainARedirectIsNotFollowedAndAnEndedSubscriptionIsDropped()
+      throws Exception {
+    subscribe(bob, "/bob");
+    answers.addAll(List.of(503, 307, 410));
+
+    wake("bob");
+    assertThat(List.of(next().path, next().path)).containsOnly("/bob");
+    wake("bob");
+
+    assertThat(next().path).isEqualTo("/bob");
+    await()
+        .until(
+            () ->
+                !Files.exists(
+                    hospital.folder().resolve("push").resolve(bob.certificate().id().toString())));
+    assertThat(pushes).isEmpty();
+  }
+
+  @Test
+  void aRevokedPhoneSleepsOnAndNobodyCanKeepTheHospitalAwake() throws Exception {
+    subscribe(bob, "/lost");
+    subscribe(hospital.device("bob"), "/new");
+    hospital.operator().revoke(new UserId("bob"), bob.certificate().id());
+
+    for (int i = 0; i < 60; i++) {
+      wake("bob");
+    }
+
+    assertThatThrownBy(() -> wake("bob")).hasMessageContaining("60 times a minute");
+    assertThat(List.of(next().path, next().path)).containsOnly("/new");
+  }
+
+  private void subscribe(Signer device, String path) throws IOException {
+    hospital.ask(device, AuthorityRequest.newBuilder().setPushEndpoint(origin + path));
+  }
+
+  private void wake(String user) throws IOException {
+    hospital.ask(alice, AuthorityRequest.newBuilder().setWake(Wake.newBuilder().addUsers(user)));
+  }
+
+  private Push next() throws InterruptedException {
+    return Objects.requireNonNull(pushes.poll(60, SECONDS));
+  }
+}

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.storage.Database;
+import org.chainmail.storage.RecordCache;
 import org.jspecify.annotations.Nullable;
 
 /**

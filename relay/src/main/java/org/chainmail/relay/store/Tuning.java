@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Databases;
+import org.chainmail.storage.RecordCache;
 import org.chainmail.storage.RocksDatabase;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;

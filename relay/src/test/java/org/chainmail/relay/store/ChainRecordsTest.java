@@ -15,6 +15,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.storage.Changes;
 import org.chainmail.storage.Database;
+import org.chainmail.storage.RecordCache;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,4 +1,4 @@
-package org.chainmail.relay.store;
+package org.chainmail.storage;
 
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -9,13 +9,14 @@ import org.chainmail.protocol.Hash;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records in large arrays, under a node's one budget. A million of them are a few hundred objects,
- * which the collector never has to trace or move, and finding one touches two places in memory.
+ * Records in large arrays, under a process's one budget. A million of them are a few hundred
+ * objects, which the collector never has to trace or move, and finding one touches two places in
+ * memory.
  *
  * <p>Each stripe is a ring of pages with an open-addressed index. A record is overwritten in place
  * while it fits, and appended otherwise. When the ring is full, its oldest page goes. Thread-safe.
  */
-final class RecordCache {
+public final class RecordCache {
   private static final int STRIPE_BITS = 6;
   private static final int STRIPES = 1 << STRIPE_BITS;
 
@@ -41,28 +42,28 @@ final class RecordCache {
   /** Users choose conversations' hashes, and must not be able to crowd one part of the index. */
   private final long scatter = new SecureRandom().nextLong() | 1;
 
-  RecordCache(long bytes) {
+  public RecordCache(long bytes) {
     int pages = (int) Math.max(1, bytes / STRIPES / PAGE_BYTES);
     Arrays.setAll(stripes, _ -> new Stripe(pages));
   }
 
   /** A name for one opening of one store. What an earlier one left is never read, and ages out. */
-  int newOwner() {
+  public int newOwner() {
     return owners.incrementAndGet();
   }
 
   /** Changes whenever records are dropped. */
-  long evictions() {
+  public long evictions() {
     return evictions.get();
   }
 
   /** The first {@code mostBytes} of a record, or null. */
-  byte @Nullable [] get(int owner, Hash key, int mostBytes) {
+  public byte @Nullable [] get(int owner, Hash key, int mostBytes) {
     return stripeOf(key).get(owner, key, mostBytes);
   }
 
   /** A record that is too large to keep leaves an empty one, which hides the one before. */
-  void put(int owner, Hash key, byte[] record) {
+  public void put(int owner, Hash key, byte[] record) {
     stripeOf(key).put(owner, key, record.length <= LARGEST_BYTES ? record : new byte[0]);
   }
 
@@ -70,7 +71,7 @@ final class RecordCache {
    * Keeps what was read from the disk, unless it may be stale: a later write is either here, or has
    * been evicted since {@code evictionsBefore}.
    */
-  void offer(int owner, Hash key, byte[] record, long evictionsBefore) {
+  public void offer(int owner, Hash key, byte[] record, long evictionsBefore) {
     Stripe stripe = stripeOf(key);
     synchronized (stripe) {
       if (evictions() == evictionsBefore && stripe.get(owner, key, 0) == null) {

@@ -18,6 +18,7 @@
     <module>wire</module>
     <module>storage</module>
     <module>consensus</module>
+    <module>device</module>
     <module>client</module>
     <module>authority</module>
     <module>witness</module>
@@ -64,6 +65,11 @@
       <dependency>
         <groupId>org.chainmail</groupId>
         <artifactId>chainmail-consensus</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.chainmail</groupId>
+        <artifactId>chainmail-device</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -219,6 +225,11 @@
         <artifactId>slf4j-simple</artifactId>
         <version>2.0.20</version>
       </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.5.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
   <dependencies>
@@ -322,7 +333,7 @@
             <doclint>all,-missing</doclint>
             <quiet>true</quiet>
             <detectOfflineLinks>false</detectOfflineLinks>
-            <excludePackageNames>org.chainmail.client.engine</excludePackageNames>
+            <excludePackageNames>org.chainmail.client.host</excludePackageNames>
           </configuration>
           <executions>
             <execution>

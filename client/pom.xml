@@ -13,8 +13,8 @@
       <artifactId>chainmail-wire</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-imaging</artifactId>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-device</artifactId>
     </dependency>
     <dependency>
       <groupId>org.xerial</groupId>

@@ -27,7 +27,7 @@ final class Await {
       throw Problem.unavailable(
           trouble == Trouble.NO_CONNECTION
               ? "This needs a connection, and there is none just now."
-              : trouble.describe(device));
+              : trouble.describe(device.connectionProblem()));
     }
   }
 

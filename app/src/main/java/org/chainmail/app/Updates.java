@@ -94,7 +94,7 @@ final class Updates implements DeviceListener {
                 it ->
                     it == Trouble.NO_CONNECTION
                         ? device.connectionProblem().orElse("")
-                        : it.describe(device))
+                        : it.describe(device.connectionProblem()))
             .map(Legible::line)
             .orElse(null),
         unlessStopped(device.notices(), List.of()).stream()

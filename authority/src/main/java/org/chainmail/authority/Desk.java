@@ -64,6 +64,9 @@ final class Desk {
       AuthorityRequest request, Connection connection, @Nullable Certificate peer)
       throws IOException, InterruptedException {
     AuthorityReply.Builder reply = AuthorityReply.newBuilder();
+    if (request.hasTime()) {
+      return reply.setTimeMs(authority.nowMillis());
+    }
     if (peer == null) {
       if (request.hasRedeem() || request.hasFinishSignIn()) {
         refuseDuringRepair();

@@ -65,7 +65,6 @@ final class DeviceDesk implements AutoCloseable {
   AuthorityReply.Builder answerGuest(AuthorityRequest request) throws IOException {
     AuthorityReply.Builder reply = AuthorityReply.newBuilder();
     return switch (request.getKindCase()) {
-      case TIME -> reply.setTimeMs(authority.nowMillis());
       case REVOCATION_OF ->
           reply.setRevocation(
               authority.directory().revocationOf(Protos.hash(request.getRevocationOf())));

@@ -105,7 +105,7 @@ abstract class DeviceAction extends Action {
     return device
         .trouble()
         .filter(trouble -> trouble != Trouble.NO_CONNECTION)
-        .map(trouble -> trouble.describe(device));
+        .map(trouble -> trouble.describe(device.connectionProblem()));
   }
 
   final void tellPending() {

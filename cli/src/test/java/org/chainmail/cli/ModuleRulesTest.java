@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.chainmail.protocol.crypto.Primitives;
 import org.chainmail.wire.channel.Greeting;
 import org.chainmail.wire.channel.SealedFrames;
@@ -126,7 +127,11 @@ class ModuleRulesTest {
         .check(PRODUCT);
   }
 
+  /** The library's values keep their packages in the device's module, so the two count as one. */
   private static String[] packages(List<String> modules) {
-    return modules.stream().map(name -> "org.chainmail." + name + "..").toArray(String[]::new);
+    return modules.stream()
+        .flatMap(name -> name.equals("client") ? Stream.of("device", name) : Stream.of(name))
+        .map(name -> "org.chainmail." + name + "..")
+        .toArray(String[]::new);
   }
 }

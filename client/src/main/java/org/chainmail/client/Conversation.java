@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.chainmail.client.content.Attachment;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.protocol.Control;
@@ -15,7 +16,8 @@ import org.chainmail.protocol.UserId;
  * A handle on one conversation. It holds no state, so it costs nothing to keep or to drop. No call
  * blocks. Sends and changes land in the order in which they were made.
  */
-public interface Conversation {
+public interface Conversation
+    extends Carrier<Send, CompletableFuture<Attachment>, CompletableFuture<byte[]>> {
   ConversationId id();
 
   default Send send(String text) {
@@ -26,6 +28,7 @@ public interface Conversation {
     return send(Payload.ofText(text), options);
   }
 
+  @Override
   Send send(Payload payload, SendOptions options);
 
   /** Stops trying a pending send. The chain decides, so it may still turn out saved. */
@@ -87,7 +90,7 @@ public interface Conversation {
 
   /** The newest {@code count} messages, oldest first. */
   default CompletableFuture<List<Message>> last(int count) {
-    return before(Long.MAX_VALUE, count).thenApply(Conversation::messages);
+    return before(Long.MAX_VALUE, count).thenApply(Item::messagesIn);
   }
 
   /**
@@ -142,8 +145,4 @@ public interface Conversation {
 
   /** This user's alone, from whichever of their devices put it last. */
   CompletableFuture<Optional<Mark>> ownMark();
-
-  private static List<Message> messages(List<Item> items) {
-    return items.stream().filter(Message.class::isInstance).map(Message.class::cast).toList();
-  }
 }

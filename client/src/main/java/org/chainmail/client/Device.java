@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.client.heads.Heads;
-import org.chainmail.client.people.Chats;
 import org.chainmail.client.people.Colleagues;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
@@ -96,9 +95,7 @@ public interface Device extends AutoCloseable {
   }
 
   /** The user's one chat with a colleague, which is started if there is none. */
-  default CompletableFuture<Conversation> chatWith(UserId colleague) {
-    return Chats.open(this, colleague);
-  }
+  CompletableFuture<Conversation> chatWith(UserId colleague);
 
   /**
    * Completes as soon as the founding is queued, which needs one connection in the device's life.

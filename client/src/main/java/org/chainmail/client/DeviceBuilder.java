@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.chainmail.client.engine.LocalDevice;
-import org.chainmail.client.engine.Setup;
+import org.chainmail.client.host.CoreThread;
+import org.chainmail.client.host.LocalDevice;
+import org.chainmail.client.host.NettyHost;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.Setup;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
@@ -100,18 +102,23 @@ public final class DeviceBuilder {
             : new DeviceHost(Transport.newGroup("device", 1), opened.credentials().anchor());
     Runnable release = host != null ? () -> {} : () -> stop(used.group());
     EventLoop thread = loop != null ? loop : used.group().next();
-    Device device =
-        new LocalDevice(
-            new Setup(
-                opened.credentials(),
-                opened.store(),
-                used,
-                thread,
-                route,
-                clock,
-                oldestRevocations,
-                release),
-            listener);
+    Credentials own = opened.credentials();
+    Setup setup =
+        new Setup(
+            own.signer(),
+            own.wrappingKey(),
+            used.trust(),
+            own.relays(),
+            own.witnesses(),
+            opened.store(),
+            oldestRevocations,
+            used.sharedChecks().orElse(null));
+    CoreThread core =
+        new CoreThread(setup, it -> new NettyHost(used, thread, own.signer(), route, clock, it));
+    if (listener != null) {
+      core.core().listen(listener);
+    }
+    Device device = new LocalDevice(core, release);
     if (!suspended) {
       device.resume();
     }

@@ -1,8 +1,12 @@
 package org.chainmail.client;
 
 import io.netty.channel.EventLoopGroup;
+import java.util.Map;
 import java.util.Optional;
-import org.chainmail.client.engine.SharedChecks;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.chainmail.client.host.SharedChecks;
+import org.chainmail.device.host.Server;
 import org.chainmail.protocol.Trust;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.identity.TrustAnchor;
@@ -15,8 +19,8 @@ import org.chainmail.wire.transport.WebSocketClient;
 public final class DeviceHost {
   private final EventLoopGroup group;
   private final Trust trust;
-  private final WebSocketClient relays;
-  private final WebSocketClient witnesses;
+  private final Function<Server, WebSocketClient> clients;
+
   private final Optional<SharedChecks> sharedChecks;
 
   public DeviceHost(EventLoopGroup group, TrustAnchor anchor) {
@@ -24,24 +28,17 @@ public final class DeviceHost {
   }
 
   public DeviceHost(EventLoopGroup group, TrustAnchor anchor, Trust trust) {
-    this(
-        group,
-        trust,
-        new WebSocketClient(group, anchor, ServerRole.RELAY),
-        new WebSocketClient(group, anchor, ServerRole.WITNESS),
-        Optional.empty());
+    this(group, trust, clientsOf(group, anchor), Optional.empty());
   }
 
   private DeviceHost(
       EventLoopGroup group,
       Trust trust,
-      WebSocketClient relays,
-      WebSocketClient witnesses,
+      Function<Server, WebSocketClient> clients,
       Optional<SharedChecks> sharedChecks) {
     this.group = group;
     this.trust = trust;
-    this.relays = relays;
-    this.witnesses = witnesses;
+    this.clients = clients;
     this.sharedChecks = sharedChecks;
   }
 
@@ -49,7 +46,7 @@ public final class DeviceHost {
    * A host on which a delivery that several devices get is verified once. Each still decrypts it.
    */
   public DeviceHost sharingChecks() {
-    return new DeviceHost(group, trust, relays, witnesses, Optional.of(new SharedChecks()));
+    return new DeviceHost(group, trust, clients, Optional.of(new SharedChecks()));
   }
 
   public Optional<SharedChecks> sharedChecks() {
@@ -64,11 +61,16 @@ public final class DeviceHost {
     return trust;
   }
 
-  public WebSocketClient relays() {
-    return relays;
+  public WebSocketClient client(Server server) {
+    return clients.apply(server);
   }
 
-  public WebSocketClient witnesses() {
-    return witnesses;
+  /** Each holds a TLS context, and is made when it is first needed. */
+  private static Function<Server, WebSocketClient> clientsOf(
+      EventLoopGroup group, TrustAnchor anchor) {
+    Map<Server, WebSocketClient> made = new ConcurrentHashMap<>();
+    return server ->
+        made.computeIfAbsent(
+            server, _ -> new WebSocketClient(group, anchor, ServerRole.valueOf(server.name())));
   }
 }

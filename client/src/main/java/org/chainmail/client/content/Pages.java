@@ -8,11 +8,12 @@ import java.util.concurrent.TimeUnit;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
+import org.chainmail.device.content.MessageSource;
 
 /** Reads a conversation by position, fetching what the device lacks. Every call blocks. */
 public final class Pages {
   /** The most to read in one go, so that the device's thread is never held for long. */
-  public static final int ENTRIES = 256;
+  public static final int ENTRIES = MessageSource.PAGE_ENTRIES;
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
@@ -28,10 +29,7 @@ public final class Pages {
   }
 
   public static List<Message> messages(Conversation conversation, long from, long through) {
-    return between(conversation, from, through).stream()
-        .filter(Message.class::isInstance)
-        .map(Message.class::cast)
-        .toList();
+    return Item.messagesIn(between(conversation, from, through));
   }
 
   public static Optional<Message> messageAt(Conversation conversation, long index) {

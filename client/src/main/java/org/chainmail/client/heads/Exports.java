@@ -16,12 +16,16 @@ import org.chainmail.client.Device;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.host.CoreThread;
+import org.chainmail.client.host.LocalDevice;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.Chain;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.evidence.Disclosure;
 import org.chainmail.protocol.evidence.ExportWriter;
 import org.chainmail.protocol.evidence.SignedHead;
@@ -48,10 +52,12 @@ public final class Exports {
     Conversation conversation = device.conversation(id);
     boolean level = discloseKeys && catchesUp(device, conversation);
     Set<Hash> retired = new HashSet<>();
-    Heads.Snapshot snapshot = device.heads().snapshot(id).join();
+    CoreThread thread = LocalDevice.threadOf(device);
+    Signer signer = thread.core().signer();
+    Chain chain = thread.call(core -> core.heads().chain(id)).join();
     Map<Hash, EpochKey> keys = discloseKeys ? keysOf(conversation) : Map.of();
-    ExportWriter file = new ExportWriter(snapshot.receipt(), snapshot.signer(), out);
-    long last = snapshot.receipt().head().index();
+    ExportWriter file = new ExportWriter(chain.receipt(), signer, out);
+    long last = chain.receipt().head().index();
     Deque<StoredEntry> page = new ArrayDeque<>();
     for (long index = 0; index <= last; index++) {
       if (page.isEmpty()) {
@@ -66,14 +72,13 @@ public final class Exports {
       if (level) {
         firstVersionEpoch(next.entry(), keys).ifPresent(retired::add);
       }
-      boolean closed =
-          retired.contains(epoch) || !snapshot.access().openEpochs().containsKey(epoch);
+      boolean closed = retired.contains(epoch) || !chain.access().openEpochs().containsKey(epoch);
       file.add(
           next.entry(),
           key == null ? Disclosure.NOTHING : MessageBody.disclose(key, closed, next.entry()));
     }
     file.finish();
-    return SignedHead.sign(snapshot.receipt(), snapshot.signer());
+    return SignedHead.sign(chain.receipt(), signer);
   }
 
   private static boolean catchesUp(Device device, Conversation conversation) {

@@ -36,7 +36,7 @@ public final class Rebuild {
   /** Whether the store is gone, or is known to be damaged. It does not open it. */
   public static boolean isNeeded(Path file) throws IOException {
     if (!Files.exists(file)) {
-      return Files.exists(Birthmark.markerOf(file));
+      return Files.exists(FileIdentity.markerOf(file));
     }
     // SQLite would fill a last page that is cut short with zeros. Its log mends one that it tore.
     boolean cutShort =
@@ -116,8 +116,8 @@ public final class Rebuild {
         .filter(send -> !send.isPending() || send.intent() instanceof Outgoing.Post)
         .map(
             send ->
-                send.isPending() && send.doom() == null
-                    ? send.asExposed().doomed(Refusal.SUPERSEDED)
+                send.isPending() && send.stopReason() == null
+                    ? send.asExposed().stoppedFor(Refusal.SUPERSEDED)
                     : send);
   }
 

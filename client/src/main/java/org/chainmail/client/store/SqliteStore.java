@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SqliteStore implements DeviceStore {
   private static final Duration SAVED_SENDS_KEPT = Duration.ofDays(30);
-  private static final String BIRTHMARK = "birthmark";
+  private static final String FILE_IDENTITY = "birthmark";
   private static final int PENDING = 0;
   private static final int SAVED = 1;
   private static final int SETBACK = 2;
@@ -38,7 +38,7 @@ public final class SqliteStore implements DeviceStore {
   private final Database db;
   private final DataKey key;
   private final ViewTable views;
-  private final byte[] birthmark;
+  private final byte[] fileIdentity;
   private boolean inTransaction;
   private int savedInTransaction;
   private long lastWrittenMillis;
@@ -48,7 +48,7 @@ public final class SqliteStore implements DeviceStore {
     db = Schema.open(file);
     key = new DataKey(dataKey, new KeyHolder(db));
     views = new ViewTable(db, key);
-    birthmark = Birthmark.of(file);
+    fileIdentity = FileIdentity.of(file);
   }
 
   @Override
@@ -80,11 +80,11 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public boolean claimIfCopied() {
-    byte[] last = note(BIRTHMARK);
-    if (Arrays.equals(last, birthmark)) {
+    byte[] last = note(FILE_IDENTITY);
+    if (Arrays.equals(last, fileIdentity)) {
       return false;
     }
-    putNote(BIRTHMARK, birthmark);
+    putNote(FILE_IDENTITY, fileIdentity);
     return last != null;
   }
 

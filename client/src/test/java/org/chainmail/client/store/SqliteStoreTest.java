@@ -19,7 +19,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Spans;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.roster.RosterLog;
+import org.chainmail.device.roster.RosterLog;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -112,7 +112,7 @@ class SqliteStoreTest {
   void outboxKeepsItsOrderThroughUpdatesAndDropsWhatWasNotCommitted() throws IOException {
     Outgoing give = send("give", 0);
     Outgoing stop = send("stop", 0);
-    Outgoing doomed = give.asExposed().doomed(Refusal.CANCELLED);
+    Outgoing doomed = give.asExposed().stoppedFor(Refusal.CANCELLED);
     try (SqliteStore store = open()) {
       store.begin();
       List.of(give, stop, doomed).forEach(store::put);

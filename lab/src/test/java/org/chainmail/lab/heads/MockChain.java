@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import org.chainmail.client.heads.Chain;
+import org.chainmail.device.chain.Chain;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;

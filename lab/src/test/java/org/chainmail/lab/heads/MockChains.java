@@ -5,10 +5,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.chainmail.client.heads.Chain;
-import org.chainmail.client.heads.Chains;
+import org.chainmail.device.chain.Chain;
+import org.chainmail.device.heads.Chains;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Receipt;
@@ -68,10 +67,9 @@ final class MockChains implements Chains {
   public void confirmationChanged(ConversationId conversation) {}
 
   @Override
-  public CompletableFuture<PrefixProof> askRelayForProof(
-      ConversationId conversation, long index, long through) {
+  public void askRelayForProof(
+      ConversationId conversation, long index, long through, Consumer<Optional<PrefixProof>> then) {
     onFault.accept("asked the relay for a proof");
-    return new CompletableFuture<>();
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.chainmail.lab.heads;
 
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoop;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.chainmail.client.heads.Heads;
+import org.chainmail.client.DeviceHost;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.protocol.Certificate;
@@ -22,12 +21,8 @@ import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.Statement;
-import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.identity.Issuer;
-import org.chainmail.wire.identity.ServerRole;
-import org.chainmail.wire.transport.Route;
-import org.chainmail.wire.transport.WebSocketClient;
 
 /** A workload's devices with nothing but their head exchange, all on one event loop. */
 final class MockHospital {
@@ -35,10 +30,10 @@ final class MockHospital {
 
   private final Population population;
   private final List<HostAndPort> witnesses;
-  private final WebSocketClient client;
+
   private final Signer node;
   private final List<Signer> signers = new ArrayList<>();
-  private final List<Heads> devices = new ArrayList<>();
+  private final List<MockDevice> devices = new ArrayList<>();
   private final List<MockChains> users = new ArrayList<>();
   private final Map<Integer, MockChain> byNumber = new HashMap<>();
   private final Map<ConversationId, MockChain> byId = new HashMap<>();
@@ -53,15 +48,15 @@ final class MockHospital {
       Consumer<String> onFault) {
     this.population = population;
     this.witnesses = witnesses;
-    client = new WebSocketClient(loop, issuer.anchor(), ServerRole.WITNESS);
+
     node = issuer.newIdentity(Role.RELAY, "n9").signer();
-    Trust trust = issuer.anchor().newTrust(Ed25519.fastest());
+    DeviceHost host =
+        new DeviceHost(loop, issuer.anchor(), issuer.anchor().newTrust(Ed25519.fastest()));
     IntStream.range(0, population.users()).forEach(_ -> users.add(new MockChains(byId, onFault)));
     for (int device = 0; device < population.devices(); device++) {
       int user = population.owner(device);
       signers.add(newDevice(issuer, user));
-      devices.add(
-          new Heads(loop, signers.getLast(), trust, users.get(user), InstantSource.system()));
+      devices.add(new MockDevice(host, loop, signers.getLast(), witnesses, users.get(user)));
     }
   }
 
@@ -78,13 +73,13 @@ final class MockHospital {
   }
 
   void connect(int device) {
-    devices.get(device).connect(client, witnesses, Route.DIRECT);
+    devices.get(device).run(heads -> heads.rounds().connect());
   }
 
   void play(Event event) {
     switch (event) {
       case Event.Send send -> send(send.conversation(), send.members());
-      case Event.Drop drop -> devices.get(drop.device()).disconnect();
+      case Event.Drop drop -> devices.get(drop.device()).run(heads -> heads.rounds().disconnect());
       case Event.Return back when back.device() < devices.size() -> connect(back.device());
       case Event.Return _, Event.Join _, Event.Replace _ -> {}
     }
@@ -120,7 +115,7 @@ final class MockHospital {
       }
       int first = population.firstDevice(user);
       for (int device = first; device < first + population.deviceCount(user); device++) {
-        devices.get(device).advanced(sent.chain.id, previous);
+        devices.get(device).run(heads -> heads.rounds().advanced(sent.chain.id, previous));
       }
     }
   }

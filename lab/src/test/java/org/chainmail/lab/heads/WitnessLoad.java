@@ -12,11 +12,11 @@ import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
@@ -24,10 +24,12 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.authority.Authority;
-import org.chainmail.client.heads.Heads;
+import org.chainmail.client.DeviceHost;
+import org.chainmail.client.heads.Confirmation;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.device.host.Callback;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.lab.workload.Schedule;
@@ -37,10 +39,7 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.KeyCover;
-import org.chainmail.wire.identity.ServerRole;
-import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
-import org.chainmail.wire.transport.WebSocketClient;
 
 /**
  * Runs a workload against real witness processes and the devices' real head exchange, with no relay
@@ -83,26 +82,24 @@ public final class WitnessLoad {
   /** A device on a thread of its own, which stays connected and times a question each second. */
   private void startBystander(Issuer issuer, List<HostAndPort> witnesses) {
     EventLoop own = Transport.newGroup("bystander", 1).next();
-    Heads heads =
-        new Heads(
+    DeviceHost host =
+        new DeviceHost(own, issuer.anchor(), issuer.anchor().newTrust(Ed25519.fastest()));
+    MockDevice device =
+        new MockDevice(
+            host,
             own,
             MockHospital.newDevice(issuer, -1),
-            issuer.anchor().newTrust(Ed25519.fastest()),
-            new MockChains(Map.of(), faults::add),
-            InstantSource.system());
-    own.execute(
-        () ->
-            heads.connect(
-                new WebSocketClient(own, issuer.anchor(), ServerRole.WITNESS),
-                witnesses,
-                Route.DIRECT));
+            witnesses,
+            new MockChains(Map.of(), faults::add));
+    own.execute(() -> device.run(heads -> heads.rounds().connect()));
     Runnable ask =
         () -> {
           long askedNanos = System.nanoTime();
-          var _ =
-              heads
-                  .check(new ConversationId(0, Hash.ZERO))
-                  .thenRun(() -> slowestAskNanos.accumulate(System.nanoTime() - askedNanos));
+          Callback<Optional<Confirmation>> timed =
+              Callback.of(
+                  _ -> slowestAskNanos.accumulate(System.nanoTime() - askedNanos),
+                  why -> faults.add(why.getMessage()));
+          device.run(heads -> heads.check(new ConversationId(0, Hash.ZERO), timed));
         };
     var _ = own.scheduleAtFixedRate(ask, 1, 1, TimeUnit.SECONDS);
   }

@@ -20,7 +20,7 @@ import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.heads.Exports;
-import org.chainmail.client.roster.RosterHistory;
+import org.chainmail.device.roster.RosterHistory;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;

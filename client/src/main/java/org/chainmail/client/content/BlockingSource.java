@@ -1,0 +1,67 @@
+package org.chainmail.client.content;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Item;
+import org.chainmail.client.Summary;
+import org.chainmail.client.host.LocalDevice;
+import org.chainmail.device.content.MessageSource;
+
+/** Reads for another thread than the device's, by waiting for each page. */
+final class BlockingSource implements MessageSource {
+  private final Device device;
+  private final Conversation conversation;
+  private CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
+
+  BlockingSource(Device device, Conversation conversation) {
+    this.device = device;
+    this.conversation = conversation;
+  }
+
+  @Override
+  public Summary summary() {
+    return Pages.await(conversation.summary());
+  }
+
+  @Override
+  public long nowMillis() {
+    return Pages.await(device.time()).hospitalMillis();
+  }
+
+  @Override
+  public List<Item> between(long from, long through) {
+    return Pages.between(conversation, from, through);
+  }
+
+  @Override
+  public Optional<List<Item>> tryBetween(long from, long through) {
+    try {
+      return device.isOnline() ? Optional.of(between(from, through)) : Optional.empty();
+    } catch (CompletionException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void prefetch(long index) {
+    if (fetch.isDone() && device.isOnline()) {
+      fetch = conversation.from(index, 1);
+    }
+  }
+
+  @Override
+  public ReadMark readMark() {
+    return new ReadMarks(LocalDevice.threadOf(device), conversation.id()).own();
+  }
+
+  @Override
+  public boolean addToReadMark(ReadMark more) {
+    return Pages.await(
+        LocalDevice.threadOf(device)
+            .call(core -> core.conversation(conversation.id()).readMarks().add(more)));
+  }
+}

@@ -1,0 +1,169 @@
+package org.chainmail.client.host;
+
+import com.google.common.net.HostAndPort;
+import io.netty.channel.EventLoop;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.chainmail.client.DeviceHost;
+import org.chainmail.client.crypto.Entropy;
+import org.chainmail.client.store.StoreFailure;
+import org.chainmail.device.host.Host;
+import org.chainmail.device.host.Server;
+import org.chainmail.device.host.Socket;
+import org.chainmail.device.host.SocketEvents;
+import org.chainmail.protocol.Signer;
+import org.chainmail.wire.transport.Route;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a core its sockets, timer and randomness, and runs it on one event loop. Events that gather
+ * while the loop is busy share a step.
+ */
+public final class NettyHost implements Host {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyHost.class);
+  private static final int EVENTS_PER_STEP = 512;
+  private static final long ORIGIN_NANOS = System.nanoTime();
+
+  /** What is run: a {@link DeviceCore}, or in a test only a part of one. */
+  public interface Stepped {
+    void step(long nowMillis, long wallMillis, Runnable events);
+
+    void setTime(long nowMillis, long wallMillis);
+
+    /** The loop takes no more work. */
+    default void onThreadStopped() {}
+  }
+
+  private final DeviceHost shared;
+  private final EventLoop loop;
+  private final Signer signer;
+  private final Route route;
+  private final InstantSource clock;
+  private final Stepped stepped;
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean draining = new AtomicBoolean();
+  private final Runnable drain = this::drain;
+  private final Runnable runInbox = this::runInbox;
+  private @Nullable Future<?> timer;
+
+  public NettyHost(
+      DeviceHost shared,
+      EventLoop loop,
+      Signer signer,
+      Route route,
+      InstantSource clock,
+      Stepped stepped) {
+    this.shared = shared;
+    this.loop = loop;
+    this.signer = signer;
+    this.route = route;
+    this.clock = clock;
+    this.stepped = stepped;
+  }
+
+  static long nowMillis() {
+    return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
+  }
+
+  /** From any thread: has an event run in the next step. */
+  public void submit(Runnable event) {
+    inbox.add(event);
+    scheduleDrain();
+  }
+
+  /** On the loop: a step of its own, at once. */
+  public void step(Runnable events) {
+    stepped.step(nowMillis(), clock.millis(), events);
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  /** For a device that has ended. */
+  void stop() {
+    inbox.clear();
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  private void scheduleDrain() {
+    if (draining.compareAndSet(false, true)) {
+      try {
+        loop.execute(drain);
+      } catch (RejectedExecutionException e) {
+        draining.set(false);
+        inbox.clear();
+        stepped.onThreadStopped();
+      }
+    }
+  }
+
+  private void drain() {
+    step(runInbox);
+    draining.set(false);
+    if (!inbox.isEmpty()) {
+      scheduleDrain();
+    }
+  }
+
+  private void runInbox() {
+    Runnable event;
+    for (int left = EVENTS_PER_STEP; left > 0 && (event = inbox.poll()) != null; left--) {
+      event.run();
+      stepped.setTime(nowMillis(), clock.millis());
+    }
+  }
+
+  @Override
+  public <F> Socket dial(Server server, HostAndPort address, SocketEvents<F> events) {
+    NettySocket<F> socket =
+        new NettySocket<>(this, address, events, shared.sharedChecks().orElse(null));
+    socket.dial(shared.client(server).on(loop), signer, route);
+    return socket;
+  }
+
+  /** Frames that have already been read go first, so that no deadline passes them by. */
+  @Override
+  public void wakeAt(long atMillis) {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    if (!loop.isShuttingDown()) {
+      timer = loop.schedule(() -> step(runInbox), atMillis - nowMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  @Override
+  public RandomGenerator secrets() {
+    return Entropy.SOURCE;
+  }
+
+  @Override
+  public RandomGenerator chance() {
+    return ThreadLocalRandom.current();
+  }
+
+  @Override
+  public void report(String what, Throwable cause) {
+    // A disk's trouble is no bug, and its trace would bury the reason.
+    LOG.error("{}: {}", what, cause.getMessage(), cause instanceof StoreFailure ? null : cause);
+  }
+
+  @Override
+  public <T> Stream<T> inBulk(List<T> items) {
+    return items.size() >= BULK ? items.parallelStream() : items.stream();
+  }
+}

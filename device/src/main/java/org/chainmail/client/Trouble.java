@@ -1,0 +1,33 @@
+package org.chainmail.client;
+
+import java.util.Optional;
+
+/** Why a device is not online. Only the first mends with the network. */
+public enum Trouble {
+  NO_CONNECTION("There is no connection."),
+  /** By the word of a relay node. */
+  REVOKED(
+      "This device has been revoked, and can neither send nor receive. Ask for a new invitation,"
+          + " and enrol again."),
+  /** The device has stopped, and must be opened again. */
+  DISK_FULL("This device's disk is full, so it can neither send nor receive. Free some space."),
+  /** As for a full disk. {@code Device.connectionProblem} gives the cause. */
+  STOPPED("This device has stopped, and can neither send nor receive.");
+
+  private final String explanation;
+
+  Trouble(String explanation) {
+    this.explanation = explanation;
+  }
+
+  public boolean hasStopped() {
+    return this == DISK_FULL || this == STOPPED;
+  }
+
+  /** Whole sentences, with the device's own account where the cause could be anything. */
+  public String describe(Optional<String> connectionProblem) {
+    boolean open = this == NO_CONNECTION || this == STOPPED;
+    return explanation
+        + connectionProblem.filter(_ -> open).map(why -> " (" + why + ")").orElse("");
+  }
+}

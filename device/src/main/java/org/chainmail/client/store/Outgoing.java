@@ -1,0 +1,67 @@
+package org.chainmail.client.store;
+
+import java.util.List;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.Spans;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A send in the outbox.
+ *
+ * @param exposed whether a signature on it may have left the device
+ * @param stopReason why the device has stopped trying, if it has
+ */
+public record Outgoing(
+    SendId id,
+    ConversationId conversation,
+    Intent intent,
+    long writtenAtMillis,
+    long expiresAtMillis,
+    boolean exposed,
+    @Nullable Refusal stopReason,
+    Outcome outcome) {
+
+  public sealed interface Intent {}
+
+  public record Post(Payload payload, long seen, Spans skipped, boolean strict, List<Hash> chunks)
+      implements Intent {}
+
+  public record Change(Control control) implements Intent {}
+
+  public boolean isPending() {
+    return outcome instanceof Outcome.Pending;
+  }
+
+  /** Whether it landed although it had been cancelled or had expired. */
+  public boolean isOverruled() {
+    return outcome instanceof Outcome.Saved
+        && intent instanceof Post
+        && (stopReason == Refusal.CANCELLED || stopReason == Refusal.EXPIRED);
+  }
+
+  /** Whether it ended otherwise than its author meant, who must be told. */
+  public boolean isSetback() {
+    return outcome instanceof Outcome.Refused || isOverruled();
+  }
+
+  public Outgoing asExposed() {
+    return new Outgoing(
+        id, conversation, intent, writtenAtMillis, expiresAtMillis, true, stopReason, outcome);
+  }
+
+  public Outgoing stoppedFor(@Nullable Refusal stopReason) {
+    return new Outgoing(
+        id, conversation, intent, writtenAtMillis, expiresAtMillis, exposed, stopReason, outcome);
+  }
+
+  public Outgoing settled(Outcome outcome) {
+    return new Outgoing(
+        id, conversation, intent, writtenAtMillis, expiresAtMillis, exposed, stopReason, outcome);
+  }
+}

@@ -1,0 +1,87 @@
+package org.chainmail.client.store;
+
+import org.chainmail.device.roster.RosterLog;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a device keeps of one conversation, besides its entries and its outbox.
+ *
+ * @param receipt for the chain's head, if the device has one
+ * @param shown the last index that has been given to readers
+ */
+public record View(
+    ChainState chain,
+    @Nullable Receipt receipt,
+    long shown,
+    Keyring keyring,
+    Standing standing,
+    Origin origin,
+    RosterLog roster) {
+
+  public static View empty(ConversationId id) {
+    return new View(
+        ChainState.empty(id),
+        null,
+        -1,
+        Keyring.EMPTY,
+        Standing.CLEAN,
+        Origin.FOUNDING,
+        RosterLog.EMPTY);
+  }
+
+  public ConversationId id() {
+    return chain.conversation();
+  }
+
+  public Head head() {
+    return chain.head();
+  }
+
+  public Access access() {
+    return chain.access();
+  }
+
+  /** Whether more than a checkpoint stands behind it, so that the device may send and give keys. */
+  public boolean isTrusted() {
+    return roster.isVerified() && !standing.provisional();
+  }
+
+  /** Whether there is something to fetch or to wait for, even if the relay has nothing new. */
+  public boolean isUnfinished() {
+    return !standing.isForked()
+        && (shown < head().index()
+            || !keyring.unopened().isEmpty()
+            || standing.owed() != null
+            || standing.provisional()
+            || !roster.isVerified());
+  }
+
+  public View withChain(ChainState chain, Receipt receipt) {
+    return new View(chain, receipt, shown, keyring, standing, origin, roster);
+  }
+
+  public View withShown(long shown) {
+    return new View(chain, receipt, shown, keyring, standing, origin, roster);
+  }
+
+  public View with(Keyring keyring) {
+    return new View(chain, receipt, shown, keyring, standing, origin, roster);
+  }
+
+  public View with(Standing standing) {
+    return new View(chain, receipt, shown, keyring, standing, origin, roster);
+  }
+
+  public View with(Origin origin) {
+    return new View(chain, receipt, shown, keyring, standing, origin, roster);
+  }
+
+  public View with(RosterLog roster) {
+    return new View(chain, receipt, shown, keyring, standing, origin, roster);
+  }
+}

@@ -1,0 +1,258 @@
+package org.chainmail.device;
+
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Arrival;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.Waiters;
+import org.chainmail.device.content.Timeline;
+import org.chainmail.device.history.Backfill;
+import org.chainmail.device.joining.Join;
+import org.chainmail.device.joining.RosterCheck;
+import org.chainmail.device.keys.Grants;
+import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.receiving.Announcer;
+import org.chainmail.device.receiving.Intake;
+import org.chainmail.device.receiving.JoinBacklog;
+import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.sending.RosterUpkeep;
+import org.chainmail.device.sending.SendingServices;
+import org.chainmail.device.step.Task;
+import org.chainmail.device.syncing.ErasureScout;
+import org.chainmail.device.syncing.Fetcher;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.wire.relay.Delivery;
+import org.chainmail.wire.relay.KeysWanted;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work under way in one conversation. It makes the parts, and passes on what one finds to those
+ * that it concerns. All that must last is in the store, so it is dropped as soon as it is idle.
+ */
+final class ActiveConversation
+    implements Intake.Events, Announcer.Events, KeyFinder.Events, Fetcher.Detours {
+  final ConversationState state;
+  final Gap gap;
+  final Waiters waiters;
+  final KeyFinder keys;
+  final Intake intake;
+  private final ActiveConversations all;
+  private final Services device;
+  private final Task catchUp;
+  private final Announcer announcer;
+  private @Nullable Outbox outbox;
+  private @Nullable Fetcher fetcher;
+  private @Nullable Backfill backfill;
+  private @Nullable RosterCheck rosterCheck;
+  private @Nullable Grants grants;
+  private @Nullable Task nextPage;
+  private boolean receiving;
+  private boolean catchingUp;
+
+  ActiveConversation(ConversationId id, ActiveConversations all, Services device) {
+    this.all = all;
+    this.device = device;
+    Setup setup = device.setup();
+    state = new ConversationState(id, device.shared(), () -> all.onUse(this));
+    catchUp = state.task(this::catchUp);
+    gap = new Gap(state, catchUp, device.sync(), device.relay());
+    waiters = new Waiters(state, catchUp, all.sending());
+    keys =
+        new KeyFinder(
+            state, catchUp, device.steps(), gap, waiters, setup.wrappingKey(), setup.trust(), this);
+    intake =
+        new Intake(state, catchUp, device.steps(), gap, device.verifier(), setup.verified(), this);
+    announcer = new Announcer(state, intake, keys, device.listeners(), this);
+  }
+
+  void onPush(Delivery delivery) {
+    intake.onPush(delivery);
+    if (gap.isLevel()) {
+      catchUp();
+    } else {
+      catchUp.soon(); // What it lacks may be among this step's other frames.
+    }
+  }
+
+  /** Something outside the conversation has changed that its parts may be waiting for. */
+  void review() {
+    catchUp.soon();
+  }
+
+  /** Takes in what has arrived and asks for what has not. Each stage needs those before it. */
+  private void catchUp() {
+    receiving = backfill != null && backfill.load();
+    if (fetcher != null || gap.isOpen() || intake.hasEarlyPushes()) {
+      fetcher().closeGap();
+    }
+    receiving |= gap.isOpen();
+    receiving |= verifyRoster();
+    receiving |= keys.seek();
+    announcer.announce();
+    catchingUp =
+        gap.isClosing() || keys.isWorthAwaiting() || keys.isAsking() || announcer.isPaused();
+    if (outbox != null) {
+      outbox.wake();
+    }
+    if (grants != null) {
+      grants.wake();
+    }
+    waiters.wake();
+  }
+
+  private boolean verifyRoster() {
+    if (gap.isLevel() && !state.view().chain().isEmpty()) {
+      state.put(state.view().roster().following());
+    }
+    if (rosterCheck == null && RosterCheck.isNeeded(state)) {
+      rosterCheck = new RosterCheck(state, catchUp, device.verifier(), this::considerUpkeep);
+    }
+    return rosterCheck != null && rosterCheck.verify();
+  }
+
+  @Override
+  public boolean isOwnEcho(Delivery delivery, Head previous) {
+    return outbox != null && outbox.isEchoedBy(delivery, previous);
+  }
+
+  @Override
+  public void onVerified(List<StoredEntry> entries, Receipt receipt, long previousIndex) {
+    for (StoredEntry stored : entries) {
+      if (stored.entry().header().device().equals(state.device())) {
+        outbox().onOwnEntry(stored, receipt);
+      }
+    }
+    if (previousIndex < 0 && entries.getFirst().index() == 0) {
+      state.view().origin().predecessor().ifPresent(cited -> Succession.review(this, cited, all));
+    }
+    announcer.onVerified(entries);
+    device.findings().onAdvanced(state, previousIndex);
+    considerUpkeep();
+  }
+
+  private void considerUpkeep() {
+    if (RosterUpkeep.isUrgent(state)) {
+      outbox().startUpkeep();
+    }
+  }
+
+  @Override
+  public void onWanted(KeysWanted wish) {
+    grants().onWanted(wish);
+  }
+
+  @Override
+  public void onGrantersHead(byte[] signedHead) {
+    device.findings().onGrantersHead(this, signedHead);
+  }
+
+  @Override
+  public int busyConversations() {
+    return all.size();
+  }
+
+  @Override
+  public Arrival now() {
+    return device.now().get();
+  }
+
+  @Override
+  public void onPaused() {
+    if (nextPage == null) {
+      nextPage =
+          state.task(
+              () -> {
+                announcer.resume();
+                catchUp();
+              });
+    }
+    nextPage.in(0);
+  }
+
+  /** As of the last time that it took something in. */
+  boolean isCatchingUp() {
+    return catchingUp;
+  }
+
+  /** Whether closing the device now would leave other members' keys undone. */
+  boolean isServingOthers() {
+    return (outbox != null && outbox.hasChores()) || (grants != null && !grants.isIdle());
+  }
+
+  boolean isIdle() {
+    return !receiving
+        && !announcer.isBusy()
+        && !waiters.hasAny()
+        && (outbox == null || !outbox.isBusy())
+        && (grants == null || grants.isIdle());
+  }
+
+  /** Empty unless this process has had a send in hand. */
+  Optional<Outbox> outboxInUse() {
+    return Optional.ofNullable(outbox);
+  }
+
+  Outbox outbox() {
+    if (outbox == null) {
+      outbox =
+          new Outbox(state, gap, waiters, keys, added -> grants().welcome(added), device.sending());
+    }
+    return outbox;
+  }
+
+  Timeline timeline() {
+    return new Timeline(
+        state, device.steps(), waiters, backfill(), announcer, keys, device.relay());
+  }
+
+  private Grants grants() {
+    if (grants == null) {
+      SendingServices sending = device.sending();
+      grants = new Grants(state, gap, sending.signer(), sending.directory(), sending.wrapper());
+    }
+    return grants;
+  }
+
+  private Fetcher fetcher() {
+    if (fetcher == null) {
+      fetcher = new Fetcher(state, catchUp, gap, waiters, intake, device.foreground(), this);
+    }
+    return fetcher;
+  }
+
+  @Override
+  public Backfill backfill() {
+    if (backfill == null) {
+      backfill = new Backfill(state, catchUp, gap, waiters, device.verifier(), device.relay());
+    }
+    return backfill;
+  }
+
+  @Override
+  public ErasureScout newScout() {
+    return new ErasureScout(state, catchUp, gap, device.verifier(), intake, backfill());
+  }
+
+  @Override
+  public Join newJoin() {
+    return new Join(
+        state,
+        catchUp,
+        device.steps(),
+        gap,
+        device.verifier(),
+        intake,
+        keys,
+        () -> outbox().hasInherited());
+  }
+
+  @Override
+  public JoinBacklog newBacklog(long checkpoint) {
+    return new JoinBacklog(
+        state, catchUp, waiters, backfill(), device.foreground(), device.listeners(), checkpoint);
+  }
+}

@@ -1,0 +1,435 @@
+package org.chainmail.device;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.chainmail.client.Alarm;
+import org.chainmail.client.Arrival;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Item;
+import org.chainmail.client.Mark;
+import org.chainmail.client.Message;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Overruled;
+import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.Spans;
+import org.chainmail.client.Summary;
+import org.chainmail.client.Unsent;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.client.content.ReadMark;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Seats;
+import org.chainmail.device.content.Chunks;
+import org.chainmail.device.content.MessageSource;
+import org.chainmail.device.content.ReadMarkKeeper;
+import org.chainmail.device.content.RecentMessages;
+import org.chainmail.device.content.SealedMarks;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.Done;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.receiving.Arrivals;
+import org.chainmail.device.receiving.Crossings;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
+
+/**
+ * The commands of one conversation, under the rules of {@link DeviceCore}. Sends and changes land
+ * in the order of the calls.
+ */
+public final class ConversationCore {
+  private final ConversationId id;
+  private final DeviceCore device;
+  private final ActiveConversations conversations;
+  private final Services services;
+  private final Steps steps;
+  private final DeviceStore store;
+
+  ConversationCore(
+      ConversationId id, DeviceCore device, ActiveConversations conversations, Services services) {
+    this.id = id;
+    this.device = device;
+    this.conversations = conversations;
+    this.services = services;
+    steps = services.steps();
+    store = services.setup().store();
+  }
+
+  public ConversationId id() {
+    return id;
+  }
+
+  public SendId send(Payload payload, SendOptions options, SendWatcher watcher) {
+    ActiveConversation conversation = active();
+    long shown = conversation.state.shownBeforeStep();
+    long seen = Math.max(0, Math.min(options.seen().orElse(shown), shown));
+    Spans skipped = options.skipped().through(seen).joinedTo(Letter.MOST_SKIPPED_SPANS);
+    Outgoing.Post post =
+        new Outgoing.Post(
+            payload, seen, skipped, options.strict(), Chunks.citedBy(payload, options));
+    SendId send = options.id().orElseGet(device::newSendId);
+    conversation.outbox().enqueue(send, post, options.expiry(), watcher);
+    return send;
+  }
+
+  /**
+   * Removes, then seats. Seating someone whom this device holds to be a member only sets their
+   * rights.
+   */
+  public void changeMembers(
+      List<UserId> removed, List<Control.Seat> added, SendId send, SendWatcher watcher) {
+    change(
+        Seats.asMeant(
+            new Control.Members(removed, added),
+            active().state.view().access(),
+            store.pending(id, Integer.MAX_VALUE)),
+        send,
+        watcher);
+  }
+
+  /** Posts an entry that is no message. */
+  public void change(Control control, SendId send, SendWatcher watcher) {
+    Seats.requireValid(control);
+    active()
+        .outbox()
+        .enqueue(send, new Outgoing.Change(control), SendOptions.DEFAULT.expiry(), watcher);
+  }
+
+  public void cancel(SendId send) {
+    active().outbox().cancel(send);
+  }
+
+  /** This device's pending and refused messages, oldest first. */
+  public List<Unsent> unsent() {
+    List<Unsent> unsent = new ArrayList<>();
+    for (Outgoing send :
+        Iterables.concat(store.setbacks(id), store.pending(id, Integer.MAX_VALUE))) {
+      if (send.intent() instanceof Outgoing.Post post && !send.isOverruled()) {
+        boolean stopping = send.stopReason() != null && send.isPending();
+        unsent.add(
+            new Unsent(
+                send.id(),
+                post.payload(),
+                send.writtenAtMillis(),
+                post.strict(),
+                stopping,
+                send.outcome()));
+      }
+    }
+    return unsent;
+  }
+
+  public List<Overruled> overruled() {
+    List<Overruled> overruled = new ArrayList<>();
+    for (Outgoing send : store.setbacks(id)) {
+      if (send.stopReason() != null && send.outcome() instanceof Outcome.Saved saved) {
+        overruled.add(new Overruled(send.id(), send.stopReason(), saved.index(), saved.hash()));
+      }
+    }
+    return overruled;
+  }
+
+  /** Forgets a refused send, or that a send was overruled. */
+  public void dismiss(SendId send) {
+    Outgoing stored = store.outgoing(send);
+    if (stored != null && stored.outcome() instanceof Outcome.Refused) {
+      store.forget(send);
+      active().state.markChanged();
+    } else if (stored != null && stored.isOverruled()) {
+      store.put(stored.stoppedFor(null)); // Its id must still be known as used.
+      active().state.markChanged();
+    }
+  }
+
+  /** It is sent once, however often it is asked for. */
+  public void acknowledge(Message urgent, SendWatcher watcher) {
+    Citation cited = Citation.of(Citation.Kind.ACKNOWLEDGEMENT, urgent);
+    if (device.outcome(cited.remarkId()).orElse(null) instanceof Outcome.Refused) {
+      dismiss(cited.remarkId());
+    }
+    remark(cited, watcher);
+  }
+
+  /**
+   * Tells readers of each message that landed although it was cancelled or had expired, and gives
+   * those.
+   */
+  public List<Overruled> explainOverruled() {
+    return overruled().stream().filter(this::explain).toList();
+  }
+
+  /** False for a remark, which nobody can act on wrongly. */
+  private boolean explain(Overruled message) {
+    Citation.Kind kind =
+        message.stop() == Refusal.CANCELLED ? Citation.Kind.CANCELLED : Citation.Kind.EXPIRED;
+    Citation cited = new Citation(kind, message.index(), message.hash());
+    if (device.outcome(cited.remarkId()).isPresent()) {
+      return true;
+    }
+    List<Item> own = active().timeline().stored(message.index(), message.index()).orElse(List.of());
+    if (Item.messagesIn(own).stream()
+        .anyMatch(it -> it.payload().filter(Content::isRemark).isPresent())) {
+      dismiss(message.id());
+      return false;
+    }
+    remark(cited, SendWatcher.NONE);
+    return true;
+  }
+
+  /** A remark is as true after an outage as before it, so it waits for longer than a message. */
+  private void remark(Citation cited, SendWatcher watcher) {
+    send(
+        Content.of("").citing(cited).toPayload(),
+        SendOptions.DEFAULT.withId(cited.remarkId()).withExpiry(RecentMessages.SHIFT),
+        watcher);
+  }
+
+  /** Founds a conversation with the same title and members, citing this one and any evidence. */
+  public void continueInSuccessor(SendId send, SendWatcher watcher) {
+    Callback<NewConversation> found =
+        Callback.of(
+            successor -> device.found(successor, send, watcher),
+            why -> steps.afterCommit(() -> watcher.onFailed(why)));
+    boolean hasWitness = !services.setup().witnesses().isEmpty();
+    // In this order: the witness may show that entries are missing, and the relay then gets its
+    // turn.
+    device
+        .heads()
+        .removals(
+            id,
+            removals ->
+                whenCaughtUp(
+                    found.after(
+                        summary ->
+                            Succession.describe(
+                                active().state, summary.status(), removals, hasWitness, found))));
+  }
+
+  /** Empty if the device has not heard of this conversation. */
+  public Optional<Summary> summary() {
+    return Optional.of(active()).filter(it -> it.state.exists()).map(device.summaries()::of);
+  }
+
+  public void summary(Callback<Summary> result) {
+    summarize(steps.deferred(result));
+  }
+
+  private void summarize(Callback<Summary> result) {
+    summary()
+        .ifPresentOrElse(
+            result::accept, () -> result.fail("this user is not a member of a conversation " + id));
+  }
+
+  /**
+   * Once the device has verified all that the relay has, and has asked for any key that it lacks.
+   */
+  public void catchUp(Callback<Summary> result) {
+    whenCaughtUp(steps.deferred(result));
+  }
+
+  private void whenCaughtUp(Callback<Summary> result) {
+    ActiveConversation conversation = active();
+    long ticket = conversation.gap.refresh();
+    if (conversation.state.view().chain().isEmpty()) {
+      services.foreground().enter(id);
+    }
+    conversation.waiters.until(
+        () -> {
+          boolean heard =
+              conversation.gap.isAnswered(ticket)
+                  || conversation.state.view().standing().isForked();
+          if (!heard || conversation.isCatchingUp()) {
+            return false;
+          }
+          services.foreground().leave(id);
+          summarize(result);
+          return true;
+        });
+  }
+
+  public Optional<Long> metAtMillis() {
+    return new Arrivals(active().state).of(0).map(Arrival::atMillis);
+  }
+
+  public void before(long index, int count, Callback<List<Item>> result) {
+    active().timeline().before(Math.max(0, index), count, steps.deferred(result));
+  }
+
+  public void from(long index, int count, Callback<List<Item>> result) {
+    active().timeline().from(bounded(index), count, steps.deferred(result));
+  }
+
+  public void entries(long index, int limit, Callback<List<StoredEntry>> result) {
+    active().timeline().entries(bounded(index), limit, steps.deferred(result));
+  }
+
+  /**
+   * Gives every message from an index on, for as long as it is {@code open}. Call {@link #review}
+   * once it is not.
+   */
+  public void follow(long index, Consumer<Message> reader, BooleanSupplier open) {
+    active().timeline().follow(bounded(index), reader, open);
+  }
+
+  public void review() {
+    conversations.review(id);
+  }
+
+  public List<Long> crossedBy(Message message) {
+    return new Crossings(active().state).missedBy(message);
+  }
+
+  /** Ends the broken-link state once the chain has been mended. The alarms stay on record. */
+  public void acknowledgeAlarms() {
+    ActiveConversation conversation = active();
+    View view = conversation.state.view();
+    boolean mended =
+        view.standing().alarms().stream()
+            .allMatch(
+                alarm ->
+                    alarm instanceof Alarm.BrokenLink link
+                        && (link.index() <= view.head().index() || conversation.gap.isCurrent()));
+    if (mended && conversation.state.exists()) {
+      conversation.state.put(view.with(view.standing().withAlarmsAcknowledged()));
+    }
+  }
+
+  public List<EpochKey> keys() {
+    return List.copyOf(active().state.view().keyring().keys().values());
+  }
+
+  public void upload(OutgoingFile file, Callback<Attachment> result) {
+    chunks()
+        .upload(
+            new Attachment.Upload(file, steps.secrets()),
+            result::isCancelled,
+            steps.deferred(result));
+  }
+
+  public void download(Attachment file, Callback<byte[]> result) {
+    chunks().download(file, steps.deferred(result));
+  }
+
+  public void piece(Attachment file, int number, Callback<byte[]> result) {
+    chunks().piece(file, number, steps.deferred(result));
+  }
+
+  public void putChunk(byte[] data, boolean draft, Callback<Hash> result) {
+    Chunks.requireValid(data);
+    chunks().put(data, draft, steps.deferred(result));
+  }
+
+  public void getChunk(Hash digest, Callback<byte[]> result) {
+    chunks().get(digest, steps.deferred(result));
+  }
+
+  public void putMark(byte[] mark, Callback<Done> result) {
+    SealedMarks.requireValid(mark);
+    sealedMarks().put(id, mark, steps.deferred(result));
+  }
+
+  public void marks(Callback<List<Mark>> result) {
+    sealedMarks().getAll(id, steps.deferred(result));
+  }
+
+  public void ownMark(Callback<Optional<Mark>> result) {
+    sealedMarks().getOwn(id, steps.deferred(result));
+  }
+
+  public ReadMarkKeeper readMarks() {
+    return new ReadMarkKeeper(id, steps, store, sealedMarks());
+  }
+
+  /**
+   * For {@code ConversationReading} and {@code MessageSearch}. It never waits, and starts to fetch
+   * what it lacks.
+   */
+  public MessageSource source() {
+    return new StoredSource();
+  }
+
+  private Chunks chunks() {
+    return new Chunks(id, steps, device.callerRequests());
+  }
+
+  private SealedMarks sealedMarks() {
+    return new SealedMarks(
+        device.signer(),
+        steps,
+        services.verifier(),
+        device.callerRequests(),
+        each -> conversations.get(each).state);
+  }
+
+  private ActiveConversation active() {
+    return conversations.get(id);
+  }
+
+  private static long bounded(long index) {
+    return Math.clamp(index, 0, Long.MAX_VALUE / 2);
+  }
+
+  private final class StoredSource implements MessageSource {
+    private boolean fetching;
+
+    @Override
+    public Summary summary() {
+      return device.summaries().of(active());
+    }
+
+    @Override
+    public long nowMillis() {
+      return device.time().hospitalMillis();
+    }
+
+    @Override
+    public List<Item> between(long from, long through) {
+      return tryBetween(from, through)
+          .orElseThrow(() -> new ChainmailException("this device has yet to fetch entry " + from));
+    }
+
+    @Override
+    public Optional<List<Item>> tryBetween(long from, long through) {
+      Optional<List<Item>> stored = active().timeline().stored(from, through);
+      if (stored.isEmpty()) {
+        prefetch(from);
+      }
+      return stored;
+    }
+
+    @Override
+    public void prefetch(long index) {
+      if (!fetching && services.relay().isOnline()) {
+        fetching = true;
+        from(index, 1, Callback.of(_ -> fetching = false, _ -> fetching = false));
+      }
+    }
+
+    @Override
+    public ReadMark readMark() {
+      return readMarks().own();
+    }
+
+    @Override
+    public boolean addToReadMark(ReadMark more) {
+      return readMarks().add(more);
+    }
+  }
+}

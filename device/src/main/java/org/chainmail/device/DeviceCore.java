@@ -1,0 +1,639 @@
+package org.chainmail.device;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.chainmail.client.Arrival;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.DeviceTime;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Notice;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.Subscription;
+import org.chainmail.client.Summary;
+import org.chainmail.client.Trouble;
+import org.chainmail.client.people.Chats;
+import org.chainmail.client.people.OwnDevice;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.Notices;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.StoreFailure;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.content.NameSearch;
+import org.chainmail.device.directory.AddressBook;
+import org.chainmail.device.directory.AuthorityClock;
+import org.chainmail.device.directory.ColleagueLookups;
+import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.NewDevices;
+import org.chainmail.device.directory.RevocationWatch;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.history.Foreground;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.Done;
+import org.chainmail.device.host.Host;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.keys.KeyWrapper;
+import org.chainmail.device.link.AuthorityConnection;
+import org.chainmail.device.link.CallerRequests;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.link.RelayNodes;
+import org.chainmail.device.link.Requests;
+import org.chainmail.device.sending.Founding;
+import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.sending.RunWindow;
+import org.chainmail.device.sending.SendingServices;
+import org.chainmail.device.step.Listeners;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.syncing.LostErasures;
+import org.chainmail.device.syncing.ShardSync;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.AuthorityReply;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Revoke;
+import org.chainmail.wire.relay.ConversationHead;
+import org.chainmail.wire.relay.Heads;
+import org.chainmail.wire.relay.RelayFrame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A device without I/O. Events and the time go in through {@link #step}. Writes to the store,
+ * frames, timers and notices come out. Every other call, but for those that say so, belongs inside
+ * a step.
+ *
+ * <p>A result that needs only the store is returned, and must not be shown before the step has
+ * committed. A callback comes after that by itself. Bad input throws a {@code MalformedException}
+ * before anything has changed.
+ */
+public final class DeviceCore {
+  private static final long SHARED_STORE_POLL_MILLIS = 1000;
+  private static final String APPLICATION_NOTES = "app/";
+
+  private final Host host;
+  private final DeviceStore store;
+  private final Steps steps;
+  private final Listeners listeners;
+  private final RelayNodes nodes;
+  private final RelayConnection relay;
+  private final Requests requests;
+  private final ShardSync sync;
+  private final AuthorityClock clock;
+  private final Revocations revocations;
+  private final NewDevices newDevices;
+  private final DirectoryLookups directory;
+  private final RevocationWatch revocationWatch;
+  private final ActiveConversations conversations;
+  private final HeadFindings findings;
+  private final Readiness readiness;
+  private final Services services;
+  private final Supplier<ColleagueLookups> colleagues;
+  private @Nullable AuthorityConnection authority;
+  private @Nullable LostErasures lostErasures;
+
+  public DeviceCore(Setup setup, Host host) {
+    this.host = host;
+    store = setup.store();
+    Certificate self = setup.signer().certificate();
+    Events events = new Events();
+    steps = new Steps(host, store, events);
+    listeners = new Listeners(steps, store);
+    conversations = new ActiveConversations(store, this::services);
+    nodes = new RelayNodes(self.subject(), setup.relays(), store);
+    relay = new RelayConnection(host, steps, nodes, events);
+    requests = new Requests(steps, relay);
+    sync = new ShardSync(steps, relay, requests, nodes, this::headsTold);
+    readiness = new Readiness(listeners, relay, nodes, sync, conversations);
+    clock = new AuthorityClock(steps, store, this::authority, this::onClockChecked);
+    revocations = new Revocations(setup.trust(), store, clock::onSigned);
+    newDevices =
+        new NewDevices(self, store, steps, notice -> listeners.tell(it -> it.onNotice(notice)));
+    directory = new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices);
+    revocationWatch =
+        new RevocationWatch(
+            steps, revocations, directory, clock, setup.oldestRevocations(), events);
+    Verifier verifier =
+        new Verifier(setup.trust(), steps, revocations, relay, requests, listeners, this::onFork);
+    findings =
+        new HeadFindings(
+            setup, host, steps, conversations, listeners, revocations, verifier, callerRequests());
+    RunWindow window =
+        new RunWindow(id -> conversations.get(id).outboxInUse().ifPresent(Outbox::wake), steps);
+    SendingServices sending =
+        new SendingServices(
+            steps,
+            store,
+            setup.signer(),
+            listeners,
+            relay,
+            requests,
+            window,
+            directory,
+            revocations,
+            revocationWatch,
+            clock,
+            new KeyWrapper(steps, revocations, clock));
+    ConversationState.Shared shared =
+        new ConversationState.Shared(
+            self,
+            steps,
+            store,
+            relay,
+            requests,
+            listeners,
+            () -> revocations.news(clock.nowMillis()));
+    Foreground foreground = new Foreground(steps, requests, conversations::reviewAll);
+    services =
+        new Services(
+            setup,
+            steps,
+            listeners,
+            relay,
+            verifier,
+            sync,
+            foreground,
+            findings,
+            () -> new Arrival(clock.now().hospitalMillis(), readiness.hasCaughtUp()),
+            shared,
+            sending);
+    colleagues = Suppliers.memoize(this::newColleagues);
+  }
+
+  /**
+   * Runs some events, and then whatever is due, as one transaction of the store. A listener or a
+   * callback may start the next.
+   *
+   * @param nowMillis monotonic, and not negative
+   * @param wallMillis Unix time by the device's clock
+   */
+  public void step(long nowMillis, long wallMillis, Runnable events) {
+    steps.run(nowMillis, wallMillis, events);
+  }
+
+  /** For a step whose events take long. */
+  public void setTime(long nowMillis, long wallMillis) {
+    steps.setTime(nowMillis, wallMillis);
+  }
+
+  public void afterCommit(Runnable effect) {
+    steps.afterCommit(effect);
+  }
+
+  /**
+   * First of all. It takes up what the store shows to be unfinished, and dials at {@link #resume}.
+   */
+  public void start() {
+    nodes.load();
+    clock.load();
+    revocations.load();
+    findings.load();
+    listeners.load(steps.wallMillis());
+    newDevices.tell();
+    directory.onRevocations();
+    boolean copied = store.claimIfCopied();
+    for (ConversationId id : store.withPendingSends()) {
+      Outbox outbox = conversations.review(id).outbox();
+      outbox.adopt();
+      if (copied) {
+        outbox.stopInherited();
+      }
+    }
+    store.unfinished().forEach(id -> findings.watchIfProvisional(conversations.get(id).state));
+    if (store.isShared()) {
+      steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
+    }
+  }
+
+  public void resume() {
+    relay.connector().resume();
+    heads().rounds().connect();
+  }
+
+  /** Drops the connections, and dials no more until {@link #resume}. */
+  public void suspend() {
+    relay.suspend("the device is suspended");
+    heads().rounds().disconnect();
+  }
+
+  /**
+   * Once other members have the keys that they need from this device, and the witness has its
+   * heads.
+   */
+  public void whenReadyToClose(Callback<Done> result) {
+    readiness.whenOthersAreServed(() -> heads().flush(result));
+  }
+
+  /** The device ends, and closes its store, once this step has committed. */
+  public void close() {
+    findings.save();
+    steps.firstAfterCommit(
+        () -> {
+          steps.end(new ChainmailException("the device is closed"));
+          release("the device is closed");
+        });
+  }
+
+  /** At any time, on any thread. */
+  public Subscription listen(DeviceListener listener) {
+    return listeners.add(listener);
+  }
+
+  /** At any time, on any thread. */
+  public Signer signer() {
+    return services.setup().signer();
+  }
+
+  /** Why the device has ended, if it has. At any time, on any thread. */
+  public Optional<ChainmailException> ending() {
+    return steps.ending();
+  }
+
+  /** Empty while online. At any time, on any thread. */
+  public Optional<String> connectionProblem() {
+    return relay.connector().problem();
+  }
+
+  /** Empty while online. At any time, on any thread. */
+  public Optional<Trouble> trouble() {
+    Optional<ChainmailException> ending = ending();
+    if (ending.isPresent()) {
+      boolean full =
+          ending.get().getCause() instanceof StoreFailure failure
+              && failure.kind() == StoreFailure.Kind.DISK_FULL;
+      return Optional.of(full ? Trouble.DISK_FULL : Trouble.STOPPED);
+    }
+    return connectionProblem()
+        .map(_ -> relay.connector().isRevoked() ? Trouble.REVOKED : Trouble.NO_CONNECTION);
+  }
+
+  public DeviceTime time() {
+    return clock.now();
+  }
+
+  /** It holds no state, and may be kept from step to step. */
+  public ConversationCore conversation(ConversationId id) {
+    return new ConversationCore(id, this, conversations, services);
+  }
+
+  public List<Summary> conversations() {
+    return summaries(store.conversations());
+  }
+
+  public List<ConversationId> conversationIds() {
+    return store.lastChangedFirst();
+  }
+
+  public List<Summary> conversationsNamed(String name) {
+    return summaries(NameSearch.find(store, name));
+  }
+
+  private List<Summary> summaries(Collection<ConversationId> ids) {
+    return ids.stream()
+        .map(conversations::get)
+        .filter(it -> it.state.exists())
+        .map(summaries()::of)
+        .toList();
+  }
+
+  /** Once the device is connected and has verified all that the relay lists. */
+  public void catchUp(Callback<Done> result) {
+    readiness.whenCaughtUp(() -> steps.deferred(result).accept(Done.DONE));
+  }
+
+  public SendId newSendId() {
+    return SendId.random(steps.secrets());
+  }
+
+  public void found(NewConversation conversation, SendId send, SendWatcher watcher) {
+    found(Founding.of(conversation, signer().certificate(), steps.secrets()), send, watcher);
+  }
+
+  /**
+   * It is queued once the device has been connected. The watcher then hears the conversation's id.
+   */
+  public void found(Founding founding, SendId send, SendWatcher watcher) {
+    readiness.whenClusterKnown(
+        () -> {
+          // A founding record carries revocations and can never change, so it is worth a fresh
+          // list.
+          if (relay.isOnline() && !revocations.isCurrent(clock.nowMillis())) {
+            directory.lookUp(Set.of(), _ -> queue(founding, send, watcher));
+          } else {
+            queue(founding, send, watcher);
+          }
+        });
+  }
+
+  private void queue(Founding founding, SendId send, SendWatcher watcher) {
+    OptionalInt shard = nodes.pickShard(steps.chance());
+    if (shard.isEmpty()) {
+      String why = "the relay takes no new conversations until its operator adds shards";
+      afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
+      return;
+    }
+    Control.Found first =
+        founding.draft().with(revocations.ofNewAdmins(founding.draft().members(), Access.NONE));
+    ActiveConversation conversation =
+        conversations.review(ConversationId.foundedBy(shard.getAsInt(), first.encode()));
+    ConversationState state = conversation.state;
+    Keyring.Opener founder = new Keyring.Opener(state.user(), state.device(), 0);
+    state.put(
+        state
+            .view()
+            .with(Keyring.of(founding.title(), founding.key(), founder, steps.wallMillis())));
+    conversation
+        .outbox()
+        .enqueue(send, new Outgoing.Change(first), SendOptions.DEFAULT.expiry(), watcher);
+  }
+
+  /** The user's one chat with a colleague, which is started if there is none. */
+  public void chatWith(UserId colleague, Callback<ConversationId> result) {
+    UserId self = signer().certificate().subject();
+    Optional<Summary> chat = Chats.current(self, colleague, conversations());
+    SendWatcher saved = SendWatcher.untilSaved("no chat was opened", result);
+    if (colleague.equals(self)) {
+      steps.deferred(result).fail("a chat needs a colleague");
+    } else if (chat.isEmpty()) {
+      // In a chat of two, neither is in charge of the other.
+      found(NewConversation.ofAdmins("", List.of(colleague)), newSendId(), saved);
+    } else if (chat.get().members().containsKey(colleague)) {
+      steps.deferred(result).accept(chat.get().id());
+    } else {
+      conversation(chat.get().id())
+          .changeMembers(List.of(), List.of(new Control.Seat(colleague, true)), newSendId(), saved);
+    }
+  }
+
+  public Optional<Outcome> outcome(SendId send) {
+    return Optional.ofNullable(store.outgoing(send)).map(Outgoing::outcome);
+  }
+
+  public Audit audit() {
+    return new Audit(services.setup().trust(), revocations.certificates()::contains);
+  }
+
+  /** At any time, on any thread. */
+  public HeadChecks heads() {
+    return findings.heads;
+  }
+
+  public ColleagueLookups colleagues() {
+    colleagues.get().load();
+    return colleagues.get();
+  }
+
+  /** At any time, on any thread. It is empty until {@link #colleagues} has been called. */
+  public AddressBook addressBook() {
+    return colleagues.get().book();
+  }
+
+  public List<Notice> notices() {
+    return Notices.in(store);
+  }
+
+  public void dismissNotice(String id) {
+    Notices.dismiss(store, id);
+  }
+
+  /** This user's unrevoked devices, oldest first. */
+  public void ownDevices(Callback<List<OwnDevice>> result) {
+    askAuthority(
+        AuthorityRequest.newBuilder().setPerson(signer().certificate().subject().name()),
+        result.from(
+            reply ->
+                reply.getPeople().getPeople(0).getDevicesList().stream()
+                    .map(OwnDevice::of)
+                    .toList()));
+  }
+
+  public void revoke(Hash device, Callback<Done> result) {
+    Revoke.Builder revoke =
+        Revoke.newBuilder()
+            .setSubject(signer().certificate().subject().name())
+            .setCertificate(Protos.bytes(device));
+    askAuthority(AuthorityRequest.newBuilder().setRevoke(revoke), result.from(_ -> Done.DONE));
+  }
+
+  /** At the address that the relay gives, so it waits for the device's first connection. */
+  public void askAuthority(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
+    readiness.whenClusterKnown(() -> authority().ask(request, steps.deferred(result)));
+  }
+
+  public Optional<byte[]> note(String name) {
+    return Optional.ofNullable(store.note(APPLICATION_NOTES + name));
+  }
+
+  public void putNote(String name, byte[] value) {
+    store.putNote(APPLICATION_NOTES + name, value);
+  }
+
+  Summaries summaries() {
+    return new Summaries(steps, relay, nodes, revocationWatch, heads());
+  }
+
+  CallerRequests callerRequests() {
+    return new CallerRequests(steps, relay, requests);
+  }
+
+  private Services services() {
+    return services;
+  }
+
+  private AuthorityConnection authority() {
+    authority = authority == null ? new AuthorityConnection(host, steps, nodes) : authority;
+    return authority;
+  }
+
+  private ColleagueLookups newColleagues() {
+    return new ColleagueLookups(
+        signer().certificate().subject(),
+        steps,
+        store,
+        directory,
+        callerRequests(),
+        () -> listeners.tell(DeviceListener::onPeopleChanged));
+  }
+
+  private void onFork(Evidence evidence) {
+    findings.forked(evidence);
+    heads().rounds().announce(evidence.conversation());
+  }
+
+  private void onClockChecked() {
+    conversations.reviewAll();
+    revocationWatch.onNews();
+  }
+
+  private Map<ConversationId, Long> headsTold() {
+    Map<ConversationId, Long> told = new HashMap<>(store.headIndexes());
+    told.replaceAll(listeners::toldThrough);
+    return told;
+  }
+
+  /** Another process may have settled this one's sends, or died and left its own. */
+  private void pollSharedStore() {
+    conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::wake));
+    store.changedElsewhere().forEach(id -> conversations.review(id).state.onChangedElsewhere());
+    store.withPendingSends().forEach(id -> conversations.get(id).outbox().adoptIfStuck());
+    steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
+  }
+
+  private void release(String why) {
+    relay.connector().close(why);
+    heads().rounds().close();
+    if (authority != null) {
+      authority.close();
+    }
+    store.close();
+  }
+
+  /** Passes each frame from the relay, and each change in the device's lot, to whom it concerns. */
+  private final class Events
+      implements Steps.Hooks, RelayConnection.Events, RevocationWatch.Events {
+    @Override
+    public void onFrame(RelayFrame frame) {
+      if (frame.getRequest() != 0 && requests.onReply(frame)) {
+        return;
+      }
+      switch (frame.getKindCase()) {
+        case DELIVERY -> {
+          if (frame.getRequest() == 0) {
+            named(frame.getDelivery().getConversation()).onPush(frame.getDelivery());
+          }
+        }
+        case OFFER -> named(frame.getOffer().getConversation()).outbox().onOffer(frame.getOffer());
+        case REJECTED ->
+            named(frame.getRejected().getConversation()).outbox().onRejected(frame.getRejected());
+        case HEADS -> onHeads(frame.getHeads(), frame.getRequest());
+        case DIRECTORY -> {
+          directory.certified(frame.getDirectory());
+          revocationWatch.onPush(frame.getDirectory());
+        }
+        case RETRY -> onRetry(frame.getRetry().getSlot());
+        case RESYNC -> sync.onResync(frame.getResync().getSlotsList());
+        case WELCOME -> sync.onClusterChanged();
+        case KEYS_WANTED ->
+            named(frame.getKeysWanted().getConversation()).onWanted(frame.getKeysWanted());
+        case KEYS_GRANTED -> named(frame.getKeysGranted().getConversation()).keys.fetchAgain();
+        default -> {} // A late reply, or a push that a later release understands.
+      }
+    }
+
+    private ActiveConversation named(ByteString id) {
+      return conversations.get(Protos.conversation(id));
+    }
+
+    private void onHeads(Heads heads, int request) {
+      heads.getHeadsList().forEach(this::onListed);
+      sync.onHeads(heads, request);
+      if (sync.isSynced(heads.getSlot())) {
+        inShard(heads.getSlot())
+            .forEach(
+                each -> {
+                  each.keys.onSynced();
+                  each.review();
+                });
+      }
+    }
+
+    private void onListed(ConversationHead head) {
+      ConversationId id = Protos.conversation(head.getConversation());
+      long stored = conversations.headIndex(id);
+      long listed = Protos.index(head.getIndex());
+      if (listed > listeners.toldThrough(id, stored)) {
+        conversations.review(id).gap.hint(listed);
+      } else if (listed < stored) {
+        ActiveConversation ahead = conversations.get(id);
+        ahead.state.showReceipt();
+        ahead.gap.refresh(); // A push may have overtaken the listing, and a read will tell.
+        lostErasures = lostErasures == null ? new LostErasures(store, requests) : lostErasures;
+        lostErasures.onRelayBehind(ahead.state.view(), listed);
+      }
+      if (head.getKeysWanted()) {
+        conversations.get(id).keys.fetchAgain();
+      }
+    }
+
+    private void onRetry(int shard) {
+      requests.onRetry(shard);
+      sync.onRetry(shard);
+      inShard(shard).forEach(each -> each.outboxInUse().ifPresent(Outbox::repeat));
+    }
+
+    private Stream<ActiveConversation> inShard(int shard) {
+      return conversations.stream().filter(each -> each.state.id().slot() == shard);
+    }
+
+    @Override
+    public void onConnected() {
+      requests.onConnected();
+      directory.onConnected(signer().certificate().subject());
+      revocationWatch.onConnected();
+      conversations.reviewAll();
+      conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::repeat));
+      sync.onConnected();
+      readiness.onConnected();
+      listeners.tell(listener -> listener.onConnection(true));
+    }
+
+    @Override
+    public void onDisconnected() {
+      revocationWatch.onDisconnected();
+      conversations.reviewAll();
+      listeners.tell(listener -> listener.onConnection(false));
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return !conversations.sending().isEmpty() || !requests.isIdle() || readiness.isWaiting();
+    }
+
+    @Override
+    public void onUsable() {
+      conversations.reviewAll();
+    }
+
+    @Override
+    public void onWarningChanged() {
+      store.conversations().forEach(id -> listeners.tell(listener -> listener.onChanged(id)));
+    }
+
+    @Override
+    public void beforeCommit() {
+      relay.watch();
+      steps.runQueued(); // It may have given the connection up.
+      readiness.check();
+      conversations.save();
+    }
+
+    @Override
+    public void onFailure() {
+      if (relay.isOnline()) {
+        listeners.tell(listener -> listener.onConnection(false));
+      }
+      release(ending().map(ChainmailException::getMessage).orElseThrow());
+      listeners.tell(DeviceListener::onStopped);
+    }
+  }
+}

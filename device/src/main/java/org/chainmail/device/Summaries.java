@@ -1,0 +1,120 @@
+package org.chainmail.device;
+
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
+import org.chainmail.client.heads.Confirmation;
+import org.chainmail.client.store.Standing;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.content.Partners;
+import org.chainmail.device.directory.RevocationWatch;
+import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.joining.RosterCheck;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.link.RelayNodes;
+import org.chainmail.device.receiving.Intake;
+import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.step.Steps;
+
+/** Describes a conversation to its user. */
+record Summaries(
+    Steps steps,
+    RelayConnection relay,
+    RelayNodes nodes,
+    RevocationWatch revocationWatch,
+    HeadChecks heads) {
+
+  Summary of(ActiveConversation conversation) {
+    ConversationState state = conversation.state;
+    View view = state.view();
+    return new Summary(
+        state.id(),
+        view.keyring().title(),
+        view.access().members(),
+        state.roster().cutoffs().unconfirmed(),
+        state.roster().cutoffs().revision(),
+        Partners.in(state),
+        view.head(),
+        Optional.ofNullable(view.receipt()),
+        view.shown(),
+        view.origin().oldest(),
+        view.origin().predecessor(),
+        status(conversation, view));
+  }
+
+  private Status status(ActiveConversation conversation, View view) {
+    Standing standing = view.standing();
+    long head = view.head().index();
+    long now = steps.wallMillis();
+    Optional<Confirmation> confirmation = heads.confirmation(view.id());
+    Optional<Status.Missing> missing =
+        Optional.ofNullable(standing.owed())
+            .filter(owed -> owed.through() > head && !standing.isForked())
+            .map(
+                owed ->
+                    new Status.Missing(
+                        head + 1,
+                        owed.through(),
+                        owed.sinceMillis(),
+                        now - owed.sinceMillis() >= Intake.OVERDUE_MILLIS));
+    Status.State verdict;
+    if (standing.isForked()) {
+      verdict = Status.State.FORKED;
+    } else if (standing.acknowledged() < standing.alarms().size()) {
+      verdict = Status.State.BROKEN_LINK;
+    } else if (missing.isPresent()) {
+      verdict = Status.State.BEHIND;
+    } else {
+      verdict =
+          confirmation.isPresent() && view.isTrusted() && !conversation.gap.isRolledBack()
+              ? Status.State.CONFIRMED
+              : Status.State.UNCONFIRMED;
+    }
+    return new Status(
+        verdict,
+        standing.alarms(),
+        confirmation,
+        missing,
+        waits(conversation, view),
+        view.origin().signers(),
+        revocationWatch.staleAsOfMillis());
+  }
+
+  private Set<Status.Wait> waits(ActiveConversation conversation, View view) {
+    ConversationState state = conversation.state;
+    Optional<Outbox> outbox = conversation.outboxInUse();
+    Set<Status.Wait> waits = EnumSet.noneOf(Status.Wait.class);
+    if (!relay.isOnline()) {
+      waits.add(Status.Wait.RELAY);
+    }
+    if (!view.keyring().unopened().isEmpty() && state.isMember()) {
+      waits.add(Status.Wait.KEY);
+    }
+    if (view.standing().provisional() && state.isMember()) {
+      waits.add(Status.Wait.CONFIRMATION);
+    }
+    if (state.roster().cutoffs().isUnconfirmed(state.user())) {
+      waits.add(Status.Wait.ADMIN);
+    }
+    if (RosterCheck.isNeeded(state)) {
+      waits.add(Status.Wait.ROSTER);
+    }
+    if (outbox.filter(Outbox::lacksRevocations).isPresent()
+        || (revocationWatch.isBlocking() && state.isMember())) {
+      waits.add(Status.Wait.REVOCATION_LIST);
+    }
+    if (outbox.filter(Outbox::lacksDiskSpace).isPresent()) {
+      waits.add(Status.Wait.DISK_SPACE);
+    }
+    if (outbox.filter(Outbox::isFrozen).isPresent()
+        || conversation.gap.isRolledBack()
+        || nodes.isClosed(state.id().slot())) {
+      waits.add(Status.Wait.SUCCESSOR);
+    }
+    return Collections.unmodifiableSet(waits);
+  }
+}

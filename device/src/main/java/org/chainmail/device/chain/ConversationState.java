@@ -1,0 +1,275 @@
+package org.chainmail.device.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.chainmail.client.Alarm;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Standing;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.link.Requests;
+import org.chainmail.device.roster.RevocationNews;
+import org.chainmail.device.roster.RosterLog;
+import org.chainmail.device.step.Listeners;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Link;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.wire.relay.ShowReceipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One conversation as all who work on it share it: its view, its stored entries and its alarms. The
+ * view is read once in a step, and written at the end.
+ */
+public final class ConversationState {
+  private static final int MOST_ALARMS = 32;
+
+  /** What all of a device's conversations have in common. */
+  public record Shared(
+      Certificate self,
+      Steps steps,
+      DeviceStore store,
+      RelayConnection relay,
+      Requests requests,
+      Listeners listeners,
+      Supplier<RevocationNews> revocationNews) {}
+
+  private final ConversationId id;
+  private final Shared shared;
+  private final Runnable onUse;
+  private final List<Task> tasks = new ArrayList<>(2);
+  private @Nullable View view;
+  private long shownBefore;
+  private boolean viewChanged;
+  private boolean changed;
+
+  /** {@code onUse} runs once in each step that will need {@link #save}. */
+  public ConversationState(ConversationId id, Shared shared, Runnable onUse) {
+    this.id = id;
+    this.shared = shared;
+    this.onUse = onUse;
+  }
+
+  public ConversationId id() {
+    return id;
+  }
+
+  /** This device. */
+  public Certificate self() {
+    return shared.self;
+  }
+
+  public UserId user() {
+    return shared.self.subject();
+  }
+
+  public Hash device() {
+    return shared.self.id();
+  }
+
+  /** A task that ends with the work on this conversation. */
+  public Task task(Runnable work) {
+    tasks.add(
+        shared.steps.task(
+            () -> {
+              var _ = view();
+              work.run();
+            }));
+    return tasks.getLast();
+  }
+
+  public void retireTasks() {
+    tasks.forEach(Task::retire);
+  }
+
+  public boolean isInUse() {
+    return view != null;
+  }
+
+  /** Good for this step only. */
+  public View view() {
+    if (view == null) {
+      View stored = shared.store.view(id);
+      view = stored == null ? View.empty(id) : stored;
+      shownBefore = view.shown();
+      onUse.run();
+    }
+    return view;
+  }
+
+  /** The last index that anybody can have read: what this step shows is not committed yet. */
+  public long shownBeforeStep() {
+    return Math.min(view().shown(), shownBefore);
+  }
+
+  public void put(View next) {
+    markChanged();
+    view = next;
+    viewChanged = true;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A log is the same object until it changes.
+  public void put(RosterLog next) {
+    if (next != view().roster()) {
+      put(view().with(next));
+    }
+  }
+
+  /** The view's roster log, brought up to date with the revocation list. */
+  public RosterLog roster() {
+    put(view().roster().reviewed(revocationNews()));
+    return view().roster();
+  }
+
+  public RevocationNews revocationNews() {
+    return shared.revocationNews.get();
+  }
+
+  /** Listeners will be told. */
+  public void markChanged() {
+    var _ = view();
+    changed = true;
+  }
+
+  public void forget() {
+    put(View.empty(id));
+    viewChanged = false;
+    shared.store.forget(id);
+  }
+
+  /** Ends this step's work. */
+  public void save() {
+    if (viewChanged) {
+      shared.store.put(view());
+    }
+    if (changed) {
+      shared.listeners.tell(listener -> listener.onChanged(id));
+    }
+    view = null;
+    viewChanged = false;
+    changed = false;
+  }
+
+  public List<StoredEntry> entries(long from, long through) {
+    return shared.store.entries(id, from, through);
+  }
+
+  public void store(List<StoredEntry> entries) {
+    shared.store.put(id, entries);
+  }
+
+  public List<Long> rosterIndexes() {
+    return shared.store.rosterIndexes(id);
+  }
+
+  public StoredChain chain(Receipt receipt) {
+    return new StoredChain(shared.store, view(), receipt);
+  }
+
+  public @Nullable Hash hashAt(long index) {
+    if (index == view().head().index()) {
+      return view().head().hash();
+    }
+    Link link = shared.store.link(id, index);
+    return link == null ? null : link.hash();
+  }
+
+  public boolean hasPendingSends() {
+    return !shared.store.pending(id, 1).isEmpty();
+  }
+
+  public byte @Nullable [] note(String prefix) {
+    return shared.store.note(prefix + id);
+  }
+
+  public void putNote(String prefix, byte[] value) {
+    shared.store.putNote(prefix + id, value);
+  }
+
+  public boolean isMember() {
+    Access access = view().access();
+    return access.isMember(user()) && !access.revoked().contains(device());
+  }
+
+  /** Whether there is anything to show: a chain, a founding on its way, or word of a chain. */
+  public boolean exists() {
+    View known = view();
+    return !known.chain().isEmpty()
+        || !known.keyring().keys().isEmpty()
+        || !known.standing().equals(Standing.CLEAN);
+  }
+
+  /** Asks this conversation's shard. {@code then} follows the reply. */
+  public void ask(Task then, DeviceFrame.Builder frame, Consumer<RelayFrame> onReply) {
+    shared.requests.ask(id.slot(), frame, then.after(onReply));
+  }
+
+  public Requests.Request askInBackground(
+      Task then, DeviceFrame.Builder frame, Consumer<RelayFrame> onReply) {
+    return shared.requests.askInBackground(id.slot(), frame, then.after(onReply));
+  }
+
+  /** Sends once, and ignores the reply. */
+  public void tell(DeviceFrame.Builder frame) {
+    shared.requests.tell(frame);
+  }
+
+  /** The relay seems to lack what it signed for. If it really does, it must stop taking appends. */
+  public void showReceipt() {
+    Receipt receipt = view().receipt();
+    if (receipt != null) {
+      tell(
+          DeviceFrame.newBuilder()
+              .setShowReceipt(ShowReceipt.newBuilder().setReceipt(Protos.bytes(receipt.encode()))));
+    }
+  }
+
+  public void brokenLink(BrokenChain broken) {
+    String node = shared.relay.connector().address();
+    Standing standing = view().standing();
+    boolean known =
+        standing.alarms().stream()
+            .anyMatch(
+                a ->
+                    a instanceof Alarm.BrokenLink b
+                        && b.index() == broken.index()
+                        && b.node().equals(node));
+    if (!known
+        && !standing.isForked()
+        && standing.alarms().size() - standing.acknowledged() < MOST_ALARMS) {
+      raise(new Alarm.BrokenLink(broken.index(), broken.reason(), node, shared.steps.wallMillis()));
+      shared.relay.tryAnotherNode();
+    }
+  }
+
+  /** The evidence must have been checked. */
+  public void freeze(Evidence evidence) {
+    if (!view().standing().isForked()) {
+      long agreedAtMost = Math.min(evidence.index() - 1, view().head().index());
+      raise(new Alarm.Fork(agreedAtMost, evidence, shared.steps.wallMillis()));
+    }
+  }
+
+  private void raise(Alarm alarm) {
+    put(view().with(view().standing().with(alarm)));
+    shared.listeners.tellAlarms(id, view().standing().alarms(), true);
+  }
+
+  public void onChangedElsewhere() {
+    shared.listeners.tellAlarms(id, view().standing().alarms(), false);
+    markChanged();
+  }
+}

@@ -1,0 +1,192 @@
+package org.chainmail.device.chain;
+
+import java.util.Set;
+import org.chainmail.client.store.View;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.step.Backoff;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Limits;
+
+/** What the relay has of a conversation and the device lacks, and how the fetching of it goes. */
+public final class Gap {
+  private static final int PAGE_ENTRIES = 2048;
+
+  /** A lagging replica may deny what another mentioned, so a hint outlives a few empty answers. */
+  private static final int FAILURES_PER_HINT = 3;
+
+  /** After this many reads that brought nothing, and twice as many, another node is tried. */
+  private static final int FAILURES_PER_NODE = 4;
+
+  /** What the relay's lists of heads have shown. */
+  public interface Listings {
+    boolean isSynced(int shard);
+
+    /** Whether the shard is synced, or was until a moment ago. */
+    boolean isInStep(int shard);
+
+    /** The conversations of which the relay lacks entries that it gave this device receipts for. */
+    Set<ConversationId> rolledBack();
+  }
+
+  private final ConversationState state;
+  private final Task catchUp;
+  private final Listings listings;
+  private final RelayConnection relay;
+  private final Backoff failures;
+
+  /** The highest index that the relay has mentioned. Nobody signed it, so it can be withdrawn. */
+  private long hinted = -1;
+
+  private long asked;
+  private long answered;
+  private long neededBase = Long.MAX_VALUE;
+  private int pageEntries = PAGE_ENTRIES;
+  private boolean joinAbandoned;
+
+  public Gap(ConversationState state, Task catchUp, Listings listings, RelayConnection relay) {
+    this.state = state;
+    this.catchUp = catchUp;
+    this.listings = listings;
+    this.relay = relay;
+    failures = new Backoff(catchUp, 100, 5000);
+  }
+
+  /** Whether a chain is better joined at a checkpoint than read from the start. */
+  public static boolean isLong(long head) {
+    return head > 2 * Limits.CHECKPOINT_INTERVAL;
+  }
+
+  public void hint(long index) {
+    hinted = Math.max(hinted, index);
+  }
+
+  public long hinted() {
+    return hinted;
+  }
+
+  /**
+   * Has the relay asked for its head, whatever is known. Gives a ticket for {@link #isAnswered}.
+   */
+  public long refresh() {
+    catchUp.soon();
+    return ++asked;
+  }
+
+  public long lastTicket() {
+    return asked;
+  }
+
+  public void onAnswered(long ticket) {
+    answered = Math.max(answered, ticket);
+  }
+
+  public boolean isAnswered(long ticket) {
+    return answered >= ticket;
+  }
+
+  public boolean isLevel() {
+    View view = state.view();
+    return hinted <= view.head().index() && view.standing().owed() == null;
+  }
+
+  /** Whether there is something to ask the relay. */
+  public boolean isOpen() {
+    return (answered < asked || !isLevel()) && !state.view().standing().isForked();
+  }
+
+  /** Whether there is, and little has gone wrong in asking. */
+  public boolean isClosing() {
+    return isOpen() && failures.failures() < FAILURES_PER_NODE;
+  }
+
+  /** Whether the device has verified all that it has reason to think the relay has. */
+  public boolean isCurrent() {
+    return listings.isSynced(state.id().slot()) && isLevel() && !state.view().standing().isForked();
+  }
+
+  /** Whether the device may send and wrap keys on the strength of its view. */
+  public boolean mayAct() {
+    return isCurrent() && state.view().isTrusted();
+  }
+
+  /** As {@link #mayAct}, but a device that has only changed nodes need not wait for its sync. */
+  public boolean maySeal() {
+    return listings.isInStep(state.id().slot())
+        && isLevel()
+        && !state.view().standing().isForked()
+        && state.view().isTrusted();
+  }
+
+  public boolean isRolledBack() {
+    return listings.rolledBack().contains(state.id());
+  }
+
+  public void setRolledBack(boolean lacks) {
+    if (lacks ? listings.rolledBack().add(state.id()) : listings.rolledBack().remove(state.id())) {
+      state.markChanged();
+    }
+  }
+
+  /** New entries must wait for history, because a base lies before all that is stored. */
+  public void needBase(long index) {
+    neededBase = index;
+  }
+
+  public long neededBase() {
+    return neededBase;
+  }
+
+  public boolean needsOlder() {
+    return neededBase < state.view().origin().oldest();
+  }
+
+  public boolean shouldJoin() {
+    return state.view().chain().isEmpty() && isLong(hinted) && !joinAbandoned;
+  }
+
+  /** In favour of a read from the start. */
+  public void abandonJoin() {
+    joinAbandoned = true;
+    catchUp.soon();
+  }
+
+  public int pageEntries() {
+    return pageEntries;
+  }
+
+  public void onAccepted() {
+    setRolledBack(false);
+    pageEntries = PAGE_ENTRIES;
+    failures.reset();
+  }
+
+  /** The entries before a break may be sound, and a shorter read brings a receipt for them. */
+  public void onBroken(long index) {
+    pageEntries = Math.clamp(index - state.view().head().index() - 1, 1, PAGE_ENTRIES);
+    hint(index);
+  }
+
+  /** A read brought nothing, and says that the relay's head is this. */
+  public void onEmptyRead(long head) {
+    fail();
+    hinted = failures.failures() >= FAILURES_PER_HINT ? head : hinted;
+  }
+
+  /** A read, a scout or a join got nowhere. */
+  public void fail() {
+    failures.fail();
+    if (failures.failures() == FAILURES_PER_NODE || failures.failures() == 2 * FAILURES_PER_NODE) {
+      relay.tryAnotherNode();
+    }
+  }
+
+  /** If not, it is tried again when the wait after the last failure is over. */
+  public boolean mayTry() {
+    return failures.isReady();
+  }
+
+  public void forgetFailures() {
+    failures.reset();
+  }
+}

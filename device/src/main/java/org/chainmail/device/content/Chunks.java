@@ -1,0 +1,120 @@
+package org.chainmail.device.content;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Content;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.link.CallerRequests;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.GetChunk;
+import org.chainmail.wire.relay.PutChunk;
+import org.chainmail.wire.relay.RelayFrame;
+
+/**
+ * The pieces of one conversation's files, which the relay keeps under their SHA-256. They move one
+ * at a time: chat shares the connection, and waits behind one chunk at most.
+ */
+public record Chunks(ConversationId id, Steps steps, CallerRequests requests) {
+  public static void requireValid(byte[] data) {
+    MalformedException.requireAtMost(data.length, Limits.CHUNK_BYTES, "a chunk's size in bytes");
+  }
+
+  /** An attachment is cited however its message is sent, or the relay would discard it. */
+  public static List<Hash> citedBy(Payload payload, SendOptions options) {
+    List<Hash> attached = Content.chunksIn(payload);
+    return attached.isEmpty()
+        ? options.chunks()
+        : Stream.concat(attached.stream(), options.chunks().stream()).distinct().toList();
+  }
+
+  public void put(byte[] data, boolean draft, Callback<Hash> result) {
+    Hash digest = Hash.digest(data);
+    PutChunk.Builder put =
+        PutChunk.newBuilder()
+            .setConversation(Protos.bytes(id))
+            .setData(ByteString.copyFrom(data))
+            .setDraft(draft);
+    requests.ask(
+        id.slot(),
+        DeviceFrame.newBuilder().setPutChunk(put),
+        RelayFrame.KindCase.DONE,
+        _ -> Optional.of(digest),
+        result);
+  }
+
+  public void get(Hash digest, Callback<byte[]> result) {
+    GetChunk.Builder get =
+        GetChunk.newBuilder().setConversation(Protos.bytes(id)).setDigest(Protos.bytes(digest));
+    requests.ask(
+        id.slot(),
+        DeviceFrame.newBuilder().setGetChunk(get),
+        RelayFrame.KindCase.CHUNK,
+        reply ->
+            Optional.of(reply.getChunk().getData().toByteArray())
+                .filter(data -> Hash.digest(data).equals(digest)),
+        result);
+  }
+
+  public void upload(
+      Attachment.Upload upload, BooleanSupplier isCancelled, Callback<Attachment> result) {
+    Optional<Attachment> whole = upload.result();
+    if (whole.isPresent()) {
+      result.accept(whole.get());
+    } else if (isCancelled.getAsBoolean()) {
+      result.fail("the upload was cancelled");
+    } else {
+      put(
+          upload.nextChunk(steps.secrets()),
+          /* draft= */ true,
+          result.after(
+              digest -> {
+                upload.onSaved(digest);
+                upload(upload, isCancelled, result);
+              }));
+    }
+  }
+
+  public void download(Attachment file, Callback<byte[]> result) {
+    download(file, 0, new ByteArrayOutputStream(file.size()), result);
+  }
+
+  private void download(
+      Attachment file, int next, ByteArrayOutputStream got, Callback<byte[]> result) {
+    if (next == file.pieces()) {
+      result.accept(got.toByteArray());
+    } else {
+      piece(
+          file,
+          next,
+          result.after(
+              piece -> {
+                got.writeBytes(piece);
+                download(file, next + 1, got, result);
+              }));
+    }
+  }
+
+  public void piece(Attachment file, int number, Callback<byte[]> result) {
+    get(
+        file.chunks().get(number),
+        result.after(
+            box ->
+                file.open(number, box)
+                    .ifPresentOrElse(
+                        result::accept,
+                        () -> result.fail("the file was damaged when it was sent"))));
+  }
+}

@@ -1,0 +1,187 @@
+package org.chainmail.device.content;
+
+import com.google.common.collect.Maps;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Message;
+import org.chainmail.client.Spans;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.ReadMark;
+import org.chainmail.client.content.Sight;
+import org.chainmail.client.content.Unread;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.UserId;
+
+/**
+ * One user's reading of one conversation: what stands, what is owed, what is unread and what their
+ * next message crosses. The page, the command line and bots all ask here. Keep one for as long as
+ * it is needed, since it reads each message once. Thread-safe if its source is.
+ */
+public class ConversationReading {
+  private static final int FIRST_STEP = 16;
+  private static final int FETCHED_AT_ONCE = 1024;
+
+  /**
+   * All that a list of conversations shows of one.
+   *
+   * @param last the newest message that is not a remark
+   * @param annotations complete for that message, and for those of this shift
+   */
+  public record Overview(Optional<Message> last, Unread unread, Annotations annotations) {}
+
+  private final UserId me;
+  private final MessageSource source;
+
+  private final Annotator annotator;
+
+  public ConversationReading(UserId me, MessageSource source) {
+    this.me = me;
+    this.source = source;
+    this.annotator = new Annotator(source, me);
+  }
+
+  /** Changes when messages that were already read may now read differently. */
+  public synchronized long revision() {
+    return annotator.revision();
+  }
+
+  /** Complete from an index on. Other calls get in between pages, so a long read delays none. */
+  public Annotations annotationsSince(long index, Summary summary) {
+    long nowMillis = source.nowMillis();
+    while (true) {
+      synchronized (this) {
+        annotator.advance(summary);
+        if (annotator.from() <= index) {
+          return annotations(summary, nowMillis);
+        }
+        annotator.extendBack(Math.max(index, annotator.from() - MessageSource.PAGE_ENTRIES));
+      }
+    }
+  }
+
+  /**
+   * From what the device has. Anything more that it needs is fetched, and the conversation changes.
+   */
+  public synchronized Overview overview(Summary summary) {
+    ReadMark mark = source.readMark();
+    long nowMillis = source.nowMillis();
+    Spans settled =
+        mark.seen().plus(beforeAdmission(summary)).plus(Spans.of(0, mark.setAside() - 1));
+    LongPredicate needsMore =
+        from ->
+            annotator.recent().oldThrough(nowMillis) < 0
+                || (!unexamined(settled, from - 1).isEmpty()
+                    && unreadCount(settled) < Unread.MOST_COUNTED);
+    boolean complete = lookBack(summary, needsMore);
+    if (!complete && summary.oldest() > horizon(summary)) {
+      source.prefetch(Math.max(horizon(summary), summary.oldest() - FETCHED_AT_ONCE));
+    }
+    long unchecked = complete ? 0 : annotator.from() - 1 - beforeAdmission(summary).last();
+    Spans spans = unseen(settled).plus(unexamined(settled, examinedFrom() - 1));
+    return new Overview(
+        annotator.last(),
+        new Unread(unreadCount(settled), spans, Math.max(0, unchecked)),
+        annotations(summary, nowMillis));
+  }
+
+  /** Records that these entries have been before the user's eyes. True if that is news. */
+  public synchronized boolean saw(Spans spans) {
+    Summary summary = source.summary();
+    annotator.advance(summary);
+    Spans seen = source.readMark().seen().plus(spans.through(summary.shown()));
+    // Whatever lies between that nobody needs to read is taken in, so that a mark stays short.
+    Spans between = Spans.of(examinedFrom(), seen.last()).minus(annotator.recent().unseen(seen));
+    return source.addToReadMark(new ReadMark(seen.plus(between), 0));
+  }
+
+  /** Stops counting the entries through an index as unread, without saying that they were read. */
+  public boolean setAside(long through) {
+    long shown = source.summary().shown();
+    return source.addToReadMark(new ReadMark(Spans.NONE, Math.clamp(through, -1, shown) + 1));
+  }
+
+  /**
+   * What a message that is written now should declare.
+   *
+   * @param also what the author has been given besides what their mark holds
+   * @param head the newest index that they could have known of
+   */
+  public synchronized Sight sight(ReadMark also, long head) {
+    Summary summary = source.summary();
+    ReadMark mark = source.readMark().plus(also);
+    Spans seen = mark.seen().plus(beforeAdmission(summary));
+    long nowMillis = source.nowMillis();
+    lookBack(
+        summary,
+        from ->
+            !unexamined(seen, from - 1).minus(excused(mark, summary, nowMillis)).isEmpty()
+                && unreadCount(seen) < Unread.MOST_COUNTED);
+    Spans unseen = unseen(seen).plus(unexamined(seen, examinedFrom() - 1));
+    Spans ahead = unseen.minus(Spans.of(0, known(seen).last()));
+    long reached = ahead.isEmpty() ? summary.shown() : ahead.list().getFirst().from() - 1;
+    reached = Math.max(0, Math.min(reached, head));
+    return new Sight(reached, unseen.minus(excused(mark, summary, nowMillis)).through(reached));
+  }
+
+  /** What is skipped without crossing: set aside and over a shift old, or past the bound. */
+  private Spans excused(ReadMark mark, Summary summary, long nowMillis) {
+    long old = Math.min(mark.setAside() - 1, annotator.recent().oldThrough(nowMillis));
+    return Spans.of(0, Math.max(old, horizon(summary) - 1));
+  }
+
+  /** False if more is needed than the device has, or than lies within the bound. */
+  private boolean lookBack(Summary summary, LongPredicate needsMore) {
+    annotator.advance(summary);
+    long floor = Math.max(summary.oldest(), horizon(summary));
+    int step = FIRST_STEP;
+    while (annotator.from() > 0 && needsMore.test(annotator.from())) {
+      if (annotator.from() <= floor) {
+        return false;
+      }
+      annotator.extendBack(Math.max(floor, annotator.from() - step));
+      step = Math.min(2 * step, MessageSource.PAGE_ENTRIES);
+    }
+    return true;
+  }
+
+  private static long horizon(Summary summary) {
+    return Math.max(0, summary.shown() - DeviceListener.LOOK_BACK);
+  }
+
+  private long examinedFrom() {
+    return Math.max(annotator.from(), annotator.recent().forgottenThrough() + 1);
+  }
+
+  private Spans known(Spans seen) {
+    return seen.plus(annotator.recent().declared());
+  }
+
+  private Spans unseen(Spans seen) {
+    return annotator.recent().unseen(known(seen));
+  }
+
+  private Spans unexamined(Spans seen, long through) {
+    return Spans.of(0, through).minus(known(seen));
+  }
+
+  private int unreadCount(Spans seen) {
+    return annotator.recent().count(unseen(seen), Unread.MOST_COUNTED);
+  }
+
+  /** For a former member, that is everything. */
+  private Spans beforeAdmission(Summary summary) {
+    Access.Member member = summary.members().get(me);
+    return Spans.of(0, member == null ? summary.shown() : member.admittedAt());
+  }
+
+  private Annotations annotations(Summary summary, long nowMillis) {
+    annotator
+        .annotations()
+        .update(
+            Maps.filterKeys(summary.members(), user -> !summary.unconfirmed().contains(user)),
+            annotator.recent().oldThrough(nowMillis));
+    return annotator.annotations();
+  }
+}

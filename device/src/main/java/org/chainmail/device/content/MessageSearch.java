@@ -1,0 +1,160 @@
+package org.chainmail.device.content;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Excerpt;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.Folding;
+
+/**
+ * Finds the messages that hold every word asked for. It reads back through the conversations in
+ * turn, first what the device has and then what the relay does, and keeps no index, so no second
+ * copy of the plaintext is stored.
+ */
+public class MessageSearch {
+  private static final int HITS_AT_ONCE = 50;
+
+  /** Read whatever the time, so that a busy moment cannot hide last night's messages. */
+  private static final int LEAST_PAGES = 8;
+
+  private static final int FETCHED_AT_ONCE = 2048;
+  private static final Pattern WORD = Pattern.compile("\\S+");
+
+  /**
+   * A message that matches.
+   *
+   * @param excerpt from just before the first word that matches
+   */
+  public record Hit(Message message, String excerpt) {}
+
+  /** Where a word that matches lies in a text, in UTF-16 units. The end is outside it. */
+  public record Match(int start, int end) {}
+
+  private record Cursor(ConversationId id, long oldestOnDevice, long next) {}
+
+  private final Function<ConversationId, MessageSource> sources;
+  private final Folding.Query query;
+  private final Deque<Cursor> onDevice = new ArrayDeque<>();
+  private final Deque<Cursor> onRelay = new ArrayDeque<>();
+  private final List<Hit> found = new ArrayList<>();
+  private int untouched;
+  private long locked;
+
+  public MessageSearch(
+      Function<ConversationId, MessageSource> sources, List<Summary> conversations, String typed) {
+    this.sources = sources;
+    this.query = Folding.query(typed);
+    if (!query.words().isEmpty()) {
+      conversations.forEach(it -> queue(new Cursor(it.id(), it.oldest(), it.shown())));
+    }
+    untouched = onDevice.size();
+  }
+
+  /** The next hits, newest first. It reads on until it has enough, or its time is up. */
+  public synchronized List<Hit> more(BooleanSupplier hasTime) {
+    int owedPages = LEAST_PAGES;
+    // Every conversation's newest messages are read before the hits are counted.
+    while ((untouched > 0 || found.size() < HITS_AT_ONCE)
+        && (owedPages-- > 0 || hasTime.getAsBoolean())) {
+      if (!onDevice.isEmpty()) {
+        untouched--;
+        Cursor cursor = onDevice.remove();
+        long from = startOfPage(cursor, MessageSource.PAGE_ENTRIES);
+        take(cursor, from, sources.apply(cursor.id).between(from, cursor.next));
+      } else if (onRelay.isEmpty() || !fetch(onRelay.remove())) {
+        break;
+      }
+    }
+    found.sort(
+        Comparator.comparingLong((Hit hit) -> hit.message.atMillis())
+            .thenComparingLong(hit -> hit.message.index())
+            .reversed());
+    List<Hit> taken = found.subList(0, Math.min(found.size(), HITS_AT_ONCE));
+    List<Hit> hits = List.copyOf(taken);
+    taken.clear();
+    return hits;
+  }
+
+  /** Whether {@link #more} may yet give anything. */
+  public synchronized boolean hasMore() {
+    return !found.isEmpty() || !onDevice.isEmpty() || !onRelay.isEmpty();
+  }
+
+  public synchronized boolean needsRelay() {
+    return found.isEmpty() && onDevice.isEmpty() && !onRelay.isEmpty();
+  }
+
+  /** How many entries are still to be read, or could not be for want of their key. */
+  public synchronized long unsearched() {
+    return locked
+        + onDevice.stream().mapToLong(cursor -> cursor.next + 1).sum()
+        + onRelay.stream().mapToLong(cursor -> cursor.next + 1).sum();
+  }
+
+  public boolean matches(String title) {
+    return !query.words().isEmpty() && query.matches(title);
+  }
+
+  public List<Match> matchesIn(String text) {
+    return WORD.matcher(text)
+        .results()
+        .filter(this::isWanted)
+        .map(word -> new Match(word.start(), word.end()))
+        .toList();
+  }
+
+  private boolean isWanted(MatchResult word) {
+    return query.words().stream().anyMatch(Folding.fold(word.group())::contains);
+  }
+
+  private boolean fetch(Cursor cursor) {
+    long from = startOfPage(cursor, FETCHED_AT_ONCE);
+    Optional<List<Item>> page = sources.apply(cursor.id).tryBetween(from, cursor.next);
+    // Without it, the rest stays among what is reported as unsearched.
+    page.ifPresentOrElse(items -> take(cursor, from, items), () -> onRelay.add(cursor));
+    return page.isPresent();
+  }
+
+  private static long startOfPage(Cursor cursor, int entries) {
+    return Math.max(
+        cursor.next >= cursor.oldestOnDevice ? cursor.oldestOnDevice : 0,
+        cursor.next - entries + 1);
+  }
+
+  private void take(Cursor cursor, long from, List<Item> page) {
+    for (Message message : Item.messagesIn(page)) {
+      locked += message.legibility() == Message.Legibility.AWAITING_KEY ? 1 : 0;
+      hit(message).ifPresent(found::add);
+    }
+    queue(new Cursor(cursor.id, cursor.oldestOnDevice, from - 1));
+  }
+
+  private void queue(Cursor cursor) {
+    if (cursor.next >= 0) {
+      (cursor.next >= cursor.oldestOnDevice ? onDevice : onRelay).add(cursor);
+    }
+  }
+
+  private Optional<Hit> hit(Message message) {
+    return message
+        .content()
+        .map(Excerpt::wordsOf)
+        .filter(query::matches)
+        .map(
+            words -> {
+              int first = matchesIn(words).stream().findFirst().map(Match::start).orElse(0);
+              return new Hit(message, Excerpt.around(words, first));
+            });
+  }
+}

@@ -1,0 +1,39 @@
+package org.chainmail.device.content;
+
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.ReadMark;
+
+/** One conversation as a reader gets it: from a core at once, or from another thread by waiting. */
+public interface MessageSource {
+  /** The most to read in one go, so that the device is never held up for long. */
+  int PAGE_ENTRIES = 256;
+
+  Summary summary();
+
+  /** By the hospital's time. */
+  long nowMillis();
+
+  /** Throws if the device lacks them, and cannot have them in time. */
+  List<Item> between(long from, long through);
+
+  /** As {@link #between}, but empty in that case. */
+  Optional<List<Item>> tryBetween(long from, long through);
+
+  /** Has history fetched back to an index, if the device is online and none is being fetched. */
+  void prefetch(long index);
+
+  ReadMark readMark();
+
+  /** True if that changed it. */
+  boolean addToReadMark(ReadMark more);
+
+  default Optional<Message> messageAt(long index) {
+    return index < 0
+        ? Optional.empty()
+        : Item.messagesIn(between(index, index)).stream().findFirst();
+  }
+}

@@ -1,0 +1,36 @@
+package org.chainmail.device.content;
+
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Seats;
+import org.chainmail.protocol.UserId;
+
+/** Tells a one-to-one chat from a group. */
+public final class Partners {
+  private Partners() {}
+
+  /** The other user, if it has no title and nobody but the two has ever been a member. */
+  public static Optional<UserId> in(ConversationState state) {
+    View view = state.view();
+    Set<UserId> members = view.access().members().keySet();
+    // Without a key there is no knowing the title. Without the beginning, none who has left.
+    if (view.keyring().keys().isEmpty()
+        || !view.keyring().title().isEmpty()
+        || members.size() > 2
+        || (members.size() < 2 && view.origin().oldest() > 0)) {
+      return Optional.empty();
+    }
+    Set<UserId> everyone = new HashSet<>(members);
+    for (long index : state.rosterIndexes()) {
+      state
+          .entries(index, index)
+          .forEach(stored -> everyone.addAll(Seats.usersAddedBy(Seats.controlOf(stored.entry()))));
+    }
+    return everyone.remove(state.user()) && everyone.size() == 1
+        ? everyone.stream().findAny()
+        : Optional.empty();
+  }
+}

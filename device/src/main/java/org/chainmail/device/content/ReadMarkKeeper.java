@@ -1,0 +1,88 @@
+package org.chainmail.device.content;
+
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.chainmail.client.Mark;
+import org.chainmail.client.content.ReadMark;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
+
+/**
+ * The {@linkplain ReadMark read marks} of one conversation. The user's own is kept on the device,
+ * and shared through the relay, which holds one for each member and never pushes it.
+ */
+public record ReadMarkKeeper(ConversationId id, Steps steps, DeviceStore store, SealedMarks relay) {
+  /** Where the app and the command line of release 0.1.0 kept theirs. */
+  private static final List<String> EARLIER_NOTES = List.of("app/app/read/", "app/cli.read.");
+
+  private static final String NOTE = "app/read/";
+
+  public ReadMark own() {
+    return stored(NOTE)
+        .orElseGet(
+            () ->
+                EARLIER_NOTES.stream()
+                    .flatMap(name -> stored(name).stream())
+                    .reduce(ReadMark.NONE, ReadMark::plus));
+  }
+
+  /** True if that changed it. */
+  public boolean add(ReadMark more) {
+    ReadMark before = own();
+    ReadMark after = before.plus(more);
+    if (!after.equals(before)) {
+      store.putNote(NOTE + id, after.encode());
+    }
+    return !after.equals(before);
+  }
+
+  /** Takes in what the user read on other devices, and gives whether that was news. */
+  public void takeIn(Callback<Boolean> news) {
+    fetchOwn(steps.deferred(news).from(this::add));
+  }
+
+  /** As {@link #takeIn}, and then tells those devices and the other members. */
+  public void share(Callback<Boolean> news) {
+    Callback<Boolean> caller = steps.deferred(news);
+    fetchOwn(
+        caller.after(
+            shared -> {
+              boolean added = add(shared);
+              ReadMark own = own().shortened();
+              if (own.equals(shared)) {
+                caller.accept(added);
+              } else {
+                relay.put(id, own.encode(), caller.from(_ -> added));
+              }
+            }));
+  }
+
+  /** Every member's, as the relay has them. */
+  public void fetchAll(Callback<Map<UserId, ReadMark>> all) {
+    relay.getAll(
+        id,
+        steps
+            .deferred(all)
+            .from(
+                marks ->
+                    marks.stream()
+                        .collect(
+                            ImmutableMap.toImmutableMap(
+                                Mark::user, mark -> ReadMark.decode(mark.bytes())))));
+  }
+
+  private void fetchOwn(Callback<ReadMark> result) {
+    relay.getOwn(
+        id,
+        result.from(own -> own.map(mark -> ReadMark.decode(mark.bytes())).orElse(ReadMark.NONE)));
+  }
+
+  private Optional<ReadMark> stored(String name) {
+    return Optional.ofNullable(store.note(name + id)).map(ReadMark::decode);
+  }
+}

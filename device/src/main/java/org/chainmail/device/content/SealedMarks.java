@@ -1,0 +1,130 @@
+package org.chainmail.device.content;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.chainmail.client.Mark;
+import org.chainmail.client.crypto.Sealing;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.Done;
+import org.chainmail.device.keys.Epochs;
+import org.chainmail.device.link.CallerRequests;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Purpose;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.GetMarks;
+import org.chainmail.wire.relay.PutMark;
+import org.chainmail.wire.relay.RelayFrame;
+
+/** Read marks: signed by their device, encrypted for the members, and kept off the chain. */
+public record SealedMarks(
+    Signer signer,
+    Steps steps,
+    Verifier verifier,
+    CallerRequests requests,
+    Function<ConversationId, ConversationState> states) {
+  private static final int MOST_BYTES = 256;
+
+  public static void requireValid(byte[] mark) {
+    MalformedException.requireAtMost(mark.length, MOST_BYTES, "a read mark's size in bytes");
+  }
+
+  public void put(ConversationId id, byte[] mark, Callback<Done> result) {
+    Optional<byte[]> box = seal(states.apply(id), mark);
+    if (box.isEmpty()) {
+      result.fail("this device has no key to use yet");
+      return;
+    }
+    PutMark.Builder put =
+        PutMark.newBuilder().setConversation(Protos.bytes(id)).setMark(Protos.bytes(box.get()));
+    requests.ask(
+        id.slot(),
+        DeviceFrame.newBuilder().setPutMark(put),
+        RelayFrame.KindCase.DONE,
+        _ -> Optional.of(Done.DONE),
+        result);
+  }
+
+  public void getAll(ConversationId id, Callback<List<Mark>> result) {
+    get(id, /* own= */ false, result);
+  }
+
+  public void getOwn(ConversationId id, Callback<Optional<Mark>> result) {
+    UserId self = signer.certificate().subject();
+    get(
+        id,
+        /* own= */ true,
+        result.from(marks -> marks.stream().filter(it -> it.user().equals(self)).findAny()));
+  }
+
+  private void get(ConversationId id, boolean own, Callback<List<Mark>> result) {
+    GetMarks.Builder get = GetMarks.newBuilder().setConversation(Protos.bytes(id)).setOwn(own);
+    requests.ask(
+        id.slot(),
+        DeviceFrame.newBuilder().setGetMarks(get),
+        RelayFrame.KindCase.MARKS,
+        reply -> Optional.of(open(states.apply(id), reply.getMarks().getMarksList())),
+        result);
+  }
+
+  /** Empty while the device has no key that only the present members are known to hold. */
+  private Optional<byte[]> seal(ConversationState state, byte[] mark) {
+
+    byte[] signature = signer.sign(Purpose.READ_MARK, digest(state.id(), mark));
+    byte[] signed =
+        signer.certificate().write(new Encoder().version()).blob(mark).raw(signature).toBytes();
+    return Optional.ofNullable(Epochs.forMarks(state.view(), state.roster().cutoffs()))
+        .filter(_ -> state.view().isTrusted())
+        .map(key -> Sealing.sealMark(key, signed, steps.secrets()));
+  }
+
+  /** Leaves out whatever is not the mark of a present member. */
+  private List<Mark> open(ConversationState state, List<ByteString> sealed) {
+    Map<UserId, Mark> marks = new LinkedHashMap<>();
+    for (ByteString bytes : sealed) {
+      try {
+        Sealing.openMark(state.view().keyring().keys(), bytes.toByteArray())
+            .flatMap(signed -> Decoder.whole(signed, "read mark", in -> read(state, in)))
+            .ifPresent(mark -> marks.putIfAbsent(mark.user(), mark));
+      } catch (MalformedException _) {
+        // One member's nonsense must not hide the others' marks.
+      }
+    }
+    return List.copyOf(marks.values());
+  }
+
+  private Optional<Mark> read(ConversationState state, Decoder in) {
+    in.version();
+    Certificate device = Certificate.read(in);
+    byte[] mark = in.blob();
+    byte[] signature = in.raw(Ed25519.SIGNATURE_BYTES);
+    boolean sound =
+        state.view().access().isMember(device.subject())
+            && !verifier.isRevoked(device.id())
+            && verifier
+                .trust()
+                .signed(
+                    device, Role.DEVICE, Purpose.READ_MARK, digest(state.id(), mark), signature);
+    return sound ? Optional.of(new Mark(device.subject(), mark)) : Optional.empty();
+  }
+
+  private static Hash digest(ConversationId id, byte[] mark) {
+    return Purpose.READ_MARK.hash(id.write(new Encoder()).raw(mark).toBytes());
+  }
+}

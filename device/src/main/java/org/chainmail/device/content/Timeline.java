@@ -1,0 +1,210 @@
+package org.chainmail.device.content;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Waiters;
+import org.chainmail.device.history.Backfill;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.receiving.Announcer;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Kind;
+
+/** Reads of a conversation's history, which fetch what the device lacks. */
+public final class Timeline {
+  private static final int SCAN_ENTRIES = 1024;
+
+  /** Fetched beyond the count of messages that is wanted, for the entries that are not messages. */
+  private static final int SPARE_ENTRIES = 8;
+
+  private final ConversationState state;
+  private final Steps steps;
+  private final Waiters waiters;
+  private final Backfill backfill;
+  private final Announcer announcer;
+  private final KeyFinder keys;
+  private final RelayConnection relay;
+
+  public Timeline(
+      ConversationState state,
+      Steps steps,
+      Waiters waiters,
+      Backfill backfill,
+      Announcer announcer,
+      KeyFinder keys,
+      RelayConnection relay) {
+    this.state = state;
+    this.steps = steps;
+    this.waiters = waiters;
+    this.backfill = backfill;
+    this.announcer = announcer;
+    this.keys = keys;
+    this.relay = relay;
+  }
+
+  public void before(long index, int count, Callback<List<Item>> result) {
+    long through = Math.min(index - 1, state.view().shown());
+    List<StoredEntry> found = new ArrayList<>();
+    Scan scan = new Scan(through, count);
+    waiters.until(
+        () -> {
+          scan.backward(found);
+          if (scan.left > 0 && scan.next >= 0) {
+            backfill.want(scan.next - scan.left - SPARE_ENTRIES);
+            if (!backfill.isStuck() && scan.next < state.view().origin().oldest()) {
+              return false;
+            }
+            if (found.isEmpty() && scan.next < state.view().origin().oldest()) {
+              return lacking(scan.next, result);
+            }
+          }
+          return answer(found.reversed(), result);
+        });
+  }
+
+  public void from(long index, int count, Callback<List<Item>> result) {
+    whenStored(index, result, () -> answer(forward(index, count), result));
+  }
+
+  public void entries(long index, int limit, Callback<List<StoredEntry>> result) {
+    whenStored(
+        index,
+        result,
+        () -> {
+          long through = Math.min(state.view().head().index(), index + limit - 1);
+          result.accept(state.entries(index, through));
+          return true;
+        });
+  }
+
+  /** Those that have been shown, or nothing if the device lacks the first. */
+  public Optional<List<Item>> stored(long from, long through) {
+    View view = state.view();
+    return from < view.origin().oldest() && from <= through
+        ? Optional.empty()
+        : Optional.of(items(state.entries(from, Math.min(through, view.shown()))));
+  }
+
+  public void follow(long index, Consumer<Message> reader, BooleanSupplier open) {
+    Scan scan = new Scan(index, 0);
+    waiters.until(
+        () -> {
+          View view = state.view();
+          long through = Math.min(view.shown(), scan.next + SCAN_ENTRIES - 1);
+          if (!open.getAsBoolean() || scan.next > through) {
+            return !open.getAsBoolean();
+          }
+          if (scan.next < view.origin().oldest()) {
+            backfill.want(scan.next);
+            return false;
+          }
+          List<Item> items = items(state.entries(scan.next, through));
+          if (!awaitsKey(items)) {
+            steps.afterCommit(() -> give(items, reader, open));
+            scan.next = through + 1;
+            if (through < view.shown()) {
+              waiters.wakeInNextStep();
+            }
+          }
+          return false;
+        });
+  }
+
+  private static void give(List<Item> items, Consumer<Message> reader, BooleanSupplier open) {
+    for (Item item : items) {
+      if (item instanceof Message message && open.getAsBoolean()) {
+        reader.accept(message);
+      }
+    }
+  }
+
+  private void whenStored(long index, Callback<?> result, BooleanSupplier answer) {
+    waiters.until(
+        () -> {
+          if (index >= state.view().origin().oldest()) {
+            return answer.getAsBoolean();
+          }
+          backfill.want(index);
+          return backfill.isStuck() && lacking(state.view().origin().oldest() - 1, result);
+        });
+  }
+
+  private boolean lacking(long index, Callback<?> result) {
+    result.fail("this device lacks entry " + index + ", and the relay has not supplied it");
+    return true;
+  }
+
+  private List<StoredEntry> forward(long index, int count) {
+    List<StoredEntry> found = new ArrayList<>();
+    long shown = state.view().shown();
+    int left = count;
+    for (long next = index; left > 0 && next <= shown; ) {
+      long through = Math.min(shown, next + Math.min(left, SCAN_ENTRIES) - 1);
+      for (StoredEntry stored : state.entries(next, through)) {
+        found.add(stored);
+        left -= isMessage(stored) ? 1 : 0;
+      }
+      next = through + 1;
+    }
+    return found;
+  }
+
+  private boolean answer(List<StoredEntry> entries, Callback<List<Item>> result) {
+    List<Item> items = items(entries);
+    if (awaitsKey(items)) {
+      return false;
+    }
+    result.accept(items);
+    return true;
+  }
+
+  private List<Item> items(List<StoredEntry> entries) {
+    return entries.stream().map(announcer.newReader()::of).filter(Objects::nonNull).toList();
+  }
+
+  private boolean awaitsKey(List<Item> items) {
+    return keys.isWorthAwaiting()
+        && relay.isOnline()
+        && items.stream()
+            .anyMatch(
+                item ->
+                    item instanceof Message m && m.legibility() == Message.Legibility.AWAITING_KEY);
+  }
+
+  private static boolean isMessage(StoredEntry stored) {
+    return stored.entry().header().kind() == Kind.MESSAGE;
+  }
+
+  /** A position in the history, and how many messages are still wanted. */
+  private final class Scan {
+    long next;
+    int left;
+
+    Scan(long next, int left) {
+      this.next = next;
+      this.left = left;
+    }
+
+    void backward(List<StoredEntry> found) {
+      long oldest = state.view().origin().oldest();
+      while (left > 0 && next >= oldest) {
+        long from = Math.max(oldest, next - Math.min(left, SCAN_ENTRIES) + 1);
+        for (StoredEntry stored : state.entries(from, next).reversed()) {
+          found.add(stored);
+          left -= isMessage(stored) ? 1 : 0;
+        }
+        next = from - 1;
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package org.chainmail.device.directory;
+
+import com.google.common.primitives.Longs;
+import java.util.function.Supplier;
+import org.chainmail.client.DeviceTime;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.link.AuthorityConnection;
+import org.chainmail.device.step.Steps;
+import org.chainmail.wire.authority.AuthorityRequest;
+
+/**
+ * The authority's time, by which a revocation head expires, whatever the device's clock says.
+ *
+ * <p>A signed head proves that it is at least that late, which corrects a slow clock. Nothing that
+ * the relay passes on can prove that it is earlier, since it may be a replay. So a clock is set
+ * back only on the authority's own word, which is asked for when the newest head seems old.
+ */
+public final class AuthorityClock {
+
+  private static final String NOTE = "clock-lag";
+  private static final long NEGLIGIBLE_MILLIS = 60_000;
+
+  /** A head is signed every minute, so an older one may mean that the device's clock is fast. */
+  private static final long SUSPICIOUS_AGE_MILLIS = 120_000;
+
+  private static final long ASK_AGAIN_MILLIS = 5000;
+
+  private final DeviceStore store;
+  private final Supplier<AuthorityConnection> authority;
+  private final Steps steps;
+
+  private final Runnable onCorrected;
+
+  /** How far the device's clock is behind the authority's. */
+  private long lagMillis;
+
+  private long storedLagMillis;
+
+  /** The authority's time less the monotonic clock's, at least. No setting of a clock moves it. */
+  private long floorMillis = Long.MIN_VALUE / 2;
+
+  private boolean asking;
+  private long askAtMillis;
+
+  public AuthorityClock(
+      Steps steps,
+      DeviceStore store,
+      Supplier<AuthorityConnection> authority,
+      Runnable onCorrected) {
+    this.steps = steps;
+    this.store = store;
+    this.authority = authority;
+    this.onCorrected = onCorrected;
+  }
+
+  public void load() {
+    byte[] stored = store.note(NOTE);
+    storedLagMillis = stored == null ? 0 : Longs.fromByteArray(stored);
+    lagMillis = storedLagMillis;
+  }
+
+  public long nowMillis() {
+    return Math.max(steps.wallMillis() + lagMillis, steps.nowMillis() + floorMillis);
+  }
+
+  /** For dating messages. A stored lag does not count, since the clock may have been set since. */
+  public DeviceTime now() {
+    long wallMillis = steps.wallMillis();
+    long error = Math.min(Math.max(0, -lagMillis), wallMillis - (steps.nowMillis() + floorMillis));
+    return Math.abs(error) > NEGLIGIBLE_MILLIS
+        ? new DeviceTime(wallMillis - error, error)
+        : new DeviceTime(wallMillis, 0);
+  }
+
+  /** Whether the authority is being asked, so that the time may be about to change. */
+  public boolean isAsking() {
+    return asking;
+  }
+
+  /** The authority signed something at this time. */
+  public void onSigned(long atMillis) {
+    floorMillis = Math.max(floorMillis, atMillis - steps.nowMillis());
+    setLag(Math.max(lagMillis, atMillis - steps.wallMillis()));
+    if (nowMillis() - atMillis > SUSPICIOUS_AGE_MILLIS) {
+      doubt();
+    }
+  }
+
+  /** Asks the authority. TLS shows who answers, and that the answer is no replay. */
+  public void doubt() {
+    if (!asking && steps.nowMillis() >= askAtMillis) {
+      asking = true;
+      long askedAtMillis = steps.nowMillis();
+      authority
+          .get()
+          .ask(
+              AuthorityRequest.newBuilder().setTime(true),
+              Callback.of(reply -> onAnswer(reply.getTimeMs(), askedAtMillis), _ -> onAsked()));
+    }
+  }
+
+  private void onAnswer(long time, long askedAtMillis) {
+    floorMillis = time - askedAtMillis; // So that holding the answer up gains nobody any time.
+    setLag(steps.nowMillis() + floorMillis - steps.wallMillis());
+    onAsked();
+  }
+
+  private void onAsked() {
+    asking = false;
+    askAtMillis = steps.nowMillis() + steps.jittered(ASK_AGAIN_MILLIS);
+    onCorrected.run();
+  }
+
+  /** Only slowness is stored: a stale record of it errs on the safe side, and is then corrected. */
+  private void setLag(long millis) {
+    lagMillis = millis;
+    long slowness = Math.max(0, millis);
+    if (Math.abs(slowness - storedLagMillis) > NEGLIGIBLE_MILLIS) {
+      storedLagMillis = slowness;
+      store.putNote(NOTE, Longs.toByteArray(slowness));
+    }
+  }
+}

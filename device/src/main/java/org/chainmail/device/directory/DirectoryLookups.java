@@ -1,0 +1,184 @@
+package org.chainmail.device.directory;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.chainmail.client.people.Person;
+import org.chainmail.device.link.Requests;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Listing;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.RevocationHead;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Card;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Directory;
+import org.chainmail.wire.relay.Lookup;
+import org.chainmail.wire.relay.RelayFrame;
+
+/** Asks the connected node's directory, and believes only what the authority signed. */
+public final class DirectoryLookups {
+  private final Steps steps;
+  private final Requests requests;
+  private final Trust trust;
+  private final Revocations revocations;
+  private final NewDevices newDevices;
+
+  /** Those who were last found to be on the staff, without a device. */
+  private final Set<UserId> awaited = new HashSet<>(0);
+
+  private Consumer<UserId> onRevoked = _ -> {};
+  private long revocationsSeen;
+
+  public DirectoryLookups(
+      Steps steps, Requests requests, Trust trust, Revocations revocations, NewDevices newDevices) {
+    this.steps = steps;
+    this.requests = requests;
+    this.trust = trust;
+    this.revocations = revocations;
+    this.newDevices = newDevices;
+    revocations.onLearned(this::onRevocations);
+  }
+
+  /** Asks for no revocations. */
+  static DeviceFrame.Builder lookup(Collection<UserId> users, Lookup.Detail detail) {
+    Lookup.Builder lookup =
+        Lookup.newBuilder().setDetail(detail).setRevocationsFrom(Long.MAX_VALUE);
+    users.forEach(user -> lookup.addUsers(user.name()));
+    return DeviceFrame.newBuilder().setLookup(lookup);
+  }
+
+  /** Whether the last {@link #lookUp} of a user found them listed, but not enrolled. */
+  public boolean isAwaited(UserId user) {
+    return awaited.contains(user);
+  }
+
+  void onRevoked(Consumer<UserId> listener) {
+    onRevoked = listener;
+  }
+
+  public void onConnected(UserId self) {
+    lookUp(
+        Set.of(self),
+        found -> found.ifPresent(own -> newDevices.onListed(own, revocations.since(0))));
+  }
+
+  /** Acts on the revocations that have been learned since the last call. */
+  public void onRevocations() {
+    if (revocationsSeen < revocations.size()) {
+      List<Revocation> learned = revocations.since(revocationsSeen);
+      revocationsSeen = revocations.size();
+      newDevices.onRevoked(learned);
+      learned.forEach(revocation -> onRevoked.accept(revocation.subject()));
+    }
+  }
+
+  /** Brings the revocations up to date, and gives the users' devices, or nothing on a refusal. */
+  public Requests.Request lookUp(Set<UserId> users, Consumer<Optional<List<Certificate>>> onReply) {
+    long from = revocations.nextWanted();
+    Lookup.Builder lookup = Lookup.newBuilder().setRevocationsFrom(from);
+    users.forEach(user -> lookup.addUsers(user.name()));
+    return requests.ask(
+        Requests.NO_SHARD,
+        DeviceFrame.newBuilder().setLookup(lookup),
+        reply -> onReply.accept(devices(reply, from, users)));
+  }
+
+  private Optional<List<Certificate>> devices(RelayFrame reply, long from, Set<UserId> users) {
+    Directory directory = reply.getDirectory();
+    try {
+      revocations.learn(
+          from,
+          directory.getRevocationsList().stream()
+              .map(r -> Revocation.decode(r.toByteArray()))
+              .toList(),
+          RevocationHead.decode(directory.getRevocationHead().toByteArray()));
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
+    if (revocations.nextWanted() > Math.max(from, revocations.size())) {
+      lookUp(Set.of(), _ -> {}); // The rest of a long list.
+    }
+    awaited.removeAll(users);
+    directory.getCardsList().stream()
+        .flatMap(card -> listing(card).stream())
+        .filter(listing -> !listing.left() && users.contains(listing.user()))
+        .forEach(listing -> awaited.add(listing.user()));
+    return Optional.of(
+        certified(directory).stream().filter(device -> users.contains(device.subject())).toList());
+  }
+
+  public List<Certificate> certified(Directory directory) {
+    List<Certificate> devices =
+        steps
+            .inBulk(directory.getCertificatesList())
+            .map(this::device)
+            .flatMap(Optional::stream)
+            .toList();
+    devices.forEach(newDevices::onSeen);
+    return devices;
+  }
+
+  /** The users on the cards. That one has no device, or has a namesake, is the relay's word. */
+  List<AddressBook.Known> described(Directory directory) {
+    Map<String, Certificate> devices = new HashMap<>();
+    certified(directory).forEach(device -> devices.put(device.subject().name(), device));
+    List<AddressBook.Known> people = new ArrayList<>();
+    for (Card card : directory.getCardsList()) {
+      Optional<Certificate> device = Optional.ofNullable(devices.get(card.getUser()));
+      Optional<Listing> listing = listing(card);
+      Person.Reach reach =
+          device.isPresent()
+              ? Person.Reach.DEVICE
+              : listing.map(Listing::left).orElse(card.getLeft())
+                  ? Person.Reach.LEFT
+                  : Person.Reach.NO_DEVICE;
+      Person person =
+          new Person(
+              new UserId(card.getUser()),
+              listing
+                  .map(Listing::name)
+                  .or(() -> device.map(it -> it.claims().displayName()))
+                  .orElse(""),
+              listing.map(Listing::department).orElse(""),
+              card.getHasNamesake(),
+              reach);
+      people.add(new AddressBook.Known(person, listing.map(Listing::serial).orElse(0L)));
+    }
+    return people;
+  }
+
+  private Optional<Listing> listing(Card card) {
+    try {
+      return Optional.of(card.getListing())
+          .filter(encoded -> !encoded.isEmpty())
+          .map(encoded -> Listing.decode(encoded.toByteArray()))
+          .filter(it -> it.user().name().equals(card.getUser()) && it.isAuthentic(trust));
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Empty unless the bytes are the certificate of a device that is not known to be revoked. */
+  public Optional<Certificate> device(ByteString encoded) {
+    try {
+      return Optional.of(Certificate.decode(encoded.toByteArray()))
+          .filter(
+              device ->
+                  trust.certifies(device, Role.DEVICE) && !revocations.isRevoked(device.id()));
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package org.chainmail.device.directory;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.chainmail.client.Notice;
+import org.chainmail.client.people.OwnDevice;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Notices;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
+
+/** Gives the user a notice of each device that is enrolled in their name after this one. */
+public final class NewDevices {
+  private static final String NOTE = "own-devices";
+  private static final String STILL_ENROLLED =
+      "A new device (%s) was enrolled in your name, and can read all of your conversations. If it"
+          + " is not yours, revoke it now and tell your security team.";
+  private static final String ALREADY_REVOKED =
+      "A device (%s) was enrolled in your name, and has since been revoked. If it was not yours,"
+          + " tell your security team.";
+
+  private final Certificate self;
+  private final DeviceStore store;
+  private final Steps steps;
+  private final Consumer<Notice> listener;
+  private final Set<String> told = new HashSet<>(0);
+
+  /** The listener hears each undismissed notice once, whichever process of the device made it. */
+  public NewDevices(Certificate self, DeviceStore store, Steps steps, Consumer<Notice> listener) {
+    this.self = self;
+    this.store = store;
+    this.steps = steps;
+    this.listener = listener;
+  }
+
+  /** The user's devices, oldest first. The first such list says which came before this one. */
+  public void onListed(List<Certificate> devices, List<Revocation> revocations) {
+    if (store.note(NOTE) == null) {
+      Stream<Hash> older = devices.stream().takeWhile(it -> !it.equals(self)).map(Certificate::id);
+      remember(Stream.concat(older, own(revocations)).toList());
+    }
+    devices.forEach(this::onSeen);
+  }
+
+  void onRevoked(List<Revocation> revocations) {
+    own(revocations).forEach(id -> notice(id, ALREADY_REVOKED));
+    tell();
+  }
+
+  private Stream<Hash> own(List<Revocation> revocations) {
+    return revocations.stream()
+        .filter(it -> it.subject().equals(self.subject()))
+        .map(Revocation::certificate);
+  }
+
+  /** Any unrevoked device's certificate that has been checked. */
+  void onSeen(Certificate device) {
+    if (device.subject().equals(self.subject())) {
+      notice(device.id(), STILL_ENROLLED);
+      tell();
+    }
+  }
+
+  public void tell() {
+    Notices.in(store).stream().filter(notice -> told.add(notice.id())).forEach(listener);
+  }
+
+  private void notice(Hash device, String wording) {
+    byte[] stored = store.note(NOTE);
+    if (stored == null || device.equals(self.id())) {
+      return;
+    }
+    List<Hash> known = new ArrayList<>(Decoder.whole(stored, NOTE, Decoder::hashes));
+    if (!known.contains(device)) {
+      known.add(device);
+      remember(known);
+      String text = wording.formatted(OwnDevice.fingerprint(device));
+      Notices.add(
+          store, new Notice(device.toString(), Notice.Kind.NEW_DEVICE, text, steps.wallMillis()));
+    }
+  }
+
+  private void remember(List<Hash> devices) {
+    store.putNote(NOTE, new Encoder().hashes(devices).toBytes());
+  }
+}

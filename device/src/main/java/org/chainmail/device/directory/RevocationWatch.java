@@ -1,0 +1,173 @@
+package org.chainmail.device.directory;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.RevocationHead;
+import org.chainmail.wire.relay.Directory;
+
+/**
+ * Keeps the revocation list fresh through the relay, so that it does not rest on the witness, and
+ * says when it is too old to rely on. Its age is all that shows a revocation being hidden.
+ */
+public final class RevocationWatch {
+  /** The witness renews the list every minute, so only a device without one gets this far. */
+  private static final long RENEW_AT_MILLIS = RevocationHead.LIFETIME.toMillis() / 3;
+
+  private static final long RETRY_MILLIS = 60_000;
+  private static final long RETRY_FOR_A_SEND_MILLIS = 2000;
+
+  public interface Events {
+    /** Sends that waited for the list may now go. */
+    void onUsable();
+
+    /** {@link #staleAsOfMillis} or {@link #isBlocking} may now answer differently. */
+    void onWarningChanged();
+  }
+
+  private final Steps steps;
+  private final Revocations list;
+  private final DirectoryLookups directory;
+  private final AuthorityClock time;
+  private final Duration oldestUsable;
+  private final Events events;
+  private final Task timer;
+  private long firstOnlineMillis = -1;
+  private boolean online;
+  private boolean asking;
+  private boolean sendsWait;
+  private boolean warned;
+
+  /** A new connection first gets its chance to bring a newer list. */
+  private boolean mayWarn;
+
+  public RevocationWatch(
+      Steps steps,
+      Revocations list,
+      DirectoryLookups directory,
+      AuthorityClock time,
+      Duration oldestUsable,
+      Events events) {
+    this.steps = steps;
+    this.list = list;
+    this.directory = directory;
+    this.time = time;
+    this.oldestUsable = oldestUsable;
+    this.events = events;
+    this.timer = steps.task(this::onTimer);
+    list.onLearned(this::onLearned);
+  }
+
+  /** The device asks for the list with every new connection. */
+  public void onConnected() {
+    firstOnlineMillis = firstOnlineMillis < 0 ? time.nowMillis() : firstOnlineMillis;
+    online = true;
+    review();
+  }
+
+  public void onDisconnected() {
+    online = false;
+    mayWarn = false;
+    timer.cancel();
+  }
+
+  /** A node pushes the head whenever the list grows. */
+  public void onPush(Directory news) {
+    try {
+      list.learn(0, List.of(), RevocationHead.decode(news.getRevocationHead().toByteArray()));
+    } catch (MalformedException e) {
+      // It is news of something else.
+    }
+  }
+
+  /** If not, a newer list is sought, and {@link Events#onUsable} follows. */
+  public boolean allowsSealing() {
+    if (!isUsable() && !sendsWait) {
+      sendsWait = true;
+      review();
+    }
+    return isUsable();
+  }
+
+  /** Whether a message would wait for more than an answer that is on its way. */
+  public boolean isBlocking() {
+    return mayWarn && !isUsable();
+  }
+
+  /** The date of a list that is over an hour old, while the device is connected. */
+  public OptionalLong staleAsOfMillis() {
+    long asOf = list.wholeAtMillis().orElse(firstOnlineMillis);
+    return mayWarn && time.nowMillis() - asOf > RevocationHead.LIFETIME.toMillis()
+        ? OptionalLong.of(asOf)
+        : OptionalLong.empty();
+  }
+
+  private boolean isUsable() {
+    return list.isWhole() && ageMillis() <= oldestUsable.toMillis();
+  }
+
+  private long ageMillis() {
+    return time.nowMillis() - list.wholeAtMillis().orElse(0);
+  }
+
+  private long untilRenewalMillis() {
+    return list.isWhole() ? RENEW_AT_MILLIS - ageMillis() : 0;
+  }
+
+  private void onLearned() {
+    if (!list.isWhole() && online && !asking) {
+      mayWarn = false;
+      ask();
+    }
+    onNews();
+  }
+
+  private void onTimer() {
+    mayWarn = true;
+    if (untilRenewalMillis() <= 0) {
+      ask();
+      if (list.isExpired(time.nowMillis())) {
+        time.doubt(); // It may only be the clock that is wrong.
+      }
+    }
+    review();
+  }
+
+  private void ask() {
+    if (!asking) {
+      asking = true;
+      directory.lookUp(Set.of(), _ -> onAnswer());
+    }
+  }
+
+  private void onAnswer() {
+    asking = false;
+    onNews();
+  }
+
+  /** The list or the clock has been checked. */
+  public void onNews() {
+    mayWarn |= online && list.isWhole() && !time.isAsking();
+    review();
+  }
+
+  private void review() {
+    if (sendsWait && isUsable()) {
+      sendsWait = false;
+      events.onUsable();
+    }
+    if (warned != (isBlocking() || staleAsOfMillis().isPresent())) {
+      warned = !warned;
+      events.onWarningChanged();
+    }
+    if (online) {
+      long retry = sendsWait || !mayWarn ? RETRY_FOR_A_SEND_MILLIS : RETRY_MILLIS;
+      long renewal = untilRenewalMillis();
+      timer.in(steps.jittered(renewal > 0 ? renewal : retry));
+    }
+  }
+}

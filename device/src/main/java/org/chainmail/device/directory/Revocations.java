@@ -1,0 +1,189 @@
+package org.chainmail.device.directory;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.MultimapBuilder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.roster.RevocationNews;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.RevocationHead;
+import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
+
+/** The device's verified copy of the authority's revocation list. It only grows. */
+public final class Revocations {
+  private static final String NOTE = "revocations";
+
+  private final Trust trust;
+  private final DeviceStore store;
+  private final LongConsumer onSigned;
+  private final Map<Hash, Revocation> byCertificate = new HashMap<>();
+  private final Multimap<UserId, Revocation> byUser =
+      MultimapBuilder.hashKeys(0).arrayListValues(1).build();
+  private final List<Revocation> unproven = new ArrayList<>(0);
+  private final List<Revocation> list = new ArrayList<>(0);
+  private Hash listHash = Hash.ZERO;
+  private @Nullable RevocationHead newest;
+  private OptionalLong wholeAtMillis = OptionalLong.empty();
+  private final List<Runnable> onLearned = new ArrayList<>(1);
+
+  /** {@code onSigned} hears the time of each new head that the authority signed. */
+  public Revocations(Trust trust, DeviceStore store, LongConsumer onSigned) {
+    this.onSigned = onSigned;
+    this.trust = trust;
+    this.store = store;
+  }
+
+  public void load() {
+    stored().forEach(this::add);
+  }
+
+  /** Runs after each new head or part of the list. */
+  void onLearned(Runnable listener) {
+    onLearned.add(listener);
+  }
+
+  /** Whether the device holds all that the newest head it has seen lists. */
+  boolean isWhole() {
+    return newest != null && newest.size() == list.size();
+  }
+
+  /** When the authority last signed a list that the device holds whole. */
+  OptionalLong wholeAtMillis() {
+    return wholeAtMillis;
+  }
+
+  public long size() {
+    return list.size();
+  }
+
+  List<Revocation> since(long position) {
+    return List.copyOf(list.subList((int) position, list.size()));
+  }
+
+  public Set<Hash> certificates() {
+    return ImmutableSet.copyOf(byCertificate.keySet());
+  }
+
+  public boolean isRevoked(Hash certificate) {
+    return byCertificate.containsKey(certificate);
+  }
+
+  public Optional<Revocation> of(Hash certificate) {
+    return Optional.ofNullable(byCertificate.get(certificate));
+  }
+
+  public RevocationNews news(long nowMillis) {
+    return new RevocationNews(this::isRevoked, isCurrent(nowMillis));
+  }
+
+  /**
+   * Whether the device holds the whole list under an unexpired head. Keys are wrapped only then.
+   */
+  public boolean isCurrent(long nowMillis) {
+    return isWhole() && !isExpired(nowMillis);
+  }
+
+  public boolean isExpired(long nowMillis) {
+    return newest != null && newest.isExpired(nowMillis);
+  }
+
+  /** The revocations of members' devices that a chain has not recorded. */
+  public List<Revocation> unrecordedIn(Access access, int limit) {
+    if (list.isEmpty()) {
+      return List.of();
+    }
+    return access.members().keySet().stream()
+        .flatMap(user -> byUser.get(user).stream())
+        .filter(revocation -> !access.revoked().contains(revocation.certificate()))
+        .limit(limit)
+        .toList();
+  }
+
+  /**
+   * What an entry must carry if it admits these seats to a roster. Only an admin can seat others.
+   */
+  public List<Revocation> ofNewAdmins(List<Control.Seat> seats, Access before) {
+    return seats.stream()
+        .filter(seat -> seat.admin() && !before.isMember(seat.user()))
+        .flatMap(seat -> byUser.get(seat.user()).stream())
+        .filter(revocation -> !before.revoked().contains(revocation.certificate()))
+        .toList();
+  }
+
+  /** Takes somebody's word for the list from a position on, as far as the head bears it out. */
+  public void learn(long from, List<Revocation> tail, RevocationHead head) {
+    boolean news = newest == null || supersedes(head, newest) || head.size() > list.size();
+    if (!news || head.size() < list.size() || !head.isAuthentic(trust)) {
+      return;
+    }
+    if (newest == null || supersedes(head, newest)) {
+      newest = head;
+      onSigned.accept(head.issuedAtMillis());
+    }
+    long known = nextWanted() - from;
+    if (known >= 0 && known < tail.size()) {
+      unproven.addAll(tail.subList((int) known, tail.size()));
+    }
+    if (nextWanted() >= head.size()) {
+      prove(unproven.subList(0, (int) (head.size() - list.size())), head);
+      unproven.clear();
+    }
+    if (isWhole()) {
+      wholeAtMillis = OptionalLong.of(newest.issuedAtMillis());
+    }
+    onLearned.forEach(Runnable::run);
+  }
+
+  /** A long list arrives in parts, and only the whole can be checked against its head. */
+  long nextWanted() {
+    return (long) list.size() + unproven.size();
+  }
+
+  private void prove(List<Revocation> added, RevocationHead head) {
+    Hash extended = listHash;
+    for (Revocation revocation : added) {
+      extended = revocation.appendTo(extended);
+    }
+    if (!added.isEmpty() && extended.equals(head.list())) {
+      added.forEach(this::add);
+      if (stored().size() < list.size()) {
+        store.putNote(NOTE, new Encoder().list(list, (r, out) -> out.raw(r.encode())).toBytes());
+      }
+    }
+  }
+
+  private static boolean supersedes(RevocationHead head, RevocationHead other) {
+    return head.size() == other.size()
+        ? head.issuedAtMillis() > other.issuedAtMillis()
+        : head.size() > other.size();
+  }
+
+  private void add(Revocation revocation) {
+    list.add(revocation);
+    byCertificate.put(revocation.certificate(), revocation);
+    byUser.put(revocation.subject(), revocation);
+    listHash = revocation.appendTo(listHash);
+  }
+
+  private List<Revocation> stored() {
+    byte[] note = store.note(NOTE);
+    return note == null
+        ? List.of()
+        : Decoder.whole(note, "revocation list", in -> in.list(Revocation::read));
+  }
+}

@@ -1,0 +1,179 @@
+package org.chainmail.device.heads;
+
+import com.google.common.net.HostAndPort;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.heads.Compared;
+import org.chainmail.client.heads.Confirmation;
+import org.chainmail.device.chain.Chain;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.Done;
+import org.chainmail.device.host.Host;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.evidence.Comparison;
+import org.chainmail.protocol.evidence.HeadCode;
+import org.chainmail.protocol.evidence.PrefixProof;
+import org.chainmail.wire.heads.RosterChange;
+import org.chainmail.wire.witness.Dossier;
+
+/**
+ * A device's head exchange. Through the witness it runs by itself, for every conversation, and
+ * exposes forks and withheld entries. Showing who has confirmed a conversation costs a request, so
+ * that is done for those that are {@linkplain #watch watched} or {@linkplain #check checked}.
+ */
+public final class HeadChecks {
+  /** How long a check waits for a witness that is connected but silent. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** Longer, because to go on without the answer may admit someone who was removed. */
+  private static final Duration REMOVALS_PATIENCE = Duration.ofSeconds(12);
+
+  private final Steps steps;
+  private final Chains chains;
+  private final Examiner examiner;
+  private final Confirmations confirmations;
+  private final Comparer comparer;
+  private final WitnessRounds rounds;
+
+  public HeadChecks(
+      Host host,
+      Steps steps,
+      Signer self,
+      Trust trust,
+      List<HostAndPort> witnesses,
+      Chains chains) {
+    this.steps = steps;
+    this.chains = chains;
+    examiner = new Examiner(chains, self.certificate(), trust);
+    confirmations = new Confirmations(steps, chains, self.certificate().subject());
+    comparer = new Comparer(self, chains, examiner, confirmations, steps);
+    rounds = new WitnessRounds(host, steps, self, witnesses, chains, examiner, confirmations);
+  }
+
+  public WitnessRounds rounds() {
+    return rounds;
+  }
+
+  /**
+   * Empty unless another member has confirmed the conversation in the last 15 seconds. Thread-safe.
+   */
+  public Optional<Confirmation> confirmation(ConversationId conversation) {
+    return confirmations.get(conversation);
+  }
+
+  /** Keeps the conversation's confirmation fresh, until as many calls of {@link #unwatch}. */
+  public void watch(ConversationId conversation) {
+    rounds.watch(conversation);
+  }
+
+  public void unwatch(ConversationId conversation) {
+    rounds.unwatch(conversation);
+  }
+
+  /** Exchanges this conversation's head with the witness now. It ends within five seconds. */
+  public void check(ConversationId conversation, Callback<Optional<Confirmation>> result) {
+    dossier(
+        conversation,
+        false,
+        PATIENCE,
+        _ -> steps.deferred(result).accept(confirmation(conversation)));
+  }
+
+  /**
+   * As {@link #check}, and gives the removals that the witness holds: on any branch of a fork, and
+   * among entries that the relay has lost. Empty if no witness answers. {@code then} runs in a
+   * step.
+   */
+  public void removals(ConversationId conversation, Consumer<Optional<List<RosterChange>>> then) {
+    dossier(
+        conversation,
+        true,
+        REMOVALS_PATIENCE,
+        dossier ->
+            then.accept(
+                dossier.getConversation().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(examiner.removalsIn(conversation, dossier))));
+  }
+
+  private void dossier(
+      ConversationId conversation,
+      boolean forSuccession,
+      Duration patience,
+      Consumer<Dossier> then) {
+    rounds.check(
+        conversation, forSuccession, steps.within(patience, Dossier.getDefaultInstance(), then));
+  }
+
+  /** As {@link #check}, for every conversation in which the witness has said that it is ahead. */
+  public void checkLagging(Callback<Done> result) {
+    rounds.checkLagging(patiently(result));
+  }
+
+  /** Hands the witness the newest heads, for a device that is about to close. */
+  public void flush(Callback<Done> result) {
+    rounds.flush(patiently(result));
+  }
+
+  private Runnable patiently(Callback<Done> result) {
+    Consumer<Done> once = steps.within(PATIENCE, Done.DONE, steps.deferred(result)::accept);
+    return () -> once.accept(Done.DONE);
+  }
+
+  /** The code that starts a direct exchange. The other member gives it to {@link #paste}. */
+  public String code(ConversationId conversation) {
+    return comparer.open(chain(conversation)).text();
+  }
+
+  /**
+   * Takes another member's code. Throws a {@link MalformedException} for one that is damaged, this
+   * device's own, or for a conversation that is not held.
+   */
+  public void paste(String text, Callback<Compared> result) {
+    HeadCode code = HeadCode.parse(text);
+    Chain chain = chain(code.conversation());
+    comparer.requireAnothers(code);
+    Consumer<Optional<PrefixProof>> conclude =
+        proof -> conclude(chain, code, proof, steps.deferred(result));
+    if (Comparer.needsRelay(chain, code)) {
+      // The proof will be under today's receipt, whatever arrives meanwhile.
+      chains.askRelayForProof(
+          code.conversation(),
+          code.head().head().index(),
+          chain.receipt().head().index(),
+          steps.within(PATIENCE, Optional.empty(), conclude));
+    } else {
+      conclude.accept(Optional.empty());
+    }
+  }
+
+  private void conclude(
+      Chain chain, HeadCode code, Optional<PrefixProof> fromRelay, Callback<Compared> result) {
+    try {
+      Compared compared = comparer.answer(chain, code, fromRelay);
+      if (compared.verdict() instanceof Comparison.Forked) {
+        rounds.announce(code.conversation());
+      }
+      result.accept(compared);
+    } catch (MalformedException e) {
+      result.fail(new ChainmailException(String.valueOf(e.getMessage()), e));
+    }
+  }
+
+  /** Throws a {@link MalformedException} if the device holds no verified head of it. */
+  public Chain chain(ConversationId conversation) {
+    return chains
+        .chain(conversation)
+        .orElseThrow(
+            () ->
+                new MalformedException(
+                    "this device holds no verified head of conversation " + conversation));
+  }
+}

@@ -1,0 +1,71 @@
+package org.chainmail.device.heads;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.evidence.Endorsement;
+import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.heads.PostLimits;
+import org.chainmail.wire.witness.Post;
+import org.chainmail.wire.witness.Report;
+
+/** One post being put together, within the witness's limits. */
+final class PostDraft {
+  private final Post.Builder post = Post.newBuilder();
+  private final List<Hash> digests = new ArrayList<>();
+  private int bytes;
+  private int items;
+  private int heads;
+
+  /** Whether one more conversation's report, evidence and ask would surely fit. */
+  boolean hasRoom() {
+    return items + 3 <= PostLimits.ITEMS && bytes + 2 * PostLimits.REPORT_BYTES <= PostLimits.BYTES;
+  }
+
+  /** How many receipts and pieces of evidence it holds. */
+  int heads() {
+    return heads;
+  }
+
+  boolean isEmpty() {
+    return items == 0;
+  }
+
+  void report(Report report) {
+    post.addReports(report);
+    digests.add(Protos.hash(report.getDigest()));
+    heads += report.getReceipt().isEmpty() ? 0 : 1;
+    bytes += report.getSerializedSize();
+    items++;
+  }
+
+  void evidence(Evidence evidence) {
+    heads++;
+    post.addEvidence(Protos.bytes(evidence.encode()));
+    items++;
+  }
+
+  void ask(ConversationId conversation, boolean onlyForLag, boolean forSuccession) {
+    if (forSuccession) {
+      post.addSuccessions(Protos.bytes(conversation));
+    }
+    if (onlyForLag) {
+      post.addLags(Protos.bytes(conversation));
+    }
+    post.addAsks(Protos.bytes(conversation));
+    items++;
+  }
+
+  /** One signature covers every report. */
+  Post sign(Signer device, int backlog, long nowMillis) {
+    post.setBacklog(backlog);
+    if (!digests.isEmpty()) {
+      post.setSignedAt(nowMillis)
+          .setSignature(Protos.bytes(new Endorsement.Batch(digests, nowMillis).sign(device)));
+    }
+    return post.build();
+  }
+}

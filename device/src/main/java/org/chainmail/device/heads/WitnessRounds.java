@@ -1,0 +1,379 @@
+package org.chainmail.device.heads;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.chainmail.client.store.StoreFailure;
+import org.chainmail.device.host.Host;
+import org.chainmail.device.host.Server;
+import org.chainmail.device.link.Connector;
+import org.chainmail.device.step.Countdown;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.RevocationHead;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.evidence.PrefixProof;
+import org.chainmail.protocol.evidence.SignedHead;
+import org.chainmail.wire.Addresses;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.heads.PostLimits;
+import org.chainmail.wire.witness.Bulletin;
+import org.chainmail.wire.witness.Dossier;
+import org.chainmail.wire.witness.Notice;
+import org.chainmail.wire.witness.Post;
+import org.chainmail.wire.witness.Progress;
+import org.chainmail.wire.witness.Report;
+
+/** A device's side of the rounds with the witness: it reads each bulletin and answers it. */
+public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconciler.Help {
+  /** A witness sends a bulletin at least every five seconds. */
+  private static final long SILENCE_MILLIS = 12_000;
+
+  /** Shorter than a round, so a device that waits this long is heard no later than in its turn. */
+  private static final long CROWD_MILLIS = 4000;
+
+  private final Steps steps;
+  private final List<HostAndPort> witnesses;
+  private final Signer self;
+  private final Chains chains;
+
+  private final Examiner examiner;
+  private final Confirmations confirmations;
+  private final Reconciler reconciler;
+  private final DossierAsks asks = new DossierAsks();
+  private final Connector<Bulletin> connector;
+  private final Task poster;
+  private final Task silence;
+  private final Set<ConversationId> borrowing = new HashSet<>();
+  private final Deque<Report> borrowed = new ArrayDeque<>(0);
+
+  private boolean briefed;
+  private boolean heard;
+  private boolean hurried;
+  private long nextPostMillis;
+  private int announcedBacklog;
+
+  WitnessRounds(
+      Host host,
+      Steps steps,
+      Signer self,
+      List<HostAndPort> witnesses,
+      Chains chains,
+      Examiner examiner,
+      Confirmations confirmations) {
+    this.steps = steps;
+    this.self = self;
+    this.witnesses = witnesses;
+    this.chains = chains;
+    this.examiner = examiner;
+    this.confirmations = confirmations;
+    reconciler = new Reconciler(chains, self.certificate().subject(), this, steps::chance);
+    connector = new Connector<>(Server.WITNESS, host, steps, this);
+    poster = steps.task(() -> guarded(this::post));
+    silence = steps.task(this::checkSilence);
+  }
+
+  public void connect() {
+    if (!witnesses.isEmpty()) {
+      connector.resume();
+      if (canGiveWay()) {
+        connector.rest();
+      }
+      connector.dialIfDue();
+    }
+  }
+
+  public void disconnect() {
+    connector.close("the device is suspended");
+    onDisconnected();
+  }
+
+  /** For a device that has ended. */
+  public void close() {
+    connector.close("the device has ended");
+  }
+
+  /** Disconnects, and gives what lets the next process be told only what has changed. */
+  public Progress save() {
+    disconnect();
+    return reconciler.save();
+  }
+
+  /** Before connecting, and only if no chain has advanced since it was saved. */
+  public void restore(Progress progress) {
+    reconciler.restore(progress);
+  }
+
+  /** The device verified newer entries. Its head was this before, or -1 if it had none. */
+  public void advanced(ConversationId conversation, long previousIndex) {
+    reconciler.advanced(conversation, previousIndex);
+  }
+
+  /** Reports at once what the witness may lack of a conversation. */
+  public void announce(ConversationId conversation) {
+    reconciler.announce(conversation);
+    hurry();
+  }
+
+  void watch(ConversationId conversation) {
+    asks.watch(conversation);
+    reconciler.promote(conversation);
+    hurry();
+  }
+
+  void unwatch(ConversationId conversation) {
+    asks.unwatch(conversation);
+  }
+
+  /** Gives an empty dossier if the witness is out of reach. */
+  void check(ConversationId conversation, boolean forSuccession, Consumer<Dossier> then) {
+    if (connector.isUnreachable()) {
+      then.accept(Dossier.getDefaultInstance());
+      return;
+    }
+    reconciler.promote(conversation);
+    hurry();
+    asks.await(conversation, forSuccession, then);
+  }
+
+  void flush(Runnable then) {
+    checkAll(reconciler.unsettled(), then);
+  }
+
+  void checkLagging(Runnable then) {
+    checkAll(reconciler.ahead(), then);
+  }
+
+  private void checkAll(List<ConversationId> conversations, Runnable then) {
+    Countdown.forEach(conversations, (each, done) -> check(each, false, _ -> done.run()), then);
+  }
+
+  private void hurry() {
+    hurried = !connector.isOnline() && !connector.isUnreachable();
+    connector.dialIfDue();
+    postSoon();
+  }
+
+  /** What gathers between posts shares one. */
+  private void postSoon() {
+    poster.at(Math.max(steps.nowMillis(), nextPostMillis));
+  }
+
+  /**
+   * Where a witness is busy, many devices tend to return at once, and their connections to the
+   * relay come first.
+   */
+  private boolean canGiveWay() {
+    return reconciler.isWitnessBusy() && !asks.isWatching();
+  }
+
+  @Override
+  public long spreadMillis() {
+    return canGiveWay() ? CROWD_MILLIS : Connector.SPREAD_MILLIS;
+  }
+
+  /** A user's devices are told the same, which one process then hears only once. */
+  @Override
+  public List<HostAndPort> addresses() {
+    return Addresses.rankedFor(self.certificate().subject(), witnesses);
+  }
+
+  @Override
+  public Bulletin parse(byte[] frame) throws IOException {
+    return Bulletin.parseFrom(frame);
+  }
+
+  @Override
+  public boolean isWaiting() {
+    return hurried;
+  }
+
+  @Override
+  public void onConnected(long handshakeMillis) {
+    hurried = false;
+    heard = false;
+    silence.in(SILENCE_MILLIS);
+    connector.send(
+        Post.newBuilder()
+            .setRevocationsFrom(chains.revocationCount())
+            .addAllBookmarks(reconciler.bookmarks())
+            .build()
+            .toByteArray());
+  }
+
+  private void checkSilence() {
+    if (heard) {
+      heard = false;
+      silence.in(SILENCE_MILLIS);
+    } else {
+      connector.drop("the witness is silent");
+    }
+  }
+
+  @Override
+  public void onUnreachable() {
+    onDisconnected();
+  }
+
+  @Override
+  public void onDisconnected() {
+    silence.cancel();
+    hurried = false;
+    briefed = false;
+    announcedBacklog = 0;
+    reconciler.onDisconnected();
+    asks.abandonAll();
+  }
+
+  @Override
+  public void onFrame(Bulletin bulletin) {
+    heard = true;
+    guarded(() -> onBulletin(bulletin));
+  }
+
+  /** Nothing that a witness says may stop the device. At worst it costs the connection. */
+  private void guarded(Runnable work) {
+    try {
+      work.run();
+    } catch (StoreFailure e) {
+      throw e;
+    } catch (RuntimeException e) {
+      if (!(e instanceof MalformedException)) {
+        steps.report("Cannot use what the witness sent", e);
+      }
+      connector.drop("the witness sent nonsense: " + e.getMessage());
+    }
+  }
+
+  private void onBulletin(Bulletin bulletin) {
+    briefed = true;
+    if (!bulletin.getRevocationHead().isEmpty()) {
+      chains.revocations(
+          Protos.index(bulletin.getRevocationsFrom()),
+          bulletin.getRevocationsList().stream()
+              .map(encoded -> Revocation.decode(encoded.toByteArray()))
+              .toList(),
+          RevocationHead.decode(bulletin.getRevocationHead().toByteArray()));
+    }
+    reconciler.onOwnersLost(bulletin.getLostList());
+    for (Notice notice : bulletin.getNoticesList()) {
+      ConversationId conversation = Protos.conversation(notice.getConversation());
+      if (!notice.getEvidence().isEmpty()) {
+        examine(conversation, notice.getEvidence());
+      }
+      reconciler.onNotice(conversation, notice);
+    }
+    reconciler.onBulletin(bulletin);
+    bulletin.getDossiersList().forEach(this::onDossier);
+    if (bulletin.getListedCount() + bulletin.getResumedCount() > 0
+        || bulletin.getUnreachableCount() > 0) {
+      asks.abandonSent(conversation -> reconciler.wasCutOff(conversation, bulletin));
+    }
+    asks.refreshWatched(steps.nowMillis());
+    postSoon();
+  }
+
+  private void onDossier(Dossier dossier) {
+    ConversationId conversation = Protos.conversation(dossier.getConversation());
+    asks.take(conversation)
+        .ifPresent(
+            ask ->
+                examiner.proveOldHeads(
+                    conversation,
+                    dossier,
+                    () -> guarded(() -> examine(conversation, dossier, ask))));
+  }
+
+  private void examine(ConversationId conversation, Dossier dossier, DossierAsks.Ask ask) {
+    try {
+
+      List<SignedHead> vouchers = examiner.onDossier(conversation, dossier);
+      if (vouchers.isEmpty()) {
+        confirmations.withdraw(conversation);
+      }
+      // A roster that is verified only later has not been held against this dossier.
+      boolean judged =
+          chains.chain(conversation).filter(it -> it.roster().isVerified()).isPresent();
+      for (SignedHead head : vouchers) {
+        chains.corroborated(head);
+        // The answer is only as fresh as the question.
+        if (judged) {
+          confirmations.put(head, head.head().index(), ask.sentMillis);
+        }
+      }
+    } finally {
+      ask.answer(dossier);
+    }
+  }
+
+  @Override
+  public void examine(ConversationId conversation, ByteString evidence) {
+    examiner.onEvidence(conversation, evidence);
+  }
+
+  @Override
+  public boolean isAskedAbout(ConversationId conversation) {
+    return asks.concerns(conversation);
+  }
+
+  @Override
+  public void ask(ConversationId conversation) {
+    asks.want(conversation);
+  }
+
+  /** If the relay refuses, the head stays unresolved. */
+  @Override
+  public void borrowProof(Receipt own, long index) {
+    if (borrowing.add(own.conversation())) {
+      chains.askRelayForProof(
+          own.conversation(),
+          index,
+          own.head().index(),
+          proof -> {
+            borrowing.remove(own.conversation());
+            proof.ifPresent(given -> lend(own, index, given));
+          });
+    }
+  }
+
+  private void lend(Receipt own, long index, PrefixProof proof) {
+    if (proof.earlier().index() == index
+        && own.statement().includes(proof.earlier(), proof.path())) {
+      borrowed.add(Reports.of(own).addProofs(Protos.bytes(proof.encode())).build());
+      postSoon();
+    }
+  }
+
+  private void post() {
+    if (!briefed) {
+      return;
+    }
+    long nowMillis = steps.nowMillis();
+    nextPostMillis = nowMillis + PostLimits.SPACING.toMillis();
+    PostDraft draft = new PostDraft();
+    while (!borrowed.isEmpty() && draft.hasRoom()) {
+      draft.report(borrowed.remove());
+    }
+    // Asks wait for the reports, so that an answer covers them.
+    if (!reconciler.fill(draft, nowMillis)
+        || !asks.fill(draft, reconciler::isReachable, nowMillis)) {
+      postSoon();
+    }
+    int backlog = reconciler.backlogSize();
+    if (!draft.isEmpty() || backlog > announcedBacklog) {
+      connector.send(draft.sign(self, backlog, steps.wallMillis()).toByteArray());
+    }
+    announcedBacklog = backlog;
+    reconciler.nextDueMillis().ifPresent(due -> poster.at(Math.max(due, nextPostMillis)));
+  }
+}

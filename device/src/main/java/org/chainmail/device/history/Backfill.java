@@ -1,0 +1,172 @@
+package org.chainmail.device.history;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.BrokenChain;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.EntryPage;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.chain.Waiters;
+import org.chainmail.device.keys.Epochs;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.step.Backoff;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Fault;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads history from before the checkpoint that the device joined at, backward by hash links and
+ * with every signature checked. Several pages travel at once.
+ */
+public final class Backfill {
+  private static final int PAGE_ENTRIES = 1024;
+  private static final int WINDOW = 4;
+
+  private final ConversationState state;
+  private final Task task;
+  private final Gap gap;
+  private final Waiters waiters;
+  private final Verifier verifier;
+  private final RelayConnection relay;
+  private final Backoff failures;
+
+  /** Pages that have arrived, by last index. */
+  private final Map<Long, EntryPage> arrived = new HashMap<>();
+
+  private long wanted = Long.MAX_VALUE;
+  private long requestedFrom = Long.MAX_VALUE;
+  private int pending;
+  private boolean failed;
+
+  public Backfill(
+      ConversationState state,
+      Task task,
+      Gap gap,
+      Waiters waiters,
+      Verifier verifier,
+      RelayConnection relay) {
+    this.state = state;
+    this.task = task;
+    this.gap = gap;
+    this.waiters = waiters;
+    this.verifier = verifier;
+    this.relay = relay;
+    failures = new Backoff(task, 200, 5000);
+  }
+
+  public void want(long index) {
+    if (Math.max(0, index) < wanted) {
+      wanted = Math.max(0, index);
+      task.soon();
+    }
+  }
+
+  /** Whether the relay has been given a fair chance to supply what is wanted. */
+  public boolean isStuck() {
+    return isRefused() || !relay.isOnline();
+  }
+
+  /** Whether it is stuck although there is a relay to ask. */
+  public boolean isRefused() {
+    return failures.failures() > 3 && relay.isOnline();
+  }
+
+  /** Stores what has arrived, and asks for more. False if no more is wanted. */
+  public boolean load() {
+    try {
+      storeArrived();
+    } catch (BrokenChain broken) {
+      state.brokenLink(broken);
+      failed = true;
+    }
+    if (pending == 0 && (failed || !arrived.isEmpty())) {
+      failed = false;
+      arrived.clear();
+      failures.fail();
+    }
+    long oldest = state.view().origin().oldest();
+    if (pending == 0) {
+      requestedFrom = oldest;
+      if (wanted >= oldest || (isStuck() && !waiters.hasAny() && !gap.needsOlder())) {
+        wanted = Long.MAX_VALUE;
+        failures.reset();
+        return false;
+      }
+    }
+    while (!failed
+        && requestedFrom > wanted
+        && pending + arrived.size() < WINDOW
+        && failures.isReady()) {
+      request(Math.max(wanted, requestedFrom - PAGE_ENTRIES), requestedFrom - 1);
+    }
+    return true;
+  }
+
+  private void request(long from, long through) {
+    requestedFrom = from;
+    pending++;
+    RangeFetch.fetch(
+        state,
+        task,
+        verifier,
+        from,
+        through,
+        whole -> {
+          pending--;
+          failed |= whole.isEmpty();
+          whole.ifPresent(range -> arrived.put(through, range.page()));
+        });
+  }
+
+  private void storeArrived() throws BrokenChain {
+    EntryPage page;
+    while ((page = arrived.remove(state.view().origin().oldest() - 1)) != null) {
+      View view = state.view();
+      List<StoredEntry> entries = page.signed(verifier);
+      if (!entries.getLast().hash().equals(hashBefore(view))) {
+        throw new BrokenChain(page.last(), "the next entry does not link to it");
+      }
+      if (!explainsErasures(entries, view)) {
+        failed = true;
+        return;
+      }
+      state.store(entries);
+      state.put(
+          view.with(view.origin().withOldest(page.first()))
+              .with(Epochs.afterOlder(view.keyring(), entries)));
+      failures.reset();
+      task.soon();
+    }
+  }
+
+  private @Nullable Hash hashBefore(View view) {
+    long oldest = view.origin().oldest();
+    List<StoredEntry> first = state.entries(oldest, oldest);
+    return first.isEmpty() ? state.hashAt(oldest - 1) : first.getFirst().previous();
+  }
+
+  /** False if the order may be among entries that the device has yet to verify. */
+  private boolean explainsErasures(List<StoredEntry> entries, View view) throws BrokenChain {
+    for (StoredEntry stored : entries) {
+      if (!stored.entry().isErased()) {
+        continue;
+      }
+      boolean unordered = stored.index() >= view.access().erasedBefore() && state.isMember();
+      if (stored.entry().header().kind() != Kind.MESSAGE
+          || (unordered && gap.isCurrent() && failures.failures() > 2)) {
+        throw new BrokenChain(stored.index(), Fault.MISSING_BODY);
+      }
+      if (unordered && !gap.needsOlder()) {
+        gap.refresh();
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,35 @@
+package org.chainmail.device.host;
+
+import com.google.common.net.HostAndPort;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** What a device's core runs on. No call may lead back into the core before it returns. */
+public interface Host {
+  /** So many public-key operations are worth spreading over cores. */
+  int BULK = 320;
+
+  /**
+   * Connects, checks the server's identity and proves the device's. The socket opens or closes in
+   * bounded time, and says so in later steps.
+   */
+  <F> Socket dial(Server server, HostAndPort address, SocketEvents<F> events);
+
+  /** Asks for a step at this time, or later, in place of any asked for before. */
+  void wakeAt(long nowMillis);
+
+  /** For keys, nonces and ids. */
+  RandomGenerator secrets();
+
+  /** For whatever only keeps devices from moving in step. */
+  RandomGenerator chance();
+
+  /** Something went wrong that only the log can be told. */
+  void report(String what, Throwable cause);
+
+  /** For public-key work, which the host may spread over its cores. */
+  default <T> Stream<T> inBulk(List<T> items) {
+    return items.stream();
+  }
+}

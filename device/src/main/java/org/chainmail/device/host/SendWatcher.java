@@ -1,0 +1,48 @@
+package org.chainmail.device.host;
+
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.protocol.ConversationId;
+
+/**
+ * Hears what becomes of one send. Each call but {@link #onSigned} comes after its step has
+ * committed.
+ */
+public interface SendWatcher {
+  SendWatcher NONE = new SendWatcher() {};
+
+  /** It is in the store, where it outlives the process. */
+  default void onQueued(ConversationId conversation) {}
+
+  /** It has been signed for one more position. */
+  default void onSigned() {}
+
+  /** Saved or refused. */
+  default void onSettled(Outcome outcome) {}
+
+  /** It could not be queued. */
+  default void onFailed(ChainmailException why) {}
+
+  /**
+   * Gives the send's conversation once it is saved. A refusal fails with {@code otherwise}, and
+   * why.
+   */
+  static SendWatcher untilSaved(String otherwise, Callback<ConversationId> result) {
+    return new SendWatcher() {
+      @Override
+      public void onSettled(Outcome outcome) {
+        if (outcome instanceof Outcome.Saved saved) {
+          result.accept(saved.receipt().conversation());
+        } else if (outcome instanceof Outcome.Refused(Refusal reason)) {
+          result.fail(otherwise + ", because " + reason.explanation());
+        }
+      }
+
+      @Override
+      public void onFailed(ChainmailException why) {
+        result.fail(why);
+      }
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package org.chainmail.device.host;
+
+import java.io.IOException;
+
+/** What a host tells the core of a socket, in order and inside a step. */
+public interface SocketEvents<F> {
+  /** A hint that the server is alive, though its handshake is not done. */
+  void onFirstBytes();
+
+  /** The server has admitted the device. */
+  void onOpen();
+
+  void onFrame(byte[] frame);
+
+  /** For a host that looks at frames itself. It may be called on any thread, outside a step. */
+  F parse(byte[] frame) throws IOException;
+
+  /** In place of {@link #onFrame}. */
+  void onParsed(F frame);
+
+  /** A hint that a long frame is arriving on a slow link. */
+  void onPartOfFrame();
+
+  /** {@code revoked} if the server gave as its reason that this device is. */
+  void onClosed(String why, boolean revoked);
+}

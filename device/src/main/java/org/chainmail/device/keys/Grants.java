@@ -1,0 +1,151 @@
+package org.chainmail.device.keys;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.store.Standing;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.evidence.SignedHead;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Grant;
+import org.chainmail.wire.relay.KeysWanted;
+import org.chainmail.wire.relay.Wrap;
+
+/** Gives keys to other devices, once the verified chain shows that their users are members. */
+public final class Grants {
+  private static final int MOST_WISHES = 256;
+  private static final int EPOCHS_PER_WISH = 16;
+  private static final int EPOCHS_FOR_NEWCOMERS = 4;
+  private static final int WRAPS_PER_FRAME = 2048;
+
+  private final ConversationState state;
+  private final Gap gap;
+  private final Signer signer;
+  private final DirectoryLookups directory;
+  private final KeyWrapper wrapper;
+  private final Map<Certificate, List<Hash>> wishes = new LinkedHashMap<>();
+  private final Set<UserId> newcomers = new HashSet<>();
+  private final Task task;
+  private int pending;
+
+  public Grants(
+      ConversationState state,
+      Gap gap,
+      Signer signer,
+      DirectoryLookups directory,
+      KeyWrapper wrapper) {
+    this.state = state;
+    this.gap = gap;
+    this.signer = signer;
+    this.directory = directory;
+    this.wrapper = wrapper;
+    task = state.task(this::grantIfReady);
+  }
+
+  public void onWanted(KeysWanted wish) {
+    List<Hash> epochs =
+        wish.getEpochsList().stream()
+            .filter(e -> e.size() == Hash.BYTES)
+            .limit(EPOCHS_PER_WISH)
+            .map(Protos::hash)
+            .toList();
+    directory
+        .device(wish.getCertificate())
+        .filter(device -> wishes.size() < MOST_WISHES && !device.id().equals(state.device()))
+        .ifPresent(device -> wishes.put(device, epochs));
+    task.soon();
+  }
+
+  /** This device has added these users. Their keys could not travel before that was certain. */
+  public void welcome(Set<UserId> users) {
+    newcomers.addAll(users);
+    task.soon();
+  }
+
+  public boolean isIdle() {
+    return pending == 0 && wishes.isEmpty() && newcomers.isEmpty();
+  }
+
+  /** The view or the connection has changed. */
+  public void wake() {
+    task.soon();
+  }
+
+  private void grantIfReady() {
+    Standing standing = state.view().standing();
+    if (standing.isForked() || !state.view().isTrusted()) {
+      wishes.clear();
+      newcomers.clear();
+    }
+    if (pending == 0 && !isIdle() && gap.mayAct() && !wrapper.awaitsTheTime()) {
+      pending++;
+      Set<UserId> users = ImmutableSet.copyOf(newcomers);
+      newcomers.clear();
+      directory.lookUp(users, task.after(devices -> grant(devices.orElse(List.of()))));
+    }
+  }
+
+  private void grant(List<Certificate> newDevices) {
+    pending--;
+    View view = state.view();
+    List<Wrap> wraps = new ArrayList<>();
+    if (state.isMember()
+        && view.standing().owed() == null
+        && !view.standing().isForked()
+        && wrapper.mayWrap()) {
+      byte[] head = signedHead(view);
+      wrap(newestKeys(view), head, newDevices, wraps);
+      wishes.forEach((device, epochs) -> wrap(epochs, head, List.of(device), wraps));
+    }
+    wishes.clear(); // Whoever is left out asks again.
+    for (List<Wrap> some : Lists.partition(wraps, WRAPS_PER_FRAME)) {
+      pending++;
+      Grant.Builder grant =
+          Grant.newBuilder().setConversation(Protos.bytes(state.id())).addAllWraps(some);
+      state.ask(task, DeviceFrame.newBuilder().setGrant(grant), _ -> pending--);
+    }
+  }
+
+  private void wrap(List<Hash> epochs, byte[] head, List<Certificate> devices, List<Wrap> wraps) {
+    View view = state.view();
+    for (Hash epoch : epochs) {
+      EpochKey key = view.keyring().proved(epoch);
+      if (key != null) {
+        wraps.addAll(wrapper.wrap(state, key, head, devices, view.access()::isMember));
+      }
+    }
+  }
+
+  /** The open epochs, or failing any the last that was. Their entries lead to all the others. */
+  private static List<Hash> newestKeys(View view) {
+    List<Hash> open =
+        Epochs.newest(view.access().openEpochs(), EPOCHS_FOR_NEWCOMERS).stream()
+            .map(Map.Entry::getKey)
+            .toList();
+    return open.isEmpty() ? view.keyring().recent().reversed().stream().limit(1).toList() : open;
+  }
+
+  /** Only a device that joins at a checkpoint has a use for it. */
+  private byte[] signedHead(View view) {
+    Receipt receipt = view.receipt();
+    return receipt != null && Gap.isLong(view.head().index())
+        ? SignedHead.sign(receipt, signer).encode()
+        : new byte[0];
+  }
+}

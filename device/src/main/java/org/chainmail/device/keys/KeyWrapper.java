@@ -1,0 +1,77 @@
+package org.chainmail.device.keys;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.WrappingKey;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.directory.AuthorityClock;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.roster.Cutoffs;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Wrap;
+
+/** The one place where a key is wrapped, so that its conditions hold for every wrap. */
+public record KeyWrapper(Steps steps, Revocations revocations, AuthorityClock clock) {
+  /**
+   * Whether the revocation list is fresh enough to wrap keys against. If too old, the clock is
+   * checked.
+   */
+  public boolean mayWrap() {
+    long now = clock.nowMillis();
+    if (revocations.isExpired(now)) {
+      clock.doubt();
+    }
+    return revocations.isCurrent(now);
+  }
+
+  /** Whether it may only be the clock that is wrong, and the authority is about to say. */
+  public boolean awaitsTheTime() {
+    return !mayWrap() && clock.isAsking();
+  }
+
+  /**
+   * Wraps a key to those of the devices that belong to confirmed members and are not revoked.
+   *
+   * @param signedHead this device's signed head, or no bytes
+   */
+  public List<Wrap> wrap(
+      ConversationState state,
+      EpochKey key,
+      byte[] signedHead,
+      List<Certificate> devices,
+      Predicate<UserId> isMember) {
+    Set<Hash> revokedHere = state.view().access().revoked();
+    Cutoffs cutoffs = state.roster().cutoffs();
+    List<Certificate> entitled =
+        devices.stream()
+            .filter(
+                device ->
+                    isMember.test(device.subject()) && !cutoffs.isUnconfirmed(device.subject()))
+            .filter(
+                device -> !revokedHere.contains(device.id()) && !revocations.isRevoked(device.id()))
+            .distinct()
+            .toList();
+    WrappingKey.Unwrapped contents = new WrappingKey.Unwrapped(key, signedHead);
+    ByteString epoch = Protos.bytes(key.commitment());
+    return steps
+        .inBulk(entitled)
+        .flatMap(
+            device ->
+                WrappingKey.wrap(device, state.id(), contents).stream()
+                    .map(
+                        box ->
+                            Wrap.newBuilder()
+                                .setDevice(Protos.bytes(device.id()))
+                                .setEpoch(epoch)
+                                .setSealed(Protos.bytes(box))
+                                .build()))
+        .toList();
+  }
+}

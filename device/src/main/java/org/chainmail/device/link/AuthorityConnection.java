@@ -1,0 +1,108 @@
+package org.chainmail.device.link;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.Host;
+import org.chainmail.device.host.Server;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.authority.AuthorityReply;
+import org.chainmail.wire.authority.AuthorityRequest;
+
+/** Questions to the authority. It is connected only while one is open, and none is repeated. */
+public final class AuthorityConnection implements Connector.Owner<AuthorityReply> {
+  private static final long REPLY_SECONDS = 45;
+
+  private record Question(byte[] frame, Callback<AuthorityReply> answer) {}
+
+  private final RelayNodes nodes;
+  private final Connector<AuthorityReply> connector;
+  private final Task limit;
+  private final Map<Integer, Question> open = new LinkedHashMap<>();
+  private int lastNumber;
+
+  public AuthorityConnection(Host host, Steps steps, RelayNodes nodes) {
+    this.nodes = nodes;
+    connector = new Connector<>(Server.AUTHORITY, host, steps, this);
+    limit = steps.task(() -> failAll("the authority did not answer in " + REPLY_SECONDS + " s"));
+  }
+
+  /** A refusal is a failure, in the authority's words. */
+  public void ask(AuthorityRequest.Builder request, Callback<AuthorityReply> answer) {
+    if (addresses().isEmpty()) {
+      answer.fail("the authority's address is not set");
+      return;
+    }
+    Question question =
+        new Question(request.setRequest(++lastNumber).build().toByteArray(), answer);
+    open.put(lastNumber, question);
+    limit.cancel();
+    limit.in(REPLY_SECONDS * 1000);
+    connector.send(question.frame);
+    connector.resume();
+    connector.dialIfDue();
+  }
+
+  public void close() {
+    limit.cancel();
+    connector.close("nothing is being asked");
+  }
+
+  @Override
+  public List<HostAndPort> addresses() {
+    return nodes.authority();
+  }
+
+  @Override
+  public AuthorityReply parse(byte[] frame) throws IOException {
+    return AuthorityReply.parseFrom(frame);
+  }
+
+  @Override
+  public boolean isWaiting() {
+    return true;
+  }
+
+  @Override
+  public void onConnected(long handshakeMillis) {
+    open.values().forEach(question -> connector.send(question.frame));
+  }
+
+  @Override
+  public void onFrame(AuthorityReply reply) {
+    Question question = open.remove(reply.getRequest());
+    if (question == null) {
+      throw new MalformedException("a reply answers no request");
+    }
+    if (open.isEmpty()) {
+      close();
+    }
+    if (reply.hasRefused()) {
+      question.answer.fail(reply.getRefused());
+    } else {
+      question.answer.accept(reply);
+    }
+  }
+
+  @Override
+  public void onDisconnected() {
+    onUnreachable();
+  }
+
+  @Override
+  public void onUnreachable() {
+    failAll(connector.problem().orElseThrow());
+  }
+
+  private void failAll(String why) {
+    List<Question> lost = List.copyOf(open.values());
+    open.clear();
+    close();
+    lost.forEach(question -> question.answer.fail(why));
+  }
+}

@@ -1,0 +1,77 @@
+package org.chainmail.device.link;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.chainmail.client.Refusal;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Limits;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.RelayFrame;
+
+/** Requests that a caller waits for. Unlike the device's own, they give up after a while. */
+public record CallerRequests(Steps steps, RelayConnection relay, Requests requests) {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** {@code check} gives nothing if the reply is wrong. */
+  public <T> void ask(
+      int shard,
+      DeviceFrame.Builder frame,
+      RelayFrame.KindCase expected,
+      Function<RelayFrame, Optional<T>> check,
+      Callback<T> result) {
+    this.<RelayFrame>limited(
+        onReply -> requests.ask(shard, frame, onReply),
+        result.after(
+            reply -> {
+              if (reply.getKindCase() == expected) {
+                settle(check.apply(reply), result);
+              } else {
+                result.fail(refusal(frame, reply.getFailure().getReason()));
+              }
+            }));
+  }
+
+  public static <T> void settle(Optional<T> checked, Callback<T> result) {
+    checked.ifPresentOrElse(
+        result::accept, () -> result.fail("the relay's answer is not what was asked for"));
+  }
+
+  /** For a request that {@code start} makes, given what is to take its result. */
+  public <T> void limited(Function<Consumer<T>, Requests.Request> start, Callback<T> result) {
+    Requests.Request[] started = new Requests.Request[1];
+    Task limit =
+        steps.task(
+            () -> {
+              started[0].cancel();
+              String why =
+                  relay.connector().problem().map(problem -> " (" + problem + ")").orElse("");
+              result.fail("the relay did not answer within " + PATIENCE.toSeconds() + " s" + why);
+            });
+    limit.in(PATIENCE.toMillis());
+    started[0] =
+        start.apply(
+            value -> {
+              limit.cancel();
+              result.accept(value);
+            });
+  }
+
+  /** In the device's own words, so that a relay cannot put text before a user. */
+  private static String refusal(DeviceFrame.Builder request, Failure.Reason reason) {
+    return switch (reason) {
+      case FORBIDDEN ->
+          request.hasPutChunk()
+              ? "the relay already holds %d chunks that you uploaded and no message cites"
+                  .formatted(Limits.UNCITED_CHUNKS)
+              : "the relay refused: " + reason;
+      case OVER_BUDGET -> Refusal.OVER_BUDGET.explanation();
+      case DISK_FULL -> "the relay's disks are nearly full";
+      default -> "the relay refused: " + reason;
+    };
+  }
+}

@@ -1,0 +1,208 @@
+package org.chainmail.device.link;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.util.List;
+import org.chainmail.device.host.Host;
+import org.chainmail.device.host.Server;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Ping;
+import org.chainmail.wire.relay.RelayFrame;
+
+/**
+ * The device's connection to a relay node. It pings a silent node, and seeks another beside it, so
+ * a stall of the device's own link costs no connection.
+ */
+public final class RelayConnection implements Connector.Owner<RelayFrame> {
+  /** The number of every ping, which no other request has. */
+  static final int PING = 1;
+
+  private static final byte[] PING_FRAME =
+      DeviceFrame.newBuilder()
+          .setRequest(PING)
+          .setPing(Ping.getDefaultInstance())
+          .build()
+          .toByteArray();
+  private static final long RECHECK_MILLIS = 500;
+  private static final long GIVE_UP_MILLIS = 10_000;
+
+  /** A little longer than an idle connection goes without a ping. */
+  private static final long SEAMLESS_MILLIS = 7000;
+
+  /** The rest of the device. */
+  public interface Events {
+    void onConnected();
+
+    void onDisconnected();
+
+    void onFrame(RelayFrame frame);
+
+    /** Whether somebody is waiting for the relay. */
+    boolean isWaiting();
+  }
+
+  private final Steps steps;
+  private final RelayNodes nodes;
+  private final Events events;
+  private final Connector<RelayFrame> connector;
+  private final Liveness liveness = new Liveness();
+
+  /** Only brings about a step, since every step ends with {@link #watch}. */
+  private final Task timer;
+
+  private boolean suspecting;
+  private boolean seamless;
+  private long seamlessUntilMillis;
+
+  public RelayConnection(Host host, Steps steps, RelayNodes nodes, Events events) {
+    this.steps = steps;
+    this.nodes = nodes;
+    this.events = events;
+    connector = new Connector<>(Server.RELAY, host, steps, this);
+    timer = steps.task(() -> {});
+  }
+
+  public Connector<?> connector() {
+    return connector;
+  }
+
+  public boolean isOnline() {
+    return connector.isOnline();
+  }
+
+  /** Whether this connection took over from one that was alive a moment before. */
+  public boolean isSeamless() {
+    return seamless;
+  }
+
+  @Override
+  public long roundTripMillis() {
+    return liveness.roundTripMillis();
+  }
+
+  public Liveness liveness() {
+    return liveness;
+  }
+
+  /** Leaves after the step has committed. Dropped while offline. */
+  public void send(DeviceFrame.Builder frame) {
+    if (isOnline()) {
+      byte[] bytes = frame.build().toByteArray();
+      liveness.onWritten(bytes.length);
+      connector.send(bytes);
+    }
+  }
+
+  public void tryAnotherNode() {
+    connector.seekAnother();
+  }
+
+  public void suspend(String why) {
+    connector.suspend(why);
+    seamlessUntilMillis = 0;
+  }
+
+  /** At the end of every step, when it is known whether anybody is left waiting. */
+  public void watch() {
+    if (isOnline()) {
+      liveness.setWaiting(isWaiting(), steps.nowMillis());
+      watchSilence(steps.nowMillis());
+    }
+    connector.dialIfDue();
+  }
+
+  private void watchSilence(long now) {
+    if (suspecting && !liveness.isPingUnanswered()) {
+      suspecting = false;
+      liveness.onFalseAlarm(now);
+      connector.stopSeeking();
+    }
+    long deadline = liveness.deadlineMillis(now);
+    if (now < deadline) {
+      timer.at(deadline);
+    } else if (!liveness.isPingUnanswered()) {
+      ping(now);
+    } else if (!suspecting && liveness.excuse(now - deadline)) {
+      timer.at(liveness.deadlineMillis(now));
+    } else if (now < deadline + GIVE_UP_MILLIS) {
+      suspecting = true;
+      connector.seekAnother();
+      timer.in(RECHECK_MILLIS);
+    } else {
+      connector.drop(connector.address() + " stopped answering");
+    }
+  }
+
+  private void ping(long now) {
+    connector.send(PING_FRAME);
+    liveness.onPing(now);
+    timer.at(liveness.deadlineMillis(now));
+  }
+
+  @Override
+  public List<HostAndPort> addresses() {
+    return nodes.inOrder();
+  }
+
+  @Override
+  public RelayFrame parse(byte[] frame) throws IOException {
+    return RelayFrame.parseFrom(frame);
+  }
+
+  @Override
+  public boolean isWaiting() {
+    return events.isWaiting();
+  }
+
+  @Override
+  public void onGreeting(RelayFrame frame) {
+    if (!frame.hasWelcome()) {
+      throw new MalformedException("the first frame is not a welcome");
+    }
+    nodes.learn(frame.getWelcome());
+  }
+
+  @Override
+  public void onConnected(long handshakeMillis) {
+    long now = steps.nowMillis();
+    suspecting = false;
+    seamless = now < seamlessUntilMillis;
+    liveness.onConnected(handshakeMillis, now);
+    ping(now);
+    events.onConnected();
+  }
+
+  @Override
+  public void onFrame(RelayFrame frame) {
+    long now = steps.nowMillis();
+    seamlessUntilMillis = now + SEAMLESS_MILLIS;
+    if (frame.getRequest() == 0 && frame.hasDelivery()) {
+      liveness.onPush(now);
+    } else {
+      liveness.onHeard(now);
+    }
+    if (frame.hasWelcome()) {
+      nodes.learn(frame.getWelcome());
+    }
+    if (frame.getRequest() == PING) {
+      liveness.onPong(now);
+    } else {
+      events.onFrame(frame);
+    }
+  }
+
+  @Override
+  public void onPartOfFrame() {
+    seamlessUntilMillis = steps.nowMillis() + SEAMLESS_MILLIS;
+    liveness.onHeard(steps.nowMillis());
+  }
+
+  @Override
+  public void onDisconnected() {
+    timer.cancel();
+    events.onDisconnected();
+  }
+}

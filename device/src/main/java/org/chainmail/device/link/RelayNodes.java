@@ -1,0 +1,105 @@
+package org.chainmail.device.link;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Addresses;
+import org.chainmail.wire.relay.RelayAddress;
+import org.chainmail.wire.relay.Welcome;
+
+/** The relay nodes in this user's order of preference, and the number of shards. */
+public final class RelayNodes {
+  private static final String NOTE = "cluster";
+  private static final int MOST_NODES = 1024;
+  private static final int MOST_AUTHORITIES = 16;
+
+  private final UserId user;
+  private final List<HostAndPort> enrolled;
+  private final DeviceStore store;
+  private Welcome cluster = Welcome.getDefaultInstance();
+
+  public RelayNodes(UserId user, List<HostAndPort> enrolled, DeviceStore store) {
+    this.user = user;
+    this.enrolled = enrolled;
+    this.store = store;
+  }
+
+  public void load() {
+    byte[] stored = store.note(NOTE);
+    try {
+      cluster = stored == null ? cluster : Welcome.parseFrom(stored);
+    } catch (InvalidProtocolBufferException e) {
+      throw new ChainmailException("the device's list of relay nodes is damaged", e);
+    }
+  }
+
+  public void learn(Welcome welcome) {
+    if (welcome.getSlots() < 1 || welcome.getSlots() > 1 << 16) {
+      throw new MalformedException("a cluster has 1 to 65536 shards");
+    }
+    if (welcome.getRelaysCount() > MOST_NODES) {
+      throw new MalformedException("a cluster has " + MOST_NODES + " nodes at most");
+    }
+    MalformedException.requireAtMost(
+        welcome.getAuthorityCount(), MOST_AUTHORITIES, "the number of authorities");
+    welcome.getRelaysList().forEach(RelayNodes::address);
+    welcome.getAuthorityList().forEach(Addresses::parse);
+    if (!welcome.equals(cluster)) {
+      cluster = welcome;
+      store.putNote(NOTE, welcome.toByteArray());
+    }
+  }
+
+  /** 0 until the device has connected once. */
+  public int shards() {
+    return cluster.getSlots();
+  }
+
+  /** By the relay's word, which is enough: TLS shows whether it is the authority that answers. */
+  public List<HostAndPort> authority() {
+    return cluster.getAuthorityList().stream().map(Addresses::parse).toList();
+  }
+
+  public boolean isClosed(int shard) {
+    return cluster.getClosedSlotsList().contains(shard);
+  }
+
+  public boolean hasOpenShard() {
+    return IntStream.range(0, shards()).anyMatch(shard -> !isClosed(shard));
+  }
+
+  /** For a new conversation. A closed shard never opens again, so it is never given. */
+  public OptionalInt pickShard(RandomGenerator chance) {
+    int[] open = IntStream.range(0, shards()).filter(shard -> !isClosed(shard)).toArray();
+    return open.length == 0
+        ? OptionalInt.empty()
+        : OptionalInt.of(open[chance.nextInt(open.length)]);
+  }
+
+  /** The addresses from enrolment always follow, so no node can strand the device. */
+  List<HostAndPort> inOrder() {
+    Set<HostAndPort> all = new LinkedHashSet<>();
+    all.addAll(ranked(cluster.getRelaysList().stream().map(RelayNodes::address).toList()));
+    all.addAll(ranked(enrolled));
+    return List.copyOf(all);
+  }
+
+  private Collection<HostAndPort> ranked(List<HostAndPort> addresses) {
+    return Addresses.rankedFor(user, addresses);
+  }
+
+  private static HostAndPort address(RelayAddress relay) {
+    String host = relay.getHost().contains(":") ? "[" + relay.getHost() + "]" : relay.getHost();
+    return Addresses.parse(host + ":" + relay.getPort());
+  }
+}

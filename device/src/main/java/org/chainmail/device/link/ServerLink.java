@@ -1,0 +1,104 @@
+package org.chainmail.device.link;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.util.List;
+import org.chainmail.device.host.Host;
+import org.chainmail.device.host.Server;
+import org.chainmail.device.host.Socket;
+import org.chainmail.device.host.SocketEvents;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to one server, from dialling to closing. */
+final class ServerLink<F> implements SocketEvents<F> {
+  final HostAndPort address;
+  final long dialledAtMillis;
+  final DialPatience patience;
+  private final Connector<F> connector;
+  private final Connector.Owner<F> owner;
+  private final Steps steps;
+  private @Nullable Socket socket;
+
+  ServerLink(HostAndPort address, Connector<F> connector, Connector.Owner<F> owner, Steps steps) {
+    this.address = address;
+    this.connector = connector;
+    this.owner = owner;
+    this.steps = steps;
+    dialledAtMillis = steps.nowMillis();
+    patience = new DialPatience(dialledAtMillis);
+  }
+
+  void dial(Host host, Server server) {
+    socket = host.dial(server, address, this);
+  }
+
+  void send(List<byte[]> frames) {
+    if (socket != null) {
+      socket.send(frames);
+    }
+  }
+
+  /** Nothing is reported after this. */
+  void close() {
+    if (socket != null) {
+      socket.close();
+      socket = null;
+    }
+  }
+
+  @Override
+  public void onFirstBytes() {
+    patience.onAnswered(steps.nowMillis());
+  }
+
+  @Override
+  public void onOpen() {
+    if (socket != null) {
+      connector.onOpen(this);
+    }
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    try {
+      onParsed(parse(frame));
+    } catch (IOException e) {
+      onNonsense(e);
+    }
+  }
+
+  @Override
+  public F parse(byte[] frame) throws IOException {
+    return owner.parse(frame);
+  }
+
+  @Override
+  public void onParsed(F frame) {
+    try {
+      if (socket != null) {
+        connector.onFrame(this, frame);
+      }
+    } catch (MalformedException e) {
+      onNonsense(e);
+    }
+  }
+
+  private void onNonsense(Exception e) {
+    onClosed(address + " sent nonsense: " + e.getMessage(), false);
+  }
+
+  @Override
+  public void onPartOfFrame() {
+    connector.onPartOfFrame(this);
+  }
+
+  @Override
+  public void onClosed(String why, boolean revoked) {
+    if (socket != null) {
+      close();
+      connector.onClosed(this, why, revoked);
+    }
+  }
+}

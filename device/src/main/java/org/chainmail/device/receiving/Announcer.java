@@ -1,0 +1,163 @@
+package org.chainmail.device.receiving;
+
+import java.util.List;
+import org.chainmail.client.Arrival;
+import org.chainmail.client.Item;
+import org.chainmail.client.MembershipChange;
+import org.chainmail.client.Message;
+import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.step.Listeners;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows verified entries to readers and tells listeners of them, in order, holding back those whose
+ * key is on its way. After a join, readers get the newest entries at once, while listeners wait for
+ * the {@link JoinBacklog} that come before them.
+ */
+public final class Announcer {
+  private static final int ENTRIES_PER_STEP = 4096;
+
+  /** The rest of the conversation. */
+  public interface Events {
+    /** The hospital's time, and whether the device has caught up since it was opened. */
+    Arrival now();
+
+    JoinBacklog newBacklog(long checkpoint);
+
+    /** There is more to announce than fits in a step. Call {@link #resume} in the next. */
+    void onPaused();
+  }
+
+  private final ConversationState state;
+  private final Intake intake;
+  private final KeyFinder keys;
+  private final Listeners listeners;
+  private final Events events;
+  private List<StoredEntry> justVerified = List.of();
+  private @Nullable JoinBacklog skipped;
+  private boolean paused;
+
+  public Announcer(
+      ConversationState state, Intake intake, KeyFinder keys, Listeners listeners, Events events) {
+    this.state = state;
+    this.intake = intake;
+    this.keys = keys;
+    this.listeners = listeners;
+    this.events = events;
+  }
+
+  /** Saves reading them back from the store. */
+  public void onVerified(List<StoredEntry> entries) {
+    justVerified = entries;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Whether listeners are still owed something that it could tell them. */
+  public boolean isBusy() {
+    return paused || skipped != null;
+  }
+
+  public void resume() {
+    paused = false;
+  }
+
+  public ItemReader newReader() {
+    return new ItemReader(state, intake.orderedErasure(), arrivalNow());
+  }
+
+  public void announce() {
+    if (paused) {
+      return;
+    }
+    long told = listeners.toldThrough(state.id(), state.view().shown());
+    long checkpoint = state.view().origin().joined().size() - 1;
+    if (told < checkpoint) {
+      skipped = events.newBacklog(checkpoint);
+      told = checkpoint;
+      if (state.view().shown() < checkpoint) {
+        Arrivals arrivals = new Arrivals(state);
+        arrivals.add(0, checkpoint, arrivalNow());
+        arrivals.save();
+      }
+    }
+    long shown = state.view().shown();
+    long through = pass(told + 1, state.view().head().index(), shown, skipped == null);
+    justVerified = List.of();
+    listeners.setToldThrough(state.id(), through);
+    if (through > shown) {
+      state.put(state.view().withShown(through));
+    } else if (through > told) {
+      state.markChanged();
+    }
+    if (skipped != null && skipped.areAtHand()) {
+      skipped.onToldThrough(pass(skipped.next(), through, -1, true));
+      skipped = skipped.next() > through ? null : skipped;
+    }
+    if (paused) {
+      events.onPaused();
+    }
+  }
+
+  /**
+   * Goes through a step's worth of entries, and gives the last that it got past.
+   *
+   * @param released the last index that has already been let through without its key
+   */
+  private long pass(long from, long last, long released, boolean telling) {
+    long through = Math.min(last, from + ENTRIES_PER_STEP - 1);
+    if (through < from) {
+      return from - 1;
+    }
+    ItemReader items = newReader();
+    for (StoredEntry stored : entries(from, through)) {
+      if (stored.index() > released && awaitsKey(stored.entry(), state.view().keyring())) {
+        items.saveArrivals();
+        return stored.index() - 1;
+      }
+      Item item = items.of(stored);
+      if (telling && item != null) {
+        tell(item);
+      }
+    }
+    items.saveArrivals();
+    paused |= through < last;
+    return through;
+  }
+
+  private void tell(Item item) {
+    switch (item) {
+      case Message message -> listeners.tell(listener -> listener.onMessage(message));
+      case MembershipChange change ->
+          listeners.tell(listener -> listener.onMembershipChange(change));
+    }
+  }
+
+  private Arrival arrivalNow() {
+    Arrival now = events.now();
+    return state.view().shown() >= 0 ? now : new Arrival(now.atMillis(), false);
+  }
+
+  /** A device with no key at all has nothing to show, so it waits for as long as that takes. */
+  private boolean awaitsKey(Entry entry, Keyring keyring) {
+    Hash epoch = entry.header().epoch();
+    return entry.header().kind() == Kind.MESSAGE
+        && !entry.isErased()
+        && !keyring.has(epoch)
+        && (keys.isWorthAwaiting(epoch) || (keyring.keys().isEmpty() && state.isMember()));
+  }
+
+  private List<StoredEntry> entries(long from, long through) {
+    boolean atHand =
+        justVerified.size() == through - from + 1 && justVerified.getFirst().index() == from;
+    return atHand ? justVerified : state.entries(from, through);
+  }
+}

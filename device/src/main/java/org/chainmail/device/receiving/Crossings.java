@@ -1,0 +1,154 @@
+package org.chainmail.device.receiving;
+
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Message;
+import org.chainmail.client.Spans;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Header;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which messages are crossed: written without sight of someone else's earlier message. A
+ * {@linkplain Content#isRemark remark} neither crosses nor is crossed, since it orders nothing.
+ */
+public final class Crossings {
+  private static final int SCAN_ENTRIES = 16;
+
+  private final ConversationState state;
+
+  /** Every entry from this index on has been looked at. */
+  private long knownFrom = Long.MAX_VALUE;
+
+  private long lastMessage = -1;
+  private @Nullable UserId lastAuthor;
+  private long lastMessageByAnother = -1;
+
+  public Crossings(ConversationState state) {
+    this.state = state;
+  }
+
+  /** Every message from this index on will be given to {@link #isCrossed}, in order. */
+  void startAt(long index) {
+    knownFrom = Math.min(knownFrom, index);
+  }
+
+  boolean isCrossed(StoredEntry stored, Optional<Letter> letter) {
+    if (isRemark(letter)) {
+      return false;
+    }
+    UserId author = stored.entry().sender().subject();
+    boolean crossed =
+        letter.filter(Letter::isFromFeed).isEmpty()
+            && (letter.filter(it -> !it.skipped().isEmpty()).isPresent()
+                || followsAnother(author, seen(stored.entry(), letter)));
+    note(author, stored.index());
+    return crossed;
+  }
+
+  /** Those that the device holds, and only the nearest if there are more than a base can reach. */
+  public List<Long> missedBy(Message message) {
+    long index = message.index();
+    List<StoredEntry> own = state.entries(index, index);
+    if (!message.crossed() || own.isEmpty()) {
+      return List.of();
+    }
+    Spans unseen =
+        Spans.of(seen(own.getFirst().entry(), message.letter()) + 1, index - 1)
+            .plus(message.letter().map(Letter::skipped).orElse(Spans.NONE).through(index - 1));
+    return unseen.minus(Spans.of(0, unseen.last() - Limits.BASE_REACH)).list().stream()
+        .flatMap(span -> state.entries(span.from(), span.through()).stream())
+        .filter(stored -> !stored.entry().sender().subject().equals(message.author()))
+        .filter(this::counts)
+        .map(StoredEntry::index)
+        .toList();
+  }
+
+  /** Nobody can have read more than their device had verified. */
+  private static long seen(Entry entry, Optional<Letter> letter) {
+    long base = entry.header().base().index();
+    return Math.min(base, letter.map(Letter::seen).orElse(base));
+  }
+
+  private boolean counts(StoredEntry stored) {
+    Entry entry = stored.entry();
+    return entry.header().kind() == Kind.MESSAGE && !isRemark(ItemReader.open(state.view(), entry));
+  }
+
+  private static boolean isRemark(Optional<Letter> letter) {
+    return letter.filter(it -> Content.isRemark(it.payload())).isPresent();
+  }
+
+  private void note(UserId author, long index) {
+    if (!author.equals(lastAuthor)) {
+      lastMessageByAnother = lastMessage;
+      lastAuthor = author;
+    }
+    lastMessage = index;
+  }
+
+  private boolean followsAnother(UserId author, long seen) {
+    while (true) {
+      long another = author.equals(lastAuthor) ? lastMessageByAnother : lastMessage;
+      if (another >= 0 || knownFrom <= seen + 1) {
+        return another > seen;
+      }
+      if (!lookFurtherBack(seen + 1)) {
+        return false; // The device lacks the rest, and a guess would mark a whole feed.
+      }
+    }
+  }
+
+  private boolean lookFurtherBack(long bound) {
+    long from = Math.max(bound, knownFrom - SCAN_ENTRIES);
+    List<StoredEntry> earlier = state.entries(from, knownFrom - 1);
+    for (StoredEntry stored : earlier.reversed()) {
+      knownFrom = stored.index();
+      UserId author = stored.entry().sender().subject();
+      if (lastMessageByAnother >= 0 || author.equals(lastAuthor) || !counts(stored)) {
+        continue;
+      }
+      if (lastAuthor == null) {
+        note(author, stored.index());
+      } else {
+        lastMessageByAnother = stored.index();
+      }
+    }
+    if (!earlier.isEmpty()
+        && lastMessageByAnother < 0
+        && earlier.getFirst().entry().sender().subject().equals(lastAuthor)) {
+      knownFrom = startOfStreak(earlier.getFirst(), bound);
+    }
+    return !earlier.isEmpty();
+  }
+
+  /**
+   * Where a device's unbroken streak of entries begins, or the bound. A feed's streak may be
+   * millions long, but seq and index rise together exactly within it, so it can be bisected.
+   */
+  private long startOfStreak(StoredEntry last, long bound) {
+    Header header = last.entry().header();
+    long low = bound;
+    long high = last.index();
+    for (long probe = low; low < high; probe = low + (high - low) / 2) {
+      long seq = header.seq() - (last.index() - probe);
+      boolean within =
+          state.entries(probe, probe).stream()
+              .map(stored -> stored.entry().header())
+              .anyMatch(found -> found.seq() == seq && found.device().equals(header.device()));
+      if (within) {
+        high = probe;
+      } else {
+        low = probe + 1;
+      }
+    }
+    return high;
+  }
+}

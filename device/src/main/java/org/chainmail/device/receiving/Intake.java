@@ -1,0 +1,332 @@
+package org.chainmail.device.receiving;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.chainmail.client.store.Standing;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.BrokenChain;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.EntryPage;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.VerifiedDeliveries;
+import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.keys.Epochs;
+import org.chainmail.device.roster.RevocationNews;
+import org.chainmail.device.roster.RosterLog;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Delivery;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies each delivery, and extends the view with it or records why not. */
+public final class Intake {
+  /** Time that each entry buys, so that a backlog raises no warning while ten a second arrive. */
+  private static final long MILLIS_PER_ENTRY = 100;
+
+  /** How long the relay may owe entries before the user is warned. */
+  public static final long OVERDUE_MILLIS = 15_000;
+
+  private static final int MOST_EARLY_PUSHES = 256;
+
+  /** The rest of the conversation. */
+  public interface Events {
+    /** Whether a delivery after this head is, byte for byte, what the device last signed. */
+    boolean isOwnEcho(Delivery delivery, Head previous);
+
+    /** The view now ends with these entries, and the receipt is for the last. */
+    void onVerified(List<StoredEntry> entries, Receipt receipt, long previousIndex);
+  }
+
+  private final ConversationState state;
+  private final Task task;
+  private final Steps steps;
+  private final Gap gap;
+  private final Verifier verifier;
+  private final @Nullable VerifiedDeliveries shared;
+  private final Events events;
+
+  /** Missing bodies are accepted before this index. */
+  private long erasedBefore;
+
+  private long orderedErasure;
+  private long unexplainedErasure = -1;
+  private boolean warnedOverdue;
+
+  /** Pushes from further ahead, by first index, so that a busy conversation can be caught. */
+  private final NavigableMap<Long, Delivery> early = new TreeMap<>();
+
+  public Intake(
+      ConversationState state,
+      Task task,
+      Steps steps,
+      Gap gap,
+      Verifier verifier,
+      @Nullable VerifiedDeliveries shared,
+      Events events) {
+    this.state = state;
+    this.task = task;
+    this.steps = steps;
+    this.gap = gap;
+    this.verifier = verifier;
+    this.shared = shared;
+    this.events = events;
+  }
+
+  public void onPush(Delivery delivery) {
+    take(delivery, false);
+  }
+
+  public void onAnswer(Delivery delivery) {
+    take(delivery, true);
+  }
+
+  /** Takes the pushes that the view has now reached, and drops all if nothing is being fetched. */
+  public void takeEarlyPushes() {
+    while (!early.isEmpty() && early.firstKey() <= state.view().head().index() + 1) {
+      onPush(early.pollFirstEntry().getValue());
+    }
+    reviewDebt();
+    if (!gap.isOpen()) {
+      early.clear();
+    }
+  }
+
+  public boolean hasEarlyPushes() {
+    return !early.isEmpty();
+  }
+
+  /** The index of a missing body that holds up the rest until its order is found, or -1. */
+  public long unexplainedErasure() {
+    return unexplainedErasure;
+  }
+
+  public void endSearchForOrder() {
+    unexplainedErasure = -1;
+  }
+
+  /** The index before which a verified order, perhaps still ahead of the view, erases bodies. */
+  long orderedErasure() {
+    return Math.max(orderedErasure, state.view().access().erasedBefore());
+  }
+
+  public void allowErasure(long before, boolean ordered) {
+    erasedBefore = Math.max(erasedBefore, before);
+    orderedErasure = ordered ? before : orderedErasure;
+  }
+
+  /** An authentic receipt shows entries through an index. */
+  public void owe(Receipt receipt, long through) {
+    View view = state.view();
+    // The first debt stands until it is paid, so that a stream of receipts cannot reset its age.
+    if (through > view.head().index() && view.standing().owed() == null) {
+      setDebt(new Standing.Owed(receipt, through, steps.wallMillis()));
+    }
+    gap.hint(through);
+  }
+
+  private void reviewDebt() {
+    Standing.Owed owed = state.view().standing().owed();
+    if (owed == null) {
+      return;
+    }
+    Receipt receipt = owed.receipt();
+    long head = state.view().head().index();
+    long untilOverdue = owed.sinceMillis() + OVERDUE_MILLIS - steps.wallMillis();
+    if (verifier.isRevoked(receipt.node().id())) {
+      setDebt(null);
+    } else if (head >= owed.through()) {
+      setDebt(null);
+      if (receipt.head().index() <= head && !Verifier.fits(state, receipt)) {
+        verifier.seekEvidence(state, receipt);
+      }
+    } else if (untilOverdue > 0) {
+      task.in(untilOverdue);
+    } else if (!warnedOverdue) {
+      warnedOverdue = true;
+      state.markChanged();
+    }
+  }
+
+  private void payOff(int entries) {
+    Standing.Owed owed = state.view().standing().owed();
+    if (owed != null) {
+      long now = steps.wallMillis();
+      long since = Math.max(owed.sinceMillis(), now - OVERDUE_MILLIS);
+      long credited = Math.min(now, since + entries * MILLIS_PER_ENTRY);
+      setDebt(new Standing.Owed(owed.receipt(), owed.through(), credited));
+    }
+  }
+
+  private void setDebt(Standing.@Nullable Owed owed) {
+    warnedOverdue = false;
+    state.put(state.view().with(state.view().standing().withOwed(owed)));
+  }
+
+  private void take(Delivery delivery, boolean answersRead) {
+    if (state.view().standing().isForked()) {
+      return;
+    }
+    Receipt receipt = null;
+    try {
+      gap.hint(Protos.index(delivery.getHead()));
+      if (acceptShared(delivery)) {
+        return;
+      }
+      receipt = verifier.receiptOf(state.id(), delivery);
+      if (receipt != null) {
+        take(delivery, receipt, answersRead);
+      }
+    } catch (BrokenChain broken) {
+      gap.onBroken(broken.index());
+      if (receipt != null) {
+        verifier.seekEvidence(state, receipt);
+        owe(receipt, receipt.head().index());
+      }
+      state.brokenLink(broken);
+    }
+  }
+
+  private void take(Delivery delivery, Receipt receipt, boolean answersRead) throws BrokenChain {
+    long head = state.view().head().index();
+    long covered = receipt.head().index();
+    if (covered <= head) {
+      if (!Verifier.fits(state, receipt)) {
+        throw BrokenChain.receiptAt(covered);
+      }
+      if (answersRead && covered < head) {
+        state.showReceipt();
+      }
+    } else if (delivery.getIndex() <= head + 1) {
+      extend(
+          EntryPage.of(state.id(), delivery).after(state.view().head()).through(covered),
+          receipt,
+          delivery);
+    } else if (answersRead && delivery.getEntriesCount() > 0) {
+      throw BrokenChain.holeAt(head + 1);
+    } else {
+      if (!answersRead && early.size() < MOST_EARLY_PUSHES) {
+        early.put(delivery.getIndex(), delivery);
+      }
+      owe(receipt, covered);
+    }
+  }
+
+  private void extend(EntryPage page, Receipt receipt, Delivery delivery) throws BrokenChain {
+    long covered = receipt.head().index();
+    if (!canJudge(page)) {
+      owe(receipt, covered);
+      return;
+    }
+    EntryPage.Verified verified =
+        events.isOwnEcho(delivery, page.previous())
+            ? page.extendSigned(state.view().chain(), state::hashAt, erasedBefore)
+            : page.extend(state.view().chain(), state::hashAt, erasedBefore, verifier);
+    if (page.last() < covered) {
+      owe(receipt, covered); // A withheld tail cannot be told from an outage.
+    } else if (!receipt.statement().equals(verified.state().statement())) {
+      throw BrokenChain.receiptAt(covered);
+    } else {
+      VerifiedDeliveries sharing = sharing();
+      if (sharing != null) {
+        sharing.put(new VerifiedDeliveries.Result(page.previous(), delivery, receipt, verified));
+      }
+      accept(verified, receipt);
+    }
+  }
+
+  private boolean acceptShared(Delivery delivery) {
+    VerifiedDeliveries sharing = sharing();
+    VerifiedDeliveries.Result result =
+        sharing == null ? null : sharing.find(state.view().head(), delivery);
+    if (result == null || !result.receipt().conversation().equals(state.id())) {
+      return false;
+    }
+    if (verifier.admit(result.receipt())) {
+      accept(result.verified(), result.receipt());
+    }
+    return true;
+  }
+
+  /** Null also where the verdict rests on more than the head: a checkpoint, or an order ahead. */
+  private @Nullable VerifiedDeliveries sharing() {
+    return state.view().standing().provisional() || erasedBefore > 0 || gap.shouldJoin()
+        ? null
+        : shared;
+  }
+
+  /** If not, what is needed first has been set in motion. */
+  private boolean canJudge(EntryPage page) {
+    if (gap.shouldJoin()) {
+      return false;
+    }
+    long base = page.oldestBase();
+    if (base >= 0 && base < state.view().origin().oldest() && state.hashAt(base) == null) {
+      gap.needBase(base);
+      return false;
+    }
+    long erased = page.lastErased();
+    if (erased >= erasedBefore) {
+      unexplainedErasure = unexplainedErasure < 0 ? erased : unexplainedErasure;
+      return false;
+    }
+    return true;
+  }
+
+  /** Makes verified entries part of the view. The receipt is for the last of them. */
+  public void accept(EntryPage.Verified verified, Receipt receipt) {
+    accept(state.view().access(), verified, receipt);
+  }
+
+  /** {@code start} is the access before the first of them, which a joiner's view lacks. */
+  public void accept(Access start, EntryPage.Verified verified, Receipt receipt) {
+    state.put(rosterAfter(start, verified));
+    View before = state.view();
+    state.store(verified.entries());
+    state.put(before.withChain(verified.state(), receipt));
+    payOff(verified.entries().size());
+    for (StoredEntry stored : verified.entries()) {
+      if (stored.entry().header().kind() != Kind.MESSAGE) {
+        onControl(Control.of(stored.entry()), stored.index());
+      }
+    }
+    gap.onAccepted();
+    events.onVerified(verified.entries(), receipt, before.head().index());
+  }
+
+  private RosterLog rosterAfter(Access start, EntryPage.Verified verified) {
+    RevocationNews news = state.revocationNews();
+    RosterLog roster = state.view().roster().reviewed(news);
+    Access access = start;
+    for (StoredEntry stored : verified.entries()) {
+      Entry entry = stored.entry();
+      Access before = access;
+      if (stored.index() == 0 || entry.header().kind().changesRoster()) {
+        access = access.after(entry.header(), Control.of(entry), stored.head());
+      }
+      roster = roster.after(entry, stored.index(), before, access, verified.state(), news);
+    }
+    return roster;
+  }
+
+  private void onControl(Control control, long index) {
+    View view = state.view();
+    if (control instanceof Control.Found found) {
+      view = view.with(view.origin().withPredecessor(found.predecessor()));
+    }
+    state.put(view.with(Epochs.afterNewest(view.keyring(), control, index, steps.wallMillis())));
+    if (control instanceof Control.Members change
+        && change.removed().contains(state.user())
+        && !state.isMember()) {
+      setDebt(null); // A former member is owed nothing past their removal.
+    }
+  }
+}

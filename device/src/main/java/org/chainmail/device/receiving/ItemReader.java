@@ -1,0 +1,137 @@
+package org.chainmail.device.receiving;
+
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Arrival;
+import org.chainmail.client.Item;
+import org.chainmail.client.MembershipChange;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Seats;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
+
+/** Turns consecutive stored entries, given in order, into what readers see. */
+public final class ItemReader {
+  private final ConversationState state;
+  private final long orderedErasure;
+  private final Arrival now;
+  private final Crossings crossings;
+  private final Arrivals arrivals;
+
+  ItemReader(ConversationState state, long orderedErasure, Arrival now) {
+    this.state = state;
+    this.orderedErasure = orderedErasure;
+    this.now = now;
+    crossings = new Crossings(state);
+    arrivals = new Arrivals(state);
+  }
+
+  /** Keeps the times of arrival of the entries that were given here before they were shown. */
+  void saveArrivals() {
+    arrivals.save();
+  }
+
+  /** Null for an entry that only concerns devices. */
+  public @Nullable Item of(StoredEntry stored) {
+    crossings.startAt(stored.index());
+    if (stored.index() == 0 && state.view().shown() < 0) {
+      arrivals.add(0, 0, now); // A founding bears no time of its own.
+    }
+    Entry entry = stored.entry();
+    if (entry.header().kind() == Kind.MESSAGE) {
+      return message(stored);
+    }
+    return switch (Seats.controlOf(entry)) {
+      case Control.Found found -> change(stored, List.of(), found.members());
+      case Control.Members members when members.removed().isEmpty() && members.added().isEmpty() ->
+          null;
+      case Control.Members members -> change(stored, members.removed(), members.added());
+      default -> null;
+    };
+  }
+
+  private MembershipChange change(
+      StoredEntry stored, List<UserId> removed, List<Control.Seat> added) {
+    return new MembershipChange(
+        state.id(), stored.index(), stored.hash(), stored.entry().sender(), removed, added);
+  }
+
+  private Message message(StoredEntry stored) {
+    View view = state.view();
+    Entry entry = stored.entry();
+    Optional<Letter> letter = open(view, entry);
+    Message.Legibility legibility;
+    if (letter.isPresent()) {
+      legibility = Message.Legibility.READABLE;
+    } else if (entry.isErased()) {
+      boolean ordered = stored.index() < orderedErasure;
+      legibility = ordered ? Message.Legibility.ERASED : Message.Legibility.UNREADABLE;
+    } else {
+      legibility =
+          view.keyring().has(entry.header().epoch())
+              ? Message.Legibility.UNREADABLE
+              : Message.Legibility.AWAITING_KEY;
+    }
+    return new Message(
+        state.id(),
+        stored.index(),
+        stored.hash(),
+        entry.sender(),
+        legibility,
+        letter,
+        crossings.isCrossed(stored, letter),
+        letter.isPresent() && letter.get().seen() > entry.header().base().index(),
+        letter.isPresent() && miscorrects(stored, letter.get()),
+        state.roster().cutoffs().disowns(entry, stored.index()),
+        arrival(stored.index(), letter.map(Letter::writtenAtMillis).orElse(0L)));
+  }
+
+  /** An original that the device lacks gets the benefit of the doubt. */
+  private boolean miscorrects(StoredEntry stored, Letter letter) {
+    Citation cited = Content.citationIn(letter.payload()).orElse(null);
+    if (cited == null || cited.kind() != Citation.Kind.CORRECTION) {
+      return false;
+    }
+    UserId author = stored.entry().sender().subject();
+    return cited.index() >= stored.index()
+        || state.entries(cited.index(), cited.index()).stream()
+            .anyMatch(
+                original ->
+                    !original.hash().equals(cited.hash())
+                        || original.entry().header().kind() != Kind.MESSAGE
+                        || !original.entry().sender().subject().equals(author));
+  }
+
+  static Optional<Letter> open(View view, Entry entry) {
+    EpochKey key = view.keyring().keys().get(entry.header().epoch());
+    return key == null ? Optional.empty() : MessageBody.open(key, entry);
+  }
+
+  private Optional<Arrival> arrival(long index, long writtenAtMillis) {
+    View view = state.view();
+
+    if (index <= view.shown()) {
+      // Without a record, a date that is still in the future is wrong all the same.
+      return arrivals
+          .of(index)
+          .or(() -> Optional.of(now).filter(_ -> writtenAtMillis > now.atMillis()))
+          .filter(arrival -> !arrival.bearsOut(writtenAtMillis));
+    }
+    if (now.bearsOut(writtenAtMillis)) {
+      return Optional.empty();
+    }
+    arrivals.add(index, index, now);
+    return Optional.of(now);
+  }
+}

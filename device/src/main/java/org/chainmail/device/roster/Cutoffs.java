@@ -1,0 +1,154 @@
+package org.chainmail.device.roster;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Range;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
+
+/**
+ * Where each revoked device's powers ended, and whom it seated after that. Devices that hold the
+ * same roster entries get the same answer.
+ *
+ * <p>A device's cut-off starts at the lowest that any member claims. It then rises to whatever was
+ * seen in time by a member whose own seat stands, so nobody can vouch for their own admission.
+ */
+public final class Cutoffs {
+  private static final Cutoffs NONE = new Cutoffs();
+
+  /** The last seq that stands, for each device that has a claim on it. */
+  private final Map<Hash, Long> lastSeqs = new HashMap<>();
+
+  /** With the index of the entry that admitted each. */
+  private final Map<UserId, Long> unconfirmed = new HashMap<>();
+
+  private final Set<UserId> unconfirmedAdmins = new HashSet<>();
+  private final Multimap<UserId, Range<Long>> neverConfirmed = ArrayListMultimap.create(0, 1);
+  private long lastLoweredAt = -1;
+  private long doubtedFrom = Long.MAX_VALUE;
+
+  private Cutoffs() {}
+
+  /**
+   * {@code own} are this device's claims. It doubts at once, but vouches only through the chain.
+   */
+  public static Cutoffs of(List<RosterStep> steps, Map<Hash, Control.Cutoff> own) {
+    Cutoffs cutoffs = new Cutoffs();
+    cutoffs.lowerToClaims(steps);
+    own.forEach((device, claim) -> cutoffs.lastSeqs.merge(device, claim.stands(), Math::min));
+    if (cutoffs.lastSeqs.isEmpty()) {
+      return NONE;
+    }
+    boolean raised;
+    do {
+      raised = cutoffs.replay(steps);
+    } while (raised);
+    return cutoffs;
+  }
+
+  /** Members whom only a revoked device vouches for. They get no key until an admin seats them. */
+  public Set<UserId> unconfirmed() {
+    return ImmutableSet.copyOf(unconfirmed.keySet());
+  }
+
+  public boolean isUnconfirmed(UserId user) {
+    return unconfirmed.containsKey(user);
+  }
+
+  /** Whether an entry came after its device's cut-off, or from someone whom nobody confirmed. */
+  public boolean disowns(Entry entry, long index) {
+    UserId sender = entry.sender().subject();
+    return !lastSeqs.isEmpty()
+        && (entry.header().seq() > lastSeq(entry.header().device())
+            || index > unconfirmed.getOrDefault(sender, Long.MAX_VALUE)
+            || neverConfirmed.get(sender).stream().anyMatch(seat -> seat.contains(index)));
+  }
+
+  /** Changes when what is disowned may have. */
+  public int revision() {
+    return lastSeqs.isEmpty() ? 0 : Objects.hash(lastSeqs, unconfirmed, neverConfirmed);
+  }
+
+  /** A key that was wrapped on an earlier base may have reached someone who is now unconfirmed. */
+  public long firstSafeBase() {
+    return unconfirmed.isEmpty() ? 0 : lastLoweredAt;
+  }
+
+  long doubtedFrom() {
+    return doubtedFrom;
+  }
+
+  long lastSeq(Hash device) {
+    return lastSeqs.getOrDefault(device, Long.MAX_VALUE);
+  }
+
+  private void lowerToClaims(List<RosterStep> steps) {
+    Map<UserId, RosterStep> admissions = new HashMap<>();
+    for (RosterStep step : steps) {
+      step.admitted().forEach(user -> admissions.put(user, step));
+      if (step.control() instanceof Control.Revoke revoke && revoke.cutoff().isPresent()) {
+        Hash device = revoke.revocation().certificate();
+        RosterStep admission = admissions.get(step.sender());
+        // Nobody can disown the entry that admitted them, which bounds what a spiteful claim does.
+        long least = admission != null && admission.device().equals(device) ? admission.seq() : 0;
+        long claimed = Math.max(least, revoke.cutoff().get().stands());
+        if (claimed < lastSeq(device)) {
+          lastSeqs.put(device, claimed);
+          lastLoweredAt = step.index();
+          doubtedFrom = Math.min(doubtedFrom, revoke.cutoff().get().doubtedFrom());
+        }
+      }
+    }
+  }
+
+  /** Works out who is confirmed under the cut-offs so far. True if their claims raised one. */
+  private boolean replay(List<RosterStep> steps) {
+    unconfirmed.clear();
+    unconfirmedAdmins.clear();
+    neverConfirmed.clear();
+    boolean raised = false;
+    for (RosterStep step : steps) {
+      boolean stands = step.seq() <= lastSeq(step.device()) && !isUnconfirmed(step.sender());
+      if (step.control() instanceof Control.Members change) {
+        apply(step, change, stands && !unconfirmedAdmins.contains(step.sender()));
+      } else if (stands && step.control() instanceof Control.Revoke revoke) {
+        Hash device = revoke.revocation().certificate();
+        long seen = revoke.cutoff().map(Control.Cutoff::seen).orElse(0L);
+        if (seen > lastSeq(device)) {
+          lastSeqs.put(device, seen);
+          raised = true;
+        }
+      }
+    }
+    return raised;
+  }
+
+  /** A removal always counts, since it gives nobody a key. */
+  private void apply(RosterStep step, Control.Members change, boolean stands) {
+    for (UserId user : change.removed()) {
+      Long since = unconfirmed.remove(user);
+      unconfirmedAdmins.remove(user);
+      if (since != null) {
+        neverConfirmed.put(user, Range.openClosed(since, step.index()));
+      }
+    }
+    if (stands) {
+      for (Control.Seat seat : change.added()) {
+        unconfirmed.remove(seat.user());
+        unconfirmedAdmins.remove(seat.user());
+      }
+    } else {
+      step.admitted().forEach(user -> unconfirmed.put(user, step.index()));
+      unconfirmedAdmins.addAll(step.promoted());
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package org.chainmail.device.roster;
+
+import java.util.function.Predicate;
+import org.chainmail.protocol.Hash;
+
+/**
+ * What a device knows of revocations at one moment.
+ *
+ * @param current whether its list is whole and recent, so that absence from it means something
+ */
+public record RevocationNews(Predicate<Hash> isRevoked, boolean current) {}

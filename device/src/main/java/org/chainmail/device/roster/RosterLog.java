@@ -1,0 +1,284 @@
+package org.chainmail.device.roster;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Header;
+import org.chainmail.protocol.Kind;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePVector;
+
+/**
+ * How a conversation's roster came to be, as far as one device has verified it. Immutable, and the
+ * same object until something changes, so that a store can tell when to write it.
+ */
+public final class RosterLog {
+  /** Before entry 0. */
+  public static final RosterLog EMPTY =
+      new RosterLog(Head.ZERO, TreePVector.empty(), Proof.WHOLE, Sightings.ARRIVING);
+
+  /** How far the roster is proved. The order gives the codes of the encoding. */
+  public enum Proof {
+    /** Only a checkpoint asserts it, so the device may neither send nor pass on a key. */
+    NONE,
+    /** To this device, but a joiner would have to read from entry 0 until an admin signs a link. */
+    LOCAL,
+    /** And any joiner can prove it from the roster's own entries. */
+    WHOLE
+  }
+
+  /** The roster's hash before the first step, and the index from which it is known to have held. */
+  private final Head start;
+
+  private final TreePVector<RosterStep> steps;
+  private final Proof proof;
+  private final Sightings sightings;
+
+  // Worked out when first asked for. Several threads can only arrive at equal values.
+  private volatile @Nullable Cutoffs cutoffs;
+  private volatile @Nullable Cutoffs agreed;
+  private volatile @Nullable Set<Hash> recorded;
+
+  private RosterLog(Head start, TreePVector<RosterStep> steps, Proof proof, Sightings sightings) {
+    this.start = start;
+    this.steps = steps;
+    this.proof = proof;
+    this.sightings = sightings;
+  }
+
+  /** For a device that has been following a chain, and kept no steps. */
+  public static RosterLog at(ChainState chain, Proof proof) {
+    Head start = new Head(chain.head().index(), chain.access().rosterHash());
+    return new RosterLog(start, TreePVector.empty(), proof, Sightings.FOLLOWING);
+  }
+
+  /** For a device that joins at a checkpoint. It starts from what the founding record proves. */
+  public static RosterLog joinedAt(
+      ChainState checkpoint, Control.Found founding, RevocationNews news) {
+    Head start = new Head(0, Access.NONE.after(founding, 0).rosterHash());
+    return new RosterLog(
+        start, TreePVector.empty(), Proof.NONE, Sightings.joinedAt(checkpoint, news));
+  }
+
+  public Proof proof() {
+    return proof;
+  }
+
+  public boolean isVerified() {
+    return proof != Proof.NONE && !lacksDoubtedSteps();
+  }
+
+  /** Whether a member doubts entries from before the first step, which only the chain can show. */
+  public boolean lacksDoubtedSteps() {
+    return start.index() > 0 && agreed().doubtedFrom() <= start.index();
+  }
+
+  private Cutoffs agreed() {
+    Cutoffs known = agreed;
+    if (known == null) {
+      known = Cutoffs.of(steps, Map.of());
+      agreed = known;
+    }
+    return known;
+  }
+
+  /** Whether a roster is the one that the founding record gives. */
+  public boolean isFoundedAs(Hash rosterHash) {
+    return start.equals(new Head(0, rosterHash));
+  }
+
+  /** The roster's hash once the entry at an index had landed, if this device has verified that. */
+  public Optional<Hash> hashAt(long index) {
+    if (!isVerified() || index < start.index()) {
+      return Optional.empty();
+    }
+    for (int i = steps.size() - 1; i >= 0; i--) {
+      if (steps.get(i).index() <= index) {
+        return Optional.of(steps.get(i).rosterHash());
+      }
+    }
+    return Optional.of(start.hash());
+  }
+
+  /** Whether a device wrote the last step, or one of those that lead up to it without a gap. */
+  public boolean wasJustChangedBy(Hash device) {
+    int last = steps.size() - 1;
+    for (int i = last; i >= 0 && steps.getLast().index() - steps.get(i).index() == last - i; i--) {
+      if (steps.get(i).device().equals(device)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean hasAdminStepAfter(long index) {
+    return steps.stream().anyMatch(step -> step.index() > index && step.needsAdmin());
+  }
+
+  /** Puts verified steps through an index in place of what a checkpoint asserted. */
+  public RosterLog verifiedFrom(
+      Head first, List<RosterStep> earlier, long through, Proof newProof) {
+    List<RosterStep> later = steps.stream().filter(step -> step.index() > through).toList();
+    return new RosterLog(first, TreePVector.from(earlier).plusAll(later), newProof, sightings);
+  }
+
+  /** The cut-offs as this device holds them: the chain's claims together with its own. */
+  public Cutoffs cutoffs() {
+    Cutoffs known = cutoffs;
+    if (known == null) {
+      Map<Hash, Control.Cutoff> own = new HashMap<>();
+      sightings
+          .byDevice()
+          .forEach(
+              (device, sighting) -> {
+                if (sighting.revoked()) {
+                  own.put(device, sighting.cutoff());
+                }
+              });
+      known = Cutoffs.of(steps, own);
+      cutoffs = known;
+    }
+    return known;
+  }
+
+  public Control.Cutoff claimOn(Hash device, ChainState chain) {
+    return sightings.claimOn(device, chain);
+  }
+
+  /** The revoked devices whose cut-off would change if this one said what it saw at first hand. */
+  public List<Hash> disputed(Certificate self) {
+    List<Hash> disputed = new ArrayList<>(0);
+    for (Map.Entry<Hash, Sighting> each : sightings.byDevice().entrySet()) {
+      Hash device = each.getKey();
+      Sighting sighting = each.getValue();
+      if (!sighting.revoked() || !sighting.firstHand()) {
+        continue;
+      }
+      long settled = Math.min(agreed().lastSeq(device), sighting.lastSeq());
+      boolean lowers = cutoffs().lastSeq(device) < settled;
+      boolean raises =
+          sighting.cutoff().seen() > settled && !agreed().isUnconfirmed(self.subject());
+      if ((lowers || raises)
+          && claimsOn(device).stream().noneMatch(step -> step.device().equals(self.id()))) {
+        disputed.add(device);
+      }
+    }
+    return disputed;
+  }
+
+  /**
+   * The revoked devices whose entries this one took in after it knew, and the chain has not named.
+   */
+  public List<Hash> unrecorded(Access access) {
+    return sightings.byDevice().entrySet().stream()
+        .filter(each -> each.getValue().revoked() && !access.revoked().contains(each.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** The steps that record a device's revocation. */
+  public List<RosterStep> claimsOn(Hash device) {
+    return steps.stream().filter(step -> device.equals(revokedBy(step))).toList();
+  }
+
+  boolean records(Hash device) {
+    Set<Hash> known = recorded;
+    if (known == null) {
+      known = steps.stream().map(RosterLog::revokedBy).collect(Collectors.toSet());
+      recorded = known;
+    }
+    return known.contains(device);
+  }
+
+  private static Hash revokedBy(RosterStep step) {
+    return step.control() instanceof Control.Revoke revoke
+        ? revoke.revocation().certificate()
+        : Hash.ZERO;
+  }
+
+  /** The device has caught up, so whatever arrives from now on, it sees arrive. */
+  public RosterLog following() {
+    return sightings.following() ? this : with(sightings.asFollowing());
+  }
+
+  public RosterLog reviewed(RevocationNews news) {
+    return with(sightings.reviewed(news));
+  }
+
+  /**
+   * After any verified entry.
+   *
+   * @param before the roster before it
+   * @param after the roster after it
+   * @param chain a state at or after it
+   */
+  public RosterLog after(
+      Entry entry, long index, Access before, Access after, ChainState chain, RevocationNews news) {
+    Header header = entry.header();
+    Sightings seen = sightings.afterEntry(header, index, news);
+    if (header.kind() == Kind.FOUND) {
+      return new RosterLog(new Head(0, after.rosterHash()), steps, proof, seen);
+    }
+    if (header.kind() != Kind.REVOKE && header.kind() != Kind.VOID && news.current()) {
+      seen =
+          seen.afterVouching(
+              header.base().index(),
+              this,
+              () ->
+                  !news.isRevoked().test(header.device())
+                      && !cutoffs().isUnconfirmed(entry.sender().subject()));
+    }
+    if (!header.kind().changesRoster()) {
+      return with(seen);
+    }
+    RosterStep step = RosterStep.of(entry, index, before, after);
+    Hash revoked = revokedBy(step);
+    if (header.kind() == Kind.REVOKE && !before.revoked().contains(revoked)) {
+      seen = seen.afterRecording(revoked, chain.lastSeq(revoked), index);
+    }
+    return new RosterLog(start, steps.plus(step), proofAfter(header, step), seen);
+  }
+
+  private Proof proofAfter(Header header, RosterStep step) {
+    if (proof == Proof.NONE) {
+      return proof;
+    }
+    return !header.isLinked() ? Proof.LOCAL : step.needsAdmin() ? Proof.WHOLE : proof;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Sightings are the same object until they change.
+  private RosterLog with(Sightings next) {
+    return next == sightings ? this : new RosterLog(start, steps, proof, next);
+  }
+
+  public byte[] encode() {
+    Encoder out = start.write(new Encoder()).list(steps, RosterStep::write);
+    sightings.write(out.u8(List.of(Proof.values()).indexOf(proof)));
+    return out.toBytes();
+  }
+
+  public static RosterLog decode(byte[] bytes) {
+    return Decoder.whole(
+        bytes,
+        "stored roster",
+        in ->
+            new RosterLog(
+                Head.read(in),
+                TreePVector.from(in.list(RosterStep::read)),
+                in.choice(List.of(Proof.values())),
+                Sightings.read(in)));
+  }
+}

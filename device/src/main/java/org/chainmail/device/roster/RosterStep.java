@@ -1,0 +1,80 @@
+package org.chainmail.device.roster;
+
+import java.util.List;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.UserId;
+
+/**
+ * What a device keeps of one verified entry that changed the roster.
+ *
+ * @param rosterHash the roster's hash after it
+ * @param admitted those of its seats whose users were not members just before
+ * @param promoted those of its seats that made an admin of a member who was none
+ */
+public record RosterStep(
+    long index,
+    Hash rosterHash,
+    UserId sender,
+    Hash device,
+    long seq,
+    Control control,
+    List<UserId> admitted,
+    List<UserId> promoted) {
+
+  public static RosterStep of(Entry entry, long index, Access before, Access after) {
+    Control control = Control.of(entry);
+    List<Control.Seat> seats =
+        control instanceof Control.Members change ? change.added() : List.of();
+    List<UserId> seated = seats.stream().map(Control.Seat::user).distinct().toList();
+    List<UserId> admitted =
+        seated.stream().filter(user -> admittedAt(after, user) == index).toList();
+    List<UserId> promoted =
+        seated.stream()
+            .filter(user -> admittedAt(after, user) < index)
+            .filter(user -> after.isAdmin(user) && !before.isAdmin(user))
+            .toList();
+    return new RosterStep(
+        index,
+        after.rosterHash(),
+        entry.sender().subject(),
+        entry.header().device(),
+        entry.header().seq(),
+        control,
+        admitted,
+        promoted);
+  }
+
+  private static long admittedAt(Access access, UserId user) {
+    Access.Member member = access.members().get(user);
+    return member == null ? Long.MAX_VALUE : member.admittedAt();
+  }
+
+  /** Whether the rules allow it only from an admin. */
+  public boolean needsAdmin() {
+    return control instanceof Control.Members change && !change.isLeavingOf(sender);
+  }
+
+  void write(Encoder out) {
+    out.u64(index).hash(rosterHash).name(sender.name()).hash(device).u64(seq);
+    out.bool(control.kind() == Kind.REVOKE).blob(control.encode());
+    out.list(admitted, UserId::write).list(promoted, UserId::write);
+  }
+
+  public static RosterStep read(Decoder in) {
+    return new RosterStep(
+        in.u64(),
+        in.hash(),
+        UserId.read(in),
+        in.hash(),
+        in.u64(),
+        Control.decode(in.bool() ? Kind.REVOKE : Kind.MEMBERS, in.blob()),
+        in.list(UserId::read),
+        in.list(UserId::read));
+  }
+}

@@ -1,0 +1,218 @@
+package org.chainmail.device.sending;
+
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.link.Liveness;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.link.Requests;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Head;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.Delivery;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.Offer;
+import org.chainmail.wire.relay.Rejected;
+import org.jspecify.annotations.Nullable;
+
+/** A run on its way: signed for the head, signed again for each offer, and repeated on silence. */
+final class Flight {
+  private static final long DRAINING = Long.MAX_VALUE;
+  private static final long REJECTED_MILLIS = 50;
+  private static final long LONGEST_WAIT_MILLIS = 5000;
+
+  final Run run;
+  private final ConversationState state;
+  private final Task task;
+  private final Steps steps;
+  private final Gap gap;
+  private final RelayConnection relay;
+  private final Requests requests;
+  private final RunWindow window;
+  private final SendOutcomes outcomes;
+  private @Nullable Append signed;
+  private Head signedAfter = Head.NONE;
+  private long sentAtMillis;
+  private long dueMillis;
+  private int transmissions;
+  private int setbacks;
+  private boolean unanswered;
+  private boolean unprompted;
+  private Failure.Reason rejectedAs = Failure.Reason.UNSPECIFIED;
+
+  Flight(
+      Run run,
+      ConversationState state,
+      Task task,
+      Steps steps,
+      Gap gap,
+      SendOutcomes outcomes,
+      RelayConnection relay,
+      Requests requests,
+      RunWindow window) {
+    this.run = run;
+    this.state = state;
+    this.task = task;
+    this.steps = steps;
+    this.gap = gap;
+    this.outcomes = outcomes;
+    this.relay = relay;
+    this.requests = requests;
+    this.window = window;
+  }
+
+  /** Signs and sends the run, if it is time to. */
+  void transmitIfDue() {
+    if (!relay.isOnline()) {
+      return;
+    }
+    long now = steps.nowMillis();
+    if (now >= dueMillis && unanswered) {
+      awaitDraining();
+    } else if (now >= dueMillis) {
+      if (!window.admits(state.id(), now)) {
+        return;
+      }
+      Head head = state.view().head();
+      // An offer that is still ahead of the chain may still stand.
+      transmit(signedAfter.index() > head.index() ? signedAfter : head);
+      setbacks++;
+    } else if (hasJustLost()) {
+      // The offer is on its way, and most often names this very head.
+      transmit(state.view().head(), true);
+    }
+    if (dueMillis != DRAINING) {
+      task.at(dueMillis);
+    }
+  }
+
+  private boolean hasJustLost() {
+    return transmissions == 1
+        && unanswered
+        && !run.strict
+        && run.wraps.isEmpty()
+        && state.view().head().index() > signedAfter.index();
+  }
+
+  /** The run is repeated only once the node is known to have had it for a while. */
+  private void awaitDraining() {
+    dueMillis = DRAINING;
+    int sentBefore = transmissions;
+    requests.afterDraining(
+        () -> {
+          if (dueMillis == DRAINING && transmissions == sentBefore) {
+            unanswered = false;
+            dueMillis = steps.nowMillis() + patienceMillis(setbacks - 1);
+            task.soon();
+          }
+        });
+  }
+
+  private long patienceMillis(int setbacks) {
+    return steps.jittered(Requests.SERVING_MILLIS << Math.clamp(setbacks, 0, 3));
+  }
+
+  /** Whether a delivery after this head is, byte for byte, what the device last signed. */
+  boolean isEchoedBy(Delivery delivery, Head previous) {
+    return signed != null
+        && previous.equals(signedAfter)
+        && delivery.getIndex() == signed.getIndex()
+        && delivery.getEntriesList().equals(signed.getEntriesList());
+  }
+
+  /** By the relay's word, which refuses nothing. */
+  boolean isFrozen() {
+    return rejectedAs == Failure.Reason.FROZEN;
+  }
+
+  boolean isOverBudget() {
+    return rejectedAs == Failure.Reason.OVER_BUDGET;
+  }
+
+  boolean lacksDiskSpace() {
+    return isOverBudget() || rejectedAs == Failure.Reason.DISK_FULL;
+  }
+
+  void repeat() {
+    dueMillis = steps.nowMillis();
+    unanswered = false;
+    setbacks = 0;
+  }
+
+  void onOffer(Offer offer) {
+    if (offer.getSeq() != run.firstSeq() || run.strict) {
+      return;
+    }
+    onAnswer();
+    Head offered = Protos.headBefore(offer.getIndex(), offer.getPrevious());
+    Head head = state.view().head();
+    boolean foreseen = unprompted && offered.equals(signedAfter);
+    unprompted = false;
+    if (foreseen) {
+      return;
+    }
+    if (offered.index() > head.index() || offered.equals(head)) {
+      setbacks = 0;
+      transmit(offered);
+    } else if (!signedAfter.equals(head)) {
+      transmit(head); // Deliveries overtook the offer.
+    } else if (transmissions % 4 == 1) {
+      state.showReceipt(); // The relay is behind the device, or on another branch.
+      gap.refresh();
+    }
+  }
+
+  void onRejected(Rejected rejected) {
+    if (rejected.getSeq() != run.firstSeq()) {
+      return;
+    }
+    Failure failure = rejected.getFailure();
+    long pause = Math.min(REJECTED_MILLIS << Math.min(setbacks, 10), LONGEST_WAIT_MILLIS);
+    dueMillis =
+        steps.nowMillis() + steps.jittered(Math.max(pause, Requests.retryAfterMillis(failure)));
+    signedAfter = signedAfter.equals(state.view().head()) ? signedAfter : Head.NONE;
+    unanswered = false;
+    rejectedAs = failure.getReason();
+    if (isFrozen() || lacksDiskSpace()) {
+      state.markChanged();
+    }
+    switch (failure.getReason()) {
+      case BUSY, UNAVAILABLE -> {} // It keeps its place, so that no more follow it.
+      case OVER_BUDGET, DISK_FULL -> window.onEnded(state.id(), steps.nowMillis());
+      default -> {
+        window.onEnded(state.id(), steps.nowMillis());
+        gap.refresh();
+      }
+    }
+  }
+
+  /** The relay answered, by an offer or by delivering the run. */
+  void onAnswer() {
+    if (transmissions == 1) {
+      relay.liveness().onAnswer(steps.nowMillis() - sentAtMillis);
+    }
+  }
+
+  private void transmit(Head previous) {
+    transmit(previous, false);
+  }
+
+  private void transmit(Head previous, boolean beforeOffer) {
+    unprompted = beforeOffer;
+    if (signed == null || !previous.equals(signedAfter)) {
+      signed = run.signedAfter(previous, relay.roundTripMillis());
+      signedAfter = previous;
+      run.sends.forEach(send -> outcomes.countSignature(send.id()));
+    }
+
+    relay.send(DeviceFrame.newBuilder().setAppend(signed.toBuilder().setUnprompted(beforeOffer)));
+    transmissions++;
+    unanswered = true;
+    sentAtMillis = steps.nowMillis();
+    window.onSent(state.id(), sentAtMillis);
+    long travel = 4 * relay.roundTripMillis() + Liveness.slowestMillis(signed.getSerializedSize());
+    dueMillis = sentAtMillis + patienceMillis(setbacks) + travel;
+  }
+}

@@ -1,0 +1,36 @@
+package org.chainmail.device.sending;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Sealing;
+import org.chainmail.device.chain.Seats;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.UserId;
+
+/** A conversation that is ready to be founded: its first key, and the draft of its first entry. */
+public record Founding(String title, EpochKey key, Control.Found draft) {
+  /** Throws a {@code MalformedException} for what no chain would take. */
+  public static Founding of(
+      NewConversation conversation, Certificate founder, RandomGenerator secrets) {
+    Map<UserId, Control.Seat> seats = new LinkedHashMap<>();
+    seats.put(founder.subject(), new Control.Seat(founder.subject(), true));
+    conversation.members().forEach(seat -> seats.putIfAbsent(seat.user(), seat));
+    EpochKey key = EpochKey.generate(secrets);
+    byte[] sealed =
+        Sealing.sealEpoch(
+            key,
+            new Sealing.EpochSecrets(Optional.of(founder.id()), conversation.title(), List.of()),
+            secrets);
+    Control.Found draft =
+        new Control.Found(
+            List.copyOf(seats.values()), key.commitment(), sealed, conversation.predecessor());
+    Seats.requireValid(draft);
+    return new Founding(conversation.title(), key, draft);
+  }
+}

@@ -1,0 +1,411 @@
+package org.chainmail.device.sending;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.Seats;
+import org.chainmail.device.chain.Waiters;
+import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Delivery;
+import org.chainmail.wire.relay.Offer;
+import org.chainmail.wire.relay.Rejected;
+import org.jspecify.annotations.Nullable;
+
+/** Moves one conversation's sends along, in order, with one run in flight. */
+public final class Outbox {
+  private final ConversationState state;
+  private final Gap gap;
+  private final Waiters waiters;
+  private final KeyFinder keys;
+  private final Consumer<Set<UserId>> onAdded;
+  private final SendingServices services;
+
+  private final Steps steps;
+  private final DeviceStore store;
+  private final RunWindow window;
+  private final Task task;
+  private final SendOutcomes outcomes;
+  private @Nullable Sealer sealer;
+  private @Nullable Flight flight;
+  private boolean adopted;
+  private @Nullable SendId firstAtLastPoll;
+  private boolean mustReview;
+  private long nextExpiryMillis = Long.MAX_VALUE;
+  private long membershipCheck;
+  private boolean busy;
+
+  public Outbox(
+      ConversationState state,
+      Gap gap,
+      Waiters waiters,
+      KeyFinder keys,
+      Consumer<Set<UserId>> onAdded,
+      SendingServices services) {
+    this.state = state;
+    this.gap = gap;
+    this.waiters = waiters;
+    this.keys = keys;
+    this.onAdded = onAdded;
+    this.services = services;
+    steps = services.steps();
+    store = services.store();
+    window = services.window();
+    task = state.task(this::flush);
+    outcomes = new SendOutcomes(state, task, steps, store, services.listeners());
+  }
+
+  private Sealer sealer() {
+    if (sealer == null) {
+      DirectoryLookups directory = services.directory();
+      Revocations revocations = services.revocations();
+      Rekeyer rekeyer =
+          new Rekeyer(
+              state,
+              task,
+              steps,
+              keys,
+              services.wrapper(),
+              directory,
+              revocations,
+              services.relay());
+      sealer =
+          new Sealer(
+              state,
+              steps,
+              services.signer(),
+              outcomes,
+              rekeyer,
+              directory,
+              revocations,
+              services.clock());
+    }
+    return sealer;
+  }
+
+  /** The view or the connection has changed. */
+  public void wake() {
+    task.soon();
+  }
+
+  public boolean isBusy() {
+    return busy;
+  }
+
+  /** Others need a roster entry from this device, even if it has nothing to send. */
+  public void startUpkeep() {
+    var _ = sealer();
+    task.soon();
+  }
+
+  public boolean isFrozen() {
+    return flight != null && flight.isFrozen();
+  }
+
+  public boolean lacksDiskSpace() {
+    return flight != null && flight.lacksDiskSpace();
+  }
+
+  public boolean isEchoedBy(Delivery delivery, Head previous) {
+    return flight != null && flight.isEchoedBy(delivery, previous);
+  }
+
+  public boolean hasChores() {
+    return sealer != null && sealer.rekeyer.hasChores();
+  }
+
+  public boolean lacksRevocations() {
+    return sealer != null && sealer.rekeyer.lacksRevocations();
+  }
+
+  public boolean hasInherited() {
+    return pending().stream().anyMatch(outcomes::isInherited);
+  }
+
+  /** Takes on the sends that an earlier process left. */
+  public void adopt() {
+    adopted = true;
+    task.soon();
+  }
+
+  /** The store is a copy, and cannot know which of its sends the original went on to cancel. */
+  public void stopInherited() {
+    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
+      outcomes.stop(send, Refusal.SUPERSEDED);
+    }
+  }
+
+  /** A process leaves another's sends to it, for as long as they move. */
+  public void adoptIfStuck() {
+    SendId first = pending().stream().findFirst().map(Outgoing::id).orElse(null);
+    adopted |= first != null && first.equals(firstAtLastPoll);
+    firstAtLastPoll = first;
+    task.soon();
+    mustReview = true;
+  }
+
+  /** It leaves when this step's events are all in, so that sends that came together share a run. */
+  public void enqueue(SendId id, Outgoing.Intent intent, Duration expiry, SendWatcher watcher) {
+    outcomes.enqueue(id, intent, expiry, watcher);
+    task.soon();
+    nextExpiryMillis = Math.min(nextExpiryMillis, steps.wallMillis() + expiry.toMillis());
+  }
+
+  /** Queues a change that the device makes by itself, and that nobody waits for. */
+  public void enqueueOwn(Control control) {
+    outcomes.queue(control);
+    adopt();
+  }
+
+  public void cancel(SendId id) {
+    Outgoing send = store.outgoing(id);
+    if (send != null && send.conversation().equals(state.id())) {
+      outcomes.cancel(send);
+      adopt();
+      mustReview = true;
+    }
+  }
+
+  public void repeat() {
+    if (flight != null) {
+      flight.repeat();
+      task.soon();
+    }
+  }
+
+  public void onOffer(Offer offer) {
+    if (flight != null && isStillWanted(flight.run)) {
+      flight.onOffer(offer);
+    }
+    task.soon();
+  }
+
+  public void onRejected(Rejected rejected) {
+    if (flight != null) {
+      flight.onRejected(rejected);
+      task.soon();
+      if (flight.isOverBudget()
+          && !flight.run.sends.isEmpty()
+          && isPost(flight.run.sends.getFirst())) {
+        stopPosts();
+      }
+    }
+  }
+
+  /** The relay's word refuses nothing that has left the device: a void on the chain does. */
+  private void stopPosts() {
+    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
+      if (isPost(send)) {
+        outcomes.stop(send, Refusal.OVER_BUDGET);
+      }
+    }
+    mustReview = true;
+  }
+
+  private static boolean isPost(Outgoing send) {
+    return send.intent() instanceof Outgoing.Post;
+  }
+
+  public void onOwnEntry(StoredEntry stored, Receipt receipt) {
+    outcomes.onOwnEntry(stored, receipt);
+    Kind kind = stored.entry().header().kind();
+    if (kind == Kind.MEMBERS && stored.index() > state.view().head().index() - Limits.BASE_REACH) {
+      onAdded.accept(Seats.usersAddedBy(Control.of(stored.entry())));
+    }
+    EpochKey key = flight == null ? null : flight.run.opens;
+    if (key != null && state.view().keyring().unopened().containsKey(key.commitment())) {
+      keys.add(key);
+    }
+  }
+
+  /** Settles the run that has landed, seals the next, and sends whichever is due. */
+  private void flush() {
+    if (store.isShared()) {
+      outcomes.collect();
+    }
+    if (flight != null && state.view().chain().lastSeq(state.device()) >= flight.run.firstSeq()) {
+      conclude(flight);
+    }
+    if (flight == null || mustReview || !isStillWanted(flight.run)) {
+      List<Outgoing> sends = pending();
+      if (sends.isEmpty() && !hasChores()) {
+        rest();
+        return;
+      }
+      if (state.view().standing().isForked()) {
+        // A send that has left may be on the other branch, so it stays pending.
+        outcomes.refuseAll(Refusal.FORKED, send -> !send.exposed());
+        rest();
+        return;
+      }
+      review(sends);
+    }
+    if (flight != null) {
+      flight.transmitIfDue();
+    }
+    if (nextExpiryMillis != Long.MAX_VALUE) {
+      task.in(nextExpiryMillis - steps.wallMillis());
+    }
+    busy = true;
+  }
+
+  private void rest() {
+    flight = null;
+    sealer = null;
+    adopted = false;
+    waiters.setSending(false);
+    membershipCheck = 0;
+    nextExpiryMillis = Long.MAX_VALUE;
+    busy = outcomes.hasTickets();
+  }
+
+  private boolean isStillWanted(Run run) {
+    View view = state.view();
+    return steps.wallMillis() < nextExpiryMillis
+        && !view.standing().isForked()
+        && run.fits(view.chain());
+  }
+
+  private List<Outgoing> pending() {
+    return store.pending(state.id(), Limits.RUN_ENTRIES);
+  }
+
+  /** Some run of this device has taken the seq that this one wanted. */
+  private void conclude(Flight ended) {
+    flight = null;
+    ended.onAnswer();
+    window.onEnded(state.id(), steps.nowMillis());
+    Run run = ended.run;
+    if (!run.victims.isEmpty() && voidLandedAfter(run.baseIndex())) {
+      outcomes.onVoided(run.victims);
+    }
+    if (!run.sends.isEmpty()) {
+      sealer().rekeyer.considerRotating();
+    }
+  }
+
+  private boolean voidLandedAfter(long index) {
+    long through = Math.min(state.view().head().index(), index + Limits.BASE_REACH);
+    return state.entries(index + 1, through).stream()
+        .map(stored -> stored.entry().header())
+        .anyMatch(header -> header.kind() == Kind.VOID && header.device().equals(state.device()));
+  }
+
+  private void review(List<Outgoing> sends) {
+    mustReview = false;
+    boolean founding = !sends.isEmpty() && SendOutcomes.isFounding(sends.getFirst());
+    boolean drives = adopted || sends.isEmpty() || outcomes.hasTicket(sends.getFirst().id());
+    waiters.setSending(drives && state.view().isTrusted());
+    if (stopAny(sends)) {
+      mustReview = true;
+      task.soon();
+      flight = flight != null && carriesOnlyLiveSends(flight.run) ? flight : null;
+      return;
+    }
+    if (flight != null
+        && !(carriesOnlyLiveSends(flight.run) && flight.run.fits(state.view().chain()))) {
+      flight = null;
+    }
+    if (!founding && !state.isMember()) {
+      refuseOutsider();
+    } else if (flight == null
+        && drives
+        && gap.maySeal()
+        && isListFreshFor(sends)
+        && window.admits(state.id(), steps.nowMillis())) {
+      membershipCheck = 0;
+      launch(sealer().seal(sends));
+    }
+  }
+
+  /** A removal or a cancellation must not wait for the list, since neither seals anything. */
+  private boolean isListFreshFor(List<Outgoing> sends) {
+    return sends.isEmpty()
+        || sends.getFirst().stopReason() != null
+        || !(sends.getFirst().intent() instanceof Outgoing.Post)
+        || services.revocationWatch().allowsSealing();
+  }
+
+  /** Applies expiry and strictness. True if that changed anything. */
+  private boolean stopAny(List<Outgoing> sends) {
+    long now = steps.wallMillis();
+    boolean changed = false;
+    nextExpiryMillis = Long.MAX_VALUE;
+    for (Outgoing send : sends) {
+      if (send.intent() instanceof Outgoing.Post post
+          && post.strict()
+          && (state.view().head().index() > post.seen() || !post.skipped().isEmpty())) {
+        outcomes.refuse(
+            send, Objects.requireNonNullElse(send.stopReason(), Refusal.POSITION_TAKEN));
+        changed = true;
+      } else if (send.stopReason() == null && now < send.expiresAtMillis()) {
+        nextExpiryMillis = Math.min(nextExpiryMillis, send.expiresAtMillis());
+      } else if (send.stopReason() == null && outcomes.stop(send, Refusal.EXPIRED)) {
+        changed = true;
+        if (SendOutcomes.isFounding(send)) {
+          break; // The rest went with it.
+        }
+      }
+    }
+    return changed;
+  }
+
+  private boolean carriesOnlyLiveSends(Run run) {
+    return run.sends.stream()
+        .map(send -> store.outgoing(send.id()))
+        .allMatch(send -> send != null && send.isPending() && send.stopReason() == null);
+  }
+
+  /** What was signed before a removal can never land. But the user may have been added since. */
+  private void refuseOutsider() {
+    sealer = null;
+    if (membershipCheck == 0) {
+      membershipCheck = gap.refresh();
+    } else if (gap.isAnswered(membershipCheck) && gap.isLevel()) {
+      boolean revoked = state.view().access().revoked().contains(state.device());
+      outcomes.refuseAll(revoked ? Refusal.DEVICE_REVOKED : Refusal.NOT_A_MEMBER, _ -> true);
+    }
+  }
+
+  private void launch(@Nullable Run run) {
+    if (run != null) {
+      for (Outgoing send : run.sends) {
+        if (!send.exposed()) {
+          store.put(send.asExposed());
+        }
+      }
+      flight =
+          new Flight(
+              run,
+              state,
+              task,
+              steps,
+              gap,
+              outcomes,
+              services.relay(),
+              services.requests(),
+              window);
+    }
+  }
+}

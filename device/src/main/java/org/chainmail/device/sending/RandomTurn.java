@@ -1,0 +1,46 @@
+package org.chainmail.device.sending;
+
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For a chore that any member could do, where one is enough. Each waits a random time, and the
+ * chance of going doubles with every interval in which the first one's entry could have landed.
+ */
+final class RandomTurn {
+  private static final long SEALING_MILLIS = 40;
+
+  private final ConversationState state;
+  private final Task task;
+  private final Steps steps;
+  private final RelayConnection relay;
+  private @Nullable Object chore;
+  private long atMillis;
+
+  RandomTurn(ConversationState state, Task task, Steps steps, RelayConnection relay) {
+    this.state = state;
+    this.task = task;
+    this.steps = steps;
+    this.relay = relay;
+  }
+
+  /** The wait starts again whenever the chore is another. */
+  boolean hasComeFor(Object due) {
+    if (!due.equals(chore)) {
+      chore = due;
+      double rivals = state.view().access().members().size() / 2.0;
+      double doublings =
+          Math.log1p(steps.chance().nextDouble() * Math.max(0, rivals - 1)) / Math.log(2);
+      long interval = 2 * relay.roundTripMillis() + SEALING_MILLIS;
+      atMillis = steps.nowMillis() + (long) (doublings * interval);
+    }
+    if (steps.nowMillis() < atMillis) {
+      task.at(atMillis);
+      return false;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,302 @@
+package org.chainmail.device.sending;
+
+import com.google.common.collect.ImmutableSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.keys.Epochs;
+import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.keys.KeyWrapper;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.step.Backoff;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
+
+/** Records revocations and opens epochs, when a send needs that or a key has served its time. */
+final class Rekeyer {
+  private static final Duration EPOCH_AGE = Duration.ofDays(7);
+  private static final long EPOCH_ENTRIES = 1_000_000;
+  private static final long SHORTEST_EPOCH_MILLIS = 500;
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final int SMALL_MEMBERS = 32;
+  private static final long DEVICES_FRESH_MILLIS = 2000;
+
+  private record Devices(Set<UserId> of, List<Certificate> found, long atMillis) {}
+
+  private final ConversationState state;
+  private final Task task;
+  private final Steps steps;
+  private final KeyFinder keys;
+  private final KeyWrapper wrapper;
+  private final DirectoryLookups directory;
+  private final Revocations revocations;
+  private final RandomTurn rosterTurn;
+  private final RandomTurn epochTurn;
+  private final Backoff lookups;
+  private @Nullable Devices devices;
+  private boolean lookingUp;
+  private boolean lacksRevocations;
+  private boolean rotating;
+  private long closeAtMillis = NEVER;
+
+  Rekeyer(
+      ConversationState state,
+      Task task,
+      Steps steps,
+      KeyFinder keys,
+      KeyWrapper wrapper,
+      DirectoryLookups directory,
+      Revocations revocations,
+      RelayConnection relay) {
+    this.state = state;
+    this.task = task;
+    this.steps = steps;
+    this.keys = keys;
+    this.wrapper = wrapper;
+    this.directory = directory;
+    this.revocations = revocations;
+    rosterTurn = new RandomTurn(state, task, steps, relay);
+    epochTurn = new RandomTurn(state, task, steps, relay);
+    lookups = new Backoff(task, 150, 5000);
+  }
+
+  /** Whether it has something to write even if the outbox is empty. */
+  boolean hasChores() {
+    return rotating || (owesEpoch() && !lacksRevocations) || RosterUpkeep.isUrgent(state);
+  }
+
+  /** Those who closed the epochs open the next at once, and the fastest of them wins. */
+  private boolean owesEpoch() {
+    View view = state.view();
+    return view.access().openEpochs().isEmpty()
+        && view.roster().wasJustChangedBy(state.device())
+        && state.isMember()
+        && isConfirmed();
+  }
+
+  /** Nobody, this device included, would use an epoch that an unconfirmed member opened. */
+  private boolean isConfirmed() {
+    return !state.roster().cutoffs().isUnconfirmed(state.user());
+  }
+
+  /**
+   * Each closing sends a large ward's senders back for a new key. So an epoch gets time in which to
+   * be used, and the removals that gather meanwhile share the next.
+   */
+  boolean mayClose() {
+    View view = state.view();
+    long now = steps.nowMillis();
+    if (!view.access().openEpochs().isEmpty()) {
+      long age = steps.wallMillis() - view.keyring().newestSinceMillis();
+      closeAtMillis = age < 0 ? now : now + SHORTEST_EPOCH_MILLIS - age;
+    } else if (closeAtMillis == NEVER) {
+      // It missed the last closing, and would now void the epoch that someone is wrapping.
+      closeAtMillis = owesEpoch() ? now : now + SHORTEST_EPOCH_MILLIS;
+    }
+    if (isSmall(view.access()) || now >= closeAtMillis) {
+      closeAtMillis = NEVER;
+      return true;
+    }
+    task.at(closeAtMillis);
+    return false;
+  }
+
+  /** In a large ward the wraps would slow a removal, and any rival removal would void them. */
+  void addEpochIfSmall(Run run, List<Certificate> found) {
+    if (isSmall(run.access())) {
+      addEpoch(run, found);
+    }
+  }
+
+  private static boolean isSmall(Access access) {
+    return access.members().size() <= SMALL_MEMBERS;
+  }
+
+  boolean lacksRevocations() {
+    return lacksRevocations;
+  }
+
+  /** Called after a send has landed, so that no send waits for it. */
+  void considerRotating() {
+    rotating = state.isMember() && isWorn(state.view());
+  }
+
+  /** For a device with nothing to send. True if the run now holds something. */
+  boolean doChores(Run run) {
+    rotating &= isWorn(state.view()) && !lacksRevocations;
+    if (!hasChores()) {
+      task.soon();
+      return false;
+    }
+    if (isRosterUpToDate(run)) {
+      var _ = owesEpoch() ? openEpoch(run) : rotate(run);
+    }
+    return !run.entries.isEmpty();
+  }
+
+  private boolean rotate(Run run) {
+    rotating &= isWorn(state.view()) && !lacksRevocations;
+    return rotating && isMyTurn() && openEpoch(run);
+  }
+
+  private boolean isWorn(View view) {
+    Collection<Long> openedAt = view.access().openEpochs().values();
+    return !openedAt.isEmpty()
+        && (view.head().index() - Collections.max(openedAt) >= EPOCH_ENTRIES
+            || steps.wallMillis() - view.keyring().newestSinceMillis() >= EPOCH_AGE.toMillis());
+  }
+
+  /** If not, sends must wait. The run may then hold what has to land before them. */
+  boolean isRosterUpToDate(Run run) {
+    List<Control> due = RosterUpkeep.due(state, revocations);
+    // An epoch follows in a run of its own, wrapped for the members as they then stand.
+    if (!due.isEmpty() && rosterTurn.hasComeFor(run.access().rosterHash())) {
+      due.forEach(run::add);
+    }
+    return due.isEmpty();
+  }
+
+  /** Null if messages must wait. The run may then hold what has to land before them. */
+  @Nullable EpochKey keyForSending(Run run) {
+    if (!isRosterUpToDate(run)) {
+      return null;
+    }
+    if (!isConfirmed()) {
+      return null;
+    }
+    EpochKey key = Epochs.forSealing(state.view(), state.roster().cutoffs());
+    if (key != null) {
+      return rotate(run) ? null : key;
+    }
+    boolean mayCome =
+        !run.access().openEpochs().isEmpty() && (keys.isWorthAwaiting() || keys.isAsking());
+    if (!mayCome && isMyTurn()) {
+      openEpoch(run);
+    }
+    return null;
+  }
+
+  private boolean isMyTurn() {
+    return owesEpoch() || epochTurn.hasComeFor(state.view().access().closings());
+  }
+
+  private boolean openEpoch(Run run) {
+    List<Certificate> found = devicesOf(run.access().members().keySet());
+    return found != null && addEpoch(run, found);
+  }
+
+  private boolean addEpoch(Run run, List<Certificate> found) {
+    if (!mayWrap()) {
+      return false;
+    }
+    View view = state.view();
+    Sealing.EpochSecrets secrets =
+        new Sealing.EpochSecrets(Optional.of(state.device()), "", earlierKeys(view.keyring()));
+    EpochKey key = EpochKey.generate(steps.secrets());
+    byte[] sealed = Sealing.sealEpoch(key, secrets, steps.secrets());
+    if (run.add(new Control.Epoch(key.commitment(), run.access().closings(), sealed)) != null) {
+      return false;
+    }
+    run.opens = key;
+    // A user whom this run adds gets nothing yet: the relay could keep the wrap and drop the run.
+    wrap(run, key, found, user -> view.access().isMember(user) && run.access().isMember(user));
+    return true;
+  }
+
+  /** The founding key goes with every epoch, so that a joiner is one step from the title. */
+  private List<EpochKey> earlierKeys(Keyring keyring) {
+    Optional<Hash> founding =
+        keyring
+            .founding()
+            .map(Keyring.Founding::epoch)
+            .or(
+                () ->
+                    state.entries(0, 0).stream()
+                        .findFirst()
+                        .flatMap(first -> Epochs.of(first.entry())));
+    return Stream.concat(founding.stream(), keyring.recent().stream())
+        .distinct()
+        .map(keyring::proved)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  boolean wrapFounding(Run run, EpochKey key, List<Certificate> found) {
+    if (!mayWrap()) {
+      return false;
+    }
+    wrap(run, key, found, run.access()::isMember);
+    return true;
+  }
+
+  private void wrap(Run run, EpochKey key, List<Certificate> found, Predicate<UserId> entitled) {
+    List<Certificate> withOwn = new ArrayList<>(found);
+    withOwn.add(state.self()); // So that it has the key after a crash.
+    run.wraps.addAll(wrapper.wrap(state, key, new byte[0], withOwn, entitled));
+    resetLookups();
+  }
+
+  private boolean mayWrap() {
+    boolean current = wrapper.mayWrap();
+    lacksRevocations = !current && (lacksRevocations || !wrapper.awaitsTheTime());
+    if (!current) {
+      lookUpAgain();
+      state.markChanged();
+    }
+    return current;
+  }
+
+  /** Null until the directory has answered. */
+  @Nullable List<Certificate> devicesOf(Set<UserId> users) {
+    if (devices != null
+        && devices.of.containsAll(users)
+        && steps.nowMillis() - devices.atMillis < DEVICES_FRESH_MILLIS) {
+      return devices.found;
+    }
+    if (!lookingUp && lookups.isReady()) {
+      lookingUp = true;
+      Set<UserId> asked = ImmutableSet.copyOf(users);
+      directory.lookUp(asked, task.after(found -> onDevices(asked, found)));
+    }
+    return null;
+  }
+
+  private void onDevices(Set<UserId> asked, Optional<List<Certificate>> found) {
+    lookingUp = false;
+    found.ifPresentOrElse(
+        list -> devices = new Devices(asked, list, steps.nowMillis()), lookups::fail);
+  }
+
+  /** Gives how many answers have been found wanting. */
+  int lookUpAgain() {
+    devices = null;
+    lookups.fail();
+    task.soon();
+    return lookups.failures();
+  }
+
+  void resetLookups() {
+    devices = null;
+    lookups.reset();
+  }
+}

@@ -1,0 +1,73 @@
+package org.chainmail.device.sending;
+
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.roster.RosterLog;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.Revocation;
+
+/** The roster entries that a device writes by itself. */
+public final class RosterUpkeep {
+  private RosterUpkeep() {}
+
+  /** Whether other members need an entry from this device, even if it has nothing to send. */
+  public static boolean isUrgent(ConversationState state) {
+    return state.isMember()
+        && state.view().roster().isVerified()
+        && (needsLink(state) || !state.roster().disputed(state.self()).isEmpty());
+  }
+
+  /**
+   * What must land before anything else from this device: others take its entries as a sign that it
+   * knew of no further revocation.
+   */
+  static List<Control> due(ConversationState state, Revocations revocations) {
+    View view = state.view();
+    RosterLog roster = state.roster();
+    Set<Revocation> unrecorded =
+        new LinkedHashSet<>(revocations.unrecordedIn(view.access(), Limits.RUN_ENTRIES));
+    for (Hash device :
+        Iterables.concat(roster.unrecorded(view.access()), roster.disputed(state.self()))) {
+      revocationOf(state, revocations, device).ifPresent(unrecorded::add);
+    }
+    if (unrecorded.isEmpty()) {
+      return needsLink(state) ? List.of(new Control.Members(List.of(), List.of())) : List.of();
+    }
+    return unrecorded.stream()
+        .limit(Limits.RUN_ENTRIES)
+        .<Control>map(
+            revocation ->
+                new Control.Revoke(
+                    revocation,
+                    Optional.of(roster.claimOn(revocation.certificate(), view.chain()))))
+        .toList();
+  }
+
+  private static Optional<Revocation> revocationOf(
+      ConversationState state, Revocations revocations, Hash device) {
+    return revocations
+        .of(device)
+        .or(
+            () ->
+                state.roster().claimsOn(device).stream()
+                    .findFirst()
+                    .map(step -> ((Control.Revoke) step.control()).revocation()));
+  }
+
+  /** An admin's empty change spares every joiner of a version 1 chain from reading all of it. */
+  private static boolean needsLink(ConversationState state) {
+    View view = state.view();
+    return view.roster().proof() == RosterLog.Proof.LOCAL
+        && Gap.isLong(view.head().index())
+        && view.access().isAdmin(state.user());
+  }
+}

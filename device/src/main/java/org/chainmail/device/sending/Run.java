@@ -1,0 +1,157 @@
+package org.chainmail.device.sending;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.chainmail.client.SendId;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.ChainRules;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Fault;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.Verdict;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.Wrap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Entries of this device for consecutive positions, sealed but signed for none. It lives in memory
+ * only. Every run starts at the device's next seq, so of all that were ever sealed, by any process,
+ * one lands at most; and a send is recognised on the chain by its id.
+ */
+final class Run {
+  private static final int BASE_MARGIN = 2 * Limits.RUN_ENTRIES;
+
+  final List<Entry> entries = new ArrayList<>(1);
+  final List<Outgoing> sends = new ArrayList<>(1);
+  final List<Wrap> wraps = new ArrayList<>(0);
+
+  /** If the run ends in a void, the sends that it would refuse. */
+  final Set<SendId> victims = new LinkedHashSet<>(0);
+
+  /** The key of the epoch that the run opens, if it does. */
+  @Nullable EpochKey opens;
+
+  boolean strict;
+
+  private final Signer signer;
+  private final ChainState sealedOn;
+  private ChainState base;
+  private ChainState after;
+  private Access checkedAgainst;
+  private int bodyBytes;
+
+  Run(ChainState chain, Signer signer) {
+    this.signer = signer;
+    sealedOn = chain;
+    base = sealedOn;
+    after = sealedOn;
+    checkedAgainst = sealedOn.access();
+  }
+
+  long firstSeq() {
+    return sealedOn.lastSeq(signer.certificate().id()) + 1;
+  }
+
+  long baseIndex() {
+    return sealedOn.head().index();
+  }
+
+  /** Who would belong if the run landed as it stands. */
+  Access access() {
+    return after.access();
+  }
+
+  boolean hasRoomFor(int bytes) {
+    return entries.size() < Limits.RUN_ENTRIES && bodyBytes + bytes <= Limits.BODY_BYTES;
+  }
+
+  /** Adds the entry, or gives the rule that it would break. */
+  @Nullable Fault add(Control control) {
+    Entry entry = next(control.kind(), Hash.ZERO, control.encode());
+    Verdict verdict = ChainRules.extendUnsigned(after, entry, _ -> base.head().hash());
+    if (verdict instanceof Verdict.BrokenLink broken) {
+      return broken.fault();
+    }
+    after = ((Verdict.Extends) verdict).state();
+    base = base.isEmpty() ? after : base; // Entry 0 has one place, so its hash is known.
+    append(entry);
+    return null;
+  }
+
+  /** A message, or a void, changes nothing that the rest of its run depends on. */
+  void add(Kind kind, Hash epoch, byte[] body) {
+    append(next(kind, epoch, body));
+  }
+
+  private Entry next(Kind kind, Hash epoch, byte[] body) {
+    return Entry.unsigned(
+        base, signer.certificate(), firstSeq() + entries.size(), kind, epoch, body);
+  }
+
+  private void append(Entry entry) {
+    entries.add(entry);
+    bodyBytes += entry.bodyBytes();
+  }
+
+  /** Whether it could still land, by the verified chain. */
+  @SuppressWarnings("ReferenceEquality") // A shortcut: messages leave the access object as it is.
+  boolean fits(ChainState chain) {
+    long behind = chain.head().index() - baseIndex();
+    if (behind == 0) {
+      return true;
+    }
+    if (strict || sealedOn.isEmpty() || behind >= Limits.BASE_REACH - BASE_MARGIN) {
+      return false;
+    }
+    if (sends.isEmpty() && opens != null && sealedOn.access().openEpochs().isEmpty()) {
+      // Another member's epoch serves as well, and saves sending the wraps again.
+      return chain.access().openEpochs().isEmpty()
+          && chain.access().closings() == sealedOn.access().closings();
+    }
+    if (chain.access() != checkedAgainst) {
+      ChainState tried = chain;
+      for (Entry entry : entries) {
+        if (!(ChainRules.extendUnsigned(tried, entry, _ -> base.head().hash())
+            instanceof Verdict.Extends next)) {
+          return false;
+        }
+        tried = next.state();
+      }
+      checkedAgainst = chain.access();
+    }
+    return true;
+  }
+
+  Append signedAfter(Head previous, long roundTripMillis) {
+    Append.Builder append =
+        Append.newBuilder()
+            .setConversation(Protos.bytes(sealedOn.conversation()))
+            .setIndex(previous.index() + 1)
+            .setPrevious(Protos.bytes(previous.hash()))
+            .addAllWraps(wraps)
+            .setStrict(strict)
+            .setRoundTripMs((int) roundTripMillis);
+    Head head = previous;
+    for (Entry entry : entries) {
+      append.addEntries(Protos.bytes(entry.signedAfter(head, signer.key()).encode()));
+      head = entry.headAfter(head);
+    }
+    for (Outgoing send : sends) {
+      if (send.intent() instanceof Outgoing.Post post) {
+        post.chunks().forEach(chunk -> append.addChunks(Protos.bytes(chunk)));
+      }
+    }
+    return append.build();
+  }
+}

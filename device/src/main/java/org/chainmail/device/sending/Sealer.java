@@ -1,0 +1,188 @@
+package org.chainmail.device.sending;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.directory.AuthorityClock;
+import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Fault;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the next run from the front of the outbox, on the verified head. */
+final class Sealer {
+  /** More than a body adds to its payload. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 768;
+
+  /** A user who has only just enrolled may be missing from a node's directory for a moment. */
+  private static final int LOOKUPS_FOR_A_STRANGER = 3;
+
+  final Rekeyer rekeyer;
+  private final ConversationState state;
+  private final Steps steps;
+  private final Signer signer;
+  private final DirectoryLookups directory;
+  private final Revocations revocations;
+  private final AuthorityClock clock;
+  private final SendOutcomes outcomes;
+
+  Sealer(
+      ConversationState state,
+      Steps steps,
+      Signer signer,
+      SendOutcomes outcomes,
+      Rekeyer rekeyer,
+      DirectoryLookups directory,
+      Revocations revocations,
+      AuthorityClock clock) {
+    this.state = state;
+    this.steps = steps;
+    this.signer = signer;
+    this.outcomes = outcomes;
+    this.rekeyer = rekeyer;
+    this.directory = directory;
+    this.revocations = revocations;
+    this.clock = clock;
+  }
+
+  /** Null if something must happen first. That has been set in motion, and will wake the outbox. */
+  @Nullable Run seal(List<Outgoing> sends) {
+    Run run = new Run(state.view().chain(), signer);
+    if (sends.isEmpty()) {
+      return rekeyer.doChores(run) ? run : null;
+    }
+    Outgoing first = sends.getFirst();
+    if (first.stopReason() != null) {
+      addVoid(run, sends);
+    } else if (first.intent() instanceof Outgoing.Change(Control control)) {
+      if (control instanceof Control.Voided || rekeyer.isRosterUpToDate(run)) {
+        addChange(run, sends, control);
+      }
+    } else {
+      EpochKey key = rekeyer.keyForSending(run);
+      if (key != null) {
+        addMessages(run, key, sends);
+      }
+    }
+    return run.entries.isEmpty() ? null : run;
+  }
+
+  private void addChange(Run run, List<Outgoing> sends, Control control) {
+    Outgoing send = sends.getFirst();
+    Access before = run.access();
+
+    Fault fault =
+        run.add(
+            control instanceof Control.Members change
+                ? change.with(revocations.ofNewAdmins(change.added(), before))
+                : control);
+    if (fault != null) {
+      reject(send, refusalFor(fault));
+      return;
+    }
+    SeatCheck check = new SeatCheck(state.user(), before, control, run.access());
+    boolean closes =
+        run.access().closings() > before.closings() && run.access().isMember(state.user());
+    Set<UserId> wanted =
+        closes || before.members().isEmpty() ? run.access().members().keySet() : check.concerned();
+    List<Certificate> devices = wanted.isEmpty() ? List.of() : rekeyer.devicesOf(wanted);
+    if (devices == null || !passes(send, check.objection(devices, directory::isAwaited))) {
+      run.entries.clear();
+      return;
+    }
+    if (closes && !rekeyer.mayClose()) {
+      run.entries.clear();
+      return;
+    }
+    run.sends.add(send);
+    if (control instanceof Control.Found found) {
+      EpochKey key = Objects.requireNonNull(state.view().keyring().keys().get(found.commitment()));
+      if (!rekeyer.wrapFounding(run, key, devices)) {
+        run.entries.clear();
+      } else if (revocations.ofNewAdmins(found.members(), before).size()
+          <= found.revoked().size()) {
+        // Otherwise the record was made on an old list, and its key must seal nothing more.
+        addMessages(run, key, sends.subList(1, sends.size()));
+      }
+    } else if (closes) {
+      rekeyer.addEpochIfSmall(run, devices); // If it cannot, the removal goes alone.
+    }
+  }
+
+  /** A send that has left passed this check then, and may land whatever is decided now. */
+  private boolean passes(Outgoing send, @Nullable Refusal objection) {
+    if (objection == null || send.exposed()) {
+      return true;
+    }
+    if (rekeyer.lookUpAgain() > LOOKUPS_FOR_A_STRANGER) {
+      reject(send, objection);
+    }
+    return false;
+  }
+
+  private void reject(Outgoing send, Refusal why) {
+    rekeyer.resetLookups();
+    if (SendOutcomes.isFounding(send)) {
+      outcomes.refuse(send, why); // The rules would never take it.
+    } else {
+      outcomes.stop(send, why);
+    }
+  }
+
+  private static Refusal refusalFor(Fault fault) {
+    return switch (fault) {
+      case NOT_AN_ADMIN -> Refusal.NOT_AN_ADMIN;
+      case NO_LONGER_A_MEMBER -> Refusal.NO_LONGER_A_MEMBER;
+      case TOO_MANY_MEMBERS -> Refusal.TOO_MANY_MEMBERS;
+      default -> Refusal.BREAKS_RULES;
+    };
+  }
+
+  private void addMessages(Run run, EpochKey key, List<Outgoing> sends) {
+    for (Outgoing send : sends) {
+      if (send.stopReason() != null
+          || !(send.intent() instanceof Outgoing.Post post)
+          || !run.hasRoomFor(post.payload().bytes().length + MESSAGE_OVERHEAD_BYTES)
+          || (post.strict() && !run.entries.isEmpty())) {
+        return;
+      }
+      Letter letter =
+          new Letter(
+              send.id(),
+              send.writtenAtMillis() - clock.now().errorMillis(),
+              post.seen(),
+              post.skipped(),
+              post.payload());
+      run.add(
+          Kind.MESSAGE,
+          key.commitment(),
+          MessageBody.seal(key, state.id(), state.device(), letter, steps.secrets()));
+      run.sends.add(send);
+      run.strict = post.strict();
+      if (post.strict() || !post.chunks().isEmpty()) {
+        return;
+      }
+    }
+  }
+
+  private static void addVoid(Run run, List<Outgoing> sends) {
+    run.add(Kind.VOID, Hash.ZERO, new Control.Voided().encode());
+    sends.stream()
+        .filter(send -> send.stopReason() != null || send.exposed())
+        .forEach(send -> run.victims.add(send.id()));
+  }
+}

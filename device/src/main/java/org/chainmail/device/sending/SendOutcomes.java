@@ -1,0 +1,298 @@
+package org.chainmail.device.sending;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.step.Listeners;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what has become of each send in one conversation. A send is saved when the verified chain
+ * holds it, and refused only if it never left the device or that chain shows that it cannot land.
+ */
+final class SendOutcomes {
+  private static final int MOST_WAITING = 100_000;
+  private static final Duration OWN_EXPIRY = Duration.ofDays(365);
+
+  /**
+   * @param original whether this process queued the send, and so knows all that has happened to it
+   */
+  private record Ticket(SendWatcher watcher, boolean original) {}
+
+  private final ConversationState state;
+  private final Task task;
+  private final Steps steps;
+  private final Listeners listeners;
+  private final DeviceStore store;
+  private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
+  private @Nullable SendId lastTrace;
+
+  SendOutcomes(
+      ConversationState state, Task task, Steps steps, DeviceStore store, Listeners listeners) {
+    this.state = state;
+    this.task = task;
+    this.steps = steps;
+    this.store = store;
+    this.listeners = listeners;
+  }
+
+  boolean hasTickets() {
+    return !tickets.isEmpty();
+  }
+
+  boolean hasTicket(SendId send) {
+    return tickets.containsKey(send);
+  }
+
+  /**
+   * Whether another process queued it. If the folder was restored from a copy, such a send may have
+   * left the device, or even landed, without the store knowing.
+   */
+  boolean isInherited(Outgoing send) {
+    return !tickets.containsKey(send.id()) || !tickets.get(send.id()).getFirst().original;
+  }
+
+  void countSignature(SendId send) {
+    tickets.get(send).forEach(ticket -> ticket.watcher.onSigned());
+  }
+
+  void enqueue(SendId id, Outgoing.Intent intent, Duration expiry, SendWatcher watcher) {
+    Outgoing send = store.outgoing(id);
+    if (send != null && !send.conversation().equals(state.id())) {
+      String why = "send " + id + " belongs to another conversation";
+      steps.afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
+      return;
+    }
+    steps.afterCommit(() -> watcher.onQueued(state.id()));
+    tickets.put(id, new Ticket(watcher, send == null));
+    if (send != null) {
+      report(send);
+      return;
+    }
+    long now = steps.wallMillis();
+
+    send =
+        new Outgoing(
+            id, state.id(), intent, now, now + expiry.toMillis(), false, null, Outcome.PENDING);
+    store.put(send);
+    // A trace ahead of a strict send would take its one position.
+    if (intent instanceof Outgoing.Post post && post.strict() && dropTraces()) {
+      lastTrace = queue(new Control.Voided());
+    }
+    state.markChanged();
+    if (tickets.size() > MOST_WAITING) {
+      refuse(send, Refusal.OUTBOX_FULL);
+    }
+  }
+
+  /**
+   * Stops trying. The send is refused now if that is safe, and after a void otherwise. False if it
+   * had stopped already, or cannot stop.
+   */
+  boolean stop(Outgoing send, Refusal why) {
+    if (send.stopReason() != null || !send.isPending()) {
+      return false;
+    }
+    if (!send.exposed() && !isInherited(send)) {
+      refuse(send, why);
+      return true;
+    }
+    if (isFounding(send)) {
+      return false; // There is no chain yet on which to void it.
+    }
+    store.put(send.stoppedFor(why));
+    state.markChanged();
+    task.soon();
+    return true;
+  }
+
+  /**
+   * A send that never left is refused at once, but a copy of the store may still hold it. So a void
+   * follows as its trace: a copy that finds one on the chain sends nothing that it had queued.
+   */
+  void cancel(Outgoing send) {
+    if (send.outcome() instanceof Outcome.Saved) {
+      store.put(
+          send.stoppedFor(Refusal.CANCELLED)); // A moment too late, which its author must hear.
+      state.markChanged();
+      return;
+    }
+    boolean unseen = !send.exposed() && !isInherited(send);
+    if (stop(send, Refusal.CANCELLED) && unseen && !isFounding(send)) {
+      dropTraces();
+      lastTrace = queue(new Control.Voided());
+    }
+  }
+
+  /** For a change that the device makes by itself. */
+  SendId queue(Control control) {
+    SendId id = SendId.random(steps.secrets());
+    long now = steps.wallMillis();
+    store.put(
+        new Outgoing(
+            id,
+            state.id(),
+            new Outgoing.Change(control),
+            now,
+            now + OWN_EXPIRY.toMillis(),
+            false,
+            null,
+            Outcome.PENDING));
+    return id;
+  }
+
+  /** Drops the traces that cannot have left. False if there are none. */
+  private boolean dropTraces() {
+    Map<SendId, Outgoing> traces = new LinkedHashMap<>();
+    store.pending(state.id(), Limits.RUN_ENTRIES).forEach(send -> traces.put(send.id(), send));
+    Optional.ofNullable(lastTrace)
+        .map(store::outgoing)
+        .ifPresent(send -> traces.put(send.id(), send));
+    traces.values().removeIf(send -> !isTrace(send) || send.exposed() || send.stopReason() != null);
+    traces.values().forEach(trace -> refuse(trace, Refusal.CANCELLED));
+    return !traces.isEmpty();
+  }
+
+  private static boolean isTrace(Outgoing send) {
+    return send.intent() instanceof Outgoing.Change(Control.Voided _);
+  }
+
+  static boolean isFounding(Outgoing send) {
+    return send.intent() instanceof Outgoing.Change(Control.Found _);
+  }
+
+  void refuse(Outgoing send, Refusal why) {
+    settle(send, new Outcome.Refused(why));
+    if (isFounding(send)) {
+      refuseAll(why, _ -> true);
+      state.forget();
+    }
+  }
+
+  void refuseAll(Refusal why, Predicate<Outgoing> which) {
+    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
+      if (which.test(send)) {
+        settle(send, new Outcome.Refused(Objects.requireNonNullElse(send.stopReason(), why)));
+      }
+    }
+  }
+
+  /** The verified chain holds an entry of this device. */
+  void onOwnEntry(StoredEntry stored, Receipt receipt) {
+    Entry entry = stored.entry();
+    Kind kind = entry.header().kind();
+    if (kind == Kind.EPOCH || kind == Kind.REVOKE) {
+      return;
+    }
+    Outgoing first = store.pending(state.id(), 1).stream().findFirst().orElse(null);
+    if (first == null || (kind == Kind.VOID && first.stopReason() != null)) {
+      return;
+    }
+    Outgoing landed = first;
+    if (!isCarriedBy(first, entry)) {
+      landed = supersedeUpTo(entry);
+    }
+    if (landed != null) {
+      settle(landed, new Outcome.Saved(stored.index(), stored.hash(), receipt));
+    }
+  }
+
+  /**
+   * Sends land in order, so another copy of this device wrote this entry. What it had queued
+   * earlier must not now land after it. Gives the send that the entry carries, if it is here.
+   */
+  private @Nullable Outgoing supersedeUpTo(Entry entry) {
+    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
+      if (isCarriedBy(send, entry)) {
+        return send;
+      }
+      if (isInherited(send)) {
+        stop(send, Refusal.SUPERSEDED);
+      }
+    }
+    return null;
+  }
+
+  private boolean isCarriedBy(Outgoing send, Entry entry) {
+    return switch (send.intent()) {
+      case Outgoing.Post _ -> send.id().equals(MessageBody.sendId(entry));
+      case Outgoing.Change(Control control) ->
+          (send.exposed() || isInherited(send))
+              && control.kind() == entry.header().kind()
+              && Arrays.equals(control.encode(), asQueued(Control.of(entry)).encode());
+    };
+  }
+
+  private static Control asQueued(Control sealed) {
+    return sealed instanceof Control.Members change ? change.with(List.of()) : sealed;
+  }
+
+  /** Every run that held these sends competed for the seq that a void has now taken. */
+  void onVoided(Set<SendId> victims) {
+    for (SendId id : victims) {
+      Outgoing send = store.outgoing(id);
+      if (send != null && send.isPending()) {
+        refuse(send, Objects.requireNonNullElse(send.stopReason(), Refusal.EARLIER_SEND_VOIDED));
+      }
+    }
+  }
+
+  /** Reports what another process on the same store has settled. */
+  void collect() {
+    while (!tickets.isEmpty()) {
+      Outgoing send = store.outgoing(tickets.entries().iterator().next().getKey());
+      if (send == null || !report(send)) {
+        return;
+      }
+    }
+  }
+
+  private void settle(Outgoing send, Outcome outcome) {
+    Outgoing settled = send.settled(outcome);
+    store.put(settled);
+    if (isTrace(send)) {
+      store.forget(send.id()); // Nobody asked for it, so nobody hears of it.
+      task.soon();
+    } else {
+      report(settled);
+    }
+  }
+
+  private boolean report(Outgoing send) {
+    if (send.isPending()) {
+      return false;
+    }
+    listeners.tell(listener -> listener.onSettled(state.id(), send.id(), send.outcome()));
+    tickets
+        .removeAll(send.id())
+        .forEach(ticket -> steps.afterCommit(() -> ticket.watcher.onSettled(send.outcome())));
+    state.markChanged();
+    task.soon();
+    return true;
+  }
+}

@@ -1,0 +1,109 @@
+package org.chainmail.device.syncing;
+
+import org.chainmail.device.chain.BrokenChain;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.EntryPage;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.Lookahead;
+import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.history.Backfill;
+import org.chainmail.device.history.RangeFetch;
+import org.chainmail.device.receiving.Intake;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Fault;
+import org.chainmail.wire.relay.RelayFrame;
+
+/**
+ * An order to erase comes later in the chain than what it erases. So on meeting a missing body, the
+ * device verifies ahead, keeping nothing but hashes, until it finds that order or the head.
+ */
+public final class ErasureScout {
+
+  private final ConversationState state;
+  private final Task task;
+  private final Gap gap;
+  private final Verifier verifier;
+  private final Intake intake;
+  private final Backfill backfill;
+  private final long erased;
+  private final Lookahead ahead;
+  private boolean reading;
+  private boolean ended;
+
+  public ErasureScout(
+      ConversationState state,
+      Task task,
+      Gap gap,
+      Verifier verifier,
+      Intake intake,
+      Backfill backfill) {
+    this.state = state;
+    this.task = task;
+    this.gap = gap;
+    this.verifier = verifier;
+    this.intake = intake;
+    this.backfill = backfill;
+    erased = intake.unexplainedErasure();
+    ahead = new Lookahead(state.view().chain(), state::hashAt);
+  }
+
+  void advance() {
+    if (!reading) {
+      reading = true;
+      state.ask(
+          task,
+          RangeFetch.read(state.id(), ahead.state().head().index() + 1, Lookahead.PAGE_ENTRIES),
+          this::onRead);
+    }
+  }
+
+  private void onRead(RelayFrame reply) {
+    reading = false;
+    try {
+      if (reply.hasDelivery() && reply.getDelivery().getEntriesCount() == 0) {
+        onHeadReached();
+      } else if (reply.getDelivery().getIndex() == ahead.state().head().index() + 1
+          && reply.hasDelivery()) {
+        verify(EntryPage.of(state.id(), reply.getDelivery()).after(ahead.state().head()));
+      } else {
+        gap.fail();
+      }
+    } catch (BrokenChain broken) {
+      state.brokenLink(broken);
+      end();
+      gap.fail();
+    }
+  }
+
+  private void verify(EntryPage page) throws BrokenChain {
+    long base = page.oldestBase();
+    if (base >= 0 && ahead.hashAt(base) == null) {
+      backfill.want(base);
+      gap.fail();
+      return;
+    }
+    ahead.extend(page, verifier);
+    if (ahead.state().access().erasedBefore() > erased) {
+      intake.allowErasure(ahead.state().access().erasedBefore(), true);
+      end();
+    }
+  }
+
+  private void onHeadReached() throws BrokenChain {
+    if (ahead.state().access().isMember(state.user()) || ahead.state().head().index() < erased) {
+      throw new BrokenChain(erased, Fault.MISSING_BODY);
+    }
+    // The order may lie past this user's removal. The messages will show as unreadable.
+    intake.allowErasure(ahead.state().head().index() + 1, false);
+    end();
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  private void end() {
+    ended = true;
+    intake.endSearchForOrder();
+  }
+}

@@ -1,0 +1,199 @@
+package org.chainmail.device.syncing;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.chainmail.device.chain.Gap;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.link.RelayNodes;
+import org.chainmail.device.link.Requests;
+import org.chainmail.device.step.Backoff;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.HeadDigests;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Heads;
+import org.chainmail.wire.relay.HeldHeads;
+import org.chainmail.wire.relay.Sync;
+
+/** Knows for which shards the device has the relay's list of heads, and asks for the rest. */
+public final class ShardSync implements Gap.Listings {
+  private static final long RETRY_SPREAD_MILLIS = 50;
+
+  /** About 90 KB, so that a page from each of many shards still fits a connection's buffer. */
+  private static final int PAGE_HEADS = 2048;
+
+  /** How long after a seamless change of node sends may go ahead of the sync. */
+  private static final long GRACE_MILLIS = 3000;
+
+  /**
+   * The page that a shard owes.
+   *
+   * @param request the number of the first request whose answer will do
+   */
+  private record Wanted(int request, ByteString from) {}
+
+  private final Steps steps;
+  private final RelayConnection relay;
+  private final Requests requests;
+  private final RelayNodes nodes;
+  private final Supplier<Map<ConversationId, Long>> heads;
+  private final Task timer;
+
+  /** A safety net: the relay says when a sync is lost, and one that is only slow is costly. */
+  private final Backoff repeats;
+
+  private final Map<Integer, Wanted> unsynced = new HashMap<>();
+  private int knownShards;
+  private int retries;
+  private long graceUntilMillis;
+  private final Set<ConversationId> rolledBack = new HashSet<>(0);
+
+  /** {@code heads} gives the index through which each conversation needs no more word. */
+  public ShardSync(
+      Steps steps,
+      RelayConnection relay,
+      Requests requests,
+      RelayNodes nodes,
+      Supplier<Map<ConversationId, Long>> heads) {
+    this.steps = steps;
+    this.heads = heads;
+    this.relay = relay;
+    this.requests = requests;
+    this.nodes = nodes;
+    this.timer = steps.task(this::ask);
+    repeats = new Backoff(timer, 4000, 8000);
+  }
+
+  @Override
+  public Set<ConversationId> rolledBack() {
+    return rolledBack;
+  }
+
+  @Override
+  public boolean isSynced(int shard) {
+    return relay.isOnline() && !unsynced.containsKey(shard);
+  }
+
+  /**
+   * Whether the shard is synced, or was until a moment ago. What the device missed in that moment
+   * is no different from pushes that are still on their way: a run sealed without it loses a race.
+   */
+  @Override
+  public boolean isInStep(int shard) {
+    return isSynced(shard) || (relay.isOnline() && steps.nowMillis() < graceUntilMillis);
+  }
+
+  public boolean isComplete() {
+    return relay.isOnline() && unsynced.isEmpty();
+  }
+
+  public void onConnected() {
+    boolean wasInStep = relay.isSeamless() && unsynced.isEmpty();
+    graceUntilMillis = steps.nowMillis() + (wasInStep ? GRACE_MILLIS : 0);
+    knownShards = 0;
+    retries = 0;
+    unsynced.clear();
+    onClusterChanged();
+  }
+
+  public void onClusterChanged() {
+    for (; knownShards < nodes.shards(); knownShards++) {
+      want(knownShards, ByteString.EMPTY);
+    }
+    repeats.reset();
+    ask();
+  }
+
+  /** No shards means all of them. */
+  public void onResync(List<Integer> shards) {
+    graceUntilMillis = steps.nowMillis();
+    for (int shard = 0; shard < knownShards; shard++) {
+      if (shards.isEmpty() || shards.contains(shard)) {
+        want(shard, ByteString.EMPTY);
+      }
+    }
+    askSoon();
+  }
+
+  public void onRetry(int shard) {
+    if (unsynced.containsKey(shard)) {
+      askSoon();
+    }
+  }
+
+  public void onHeads(Heads page, int request) {
+    int shard = page.getSlot();
+    Wanted wanted = unsynced.get(shard);
+    if (wanted == null || request < wanted.request) {
+      return;
+    }
+    if (!page.getNext().isEmpty()) {
+      want(shard, page.getNext());
+      ask(List.of(shard), page.getNext());
+      return;
+    }
+    unsynced.remove(shard);
+    if (unsynced.isEmpty()) {
+      timer.cancel();
+      repeats.reset();
+      retries = 0;
+    }
+  }
+
+  private void want(int shard, ByteString from) {
+    unsynced.put(shard, new Wanted(requests.nextNumber(), from));
+  }
+
+  /** An overloaded node answers with a retry too, so each wait is longer than the last. */
+  private void askSoon() {
+    repeats.reset();
+    long spread = RETRY_SPREAD_MILLIS << Math.min(retries, 6);
+    timer.in(spread / 2 + steps.chance().nextLong(spread));
+  }
+
+  private void ask() {
+    if (unsynced.isEmpty() || !relay.isOnline() || !repeats.isReady()) {
+      return;
+    }
+    unsynced.keySet().stream()
+        .collect(Collectors.groupingBy(shard -> Objects.requireNonNull(unsynced.get(shard)).from))
+        .forEach((from, shards) -> ask(shards, from));
+    retries++;
+    repeats.fail();
+    boolean _ = repeats.isReady();
+  }
+
+  private void ask(List<Integer> shards, ByteString from) {
+    Sync.Builder sync = Sync.newBuilder().setLimit(PAGE_HEADS).setFrom(from);
+    if (shards.size() < knownShards) {
+      sync.addAllSlots(shards);
+    }
+    requests.tell(
+        DeviceFrame.newBuilder().setSync(sync.addAllHeld(held(ImmutableSet.copyOf(shards)))));
+  }
+
+  private List<HeldHeads> held(Set<Integer> shards) {
+    return heads.get().entrySet().stream()
+        .filter(head -> head.getValue() >= 0 && shards.contains(head.getKey().slot()))
+        .collect(Collectors.groupingBy(head -> head.getKey().slot()))
+        .entrySet()
+        .stream()
+        .map(shard -> describe(shard.getKey(), shard.getValue()))
+        .toList();
+  }
+
+  private static HeldHeads describe(int shard, List<Map.Entry<ConversationId, Long>> heads) {
+    HeadDigests digests = new HeadDigests(HeadDigests.rangesFor(heads.size()));
+    heads.forEach(head -> digests.add(head.getKey(), head.getValue()));
+    return HeldHeads.newBuilder().setSlot(shard).addAllDigests(digests.digests()).build();
+  }
+}

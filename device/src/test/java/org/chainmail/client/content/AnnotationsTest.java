@@ -1,0 +1,172 @@
+package org.chainmail.client.content;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import com.google.common.primitives.Longs;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.chainmail.client.Arrival;
+import org.chainmail.client.Message;
+import org.chainmail.client.SendId;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.device.content.RecentMessages;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.identity.Issuer;
+import org.junit.jupiter.api.Test;
+
+class AnnotationsTest {
+  private static final Issuer AUTHORITY = Issuer.generate();
+  private static final long NOW = 100 * RecentMessages.SHIFT.toMillis();
+  private static final long LAST_WEEK = NOW - 14 * RecentMessages.SHIFT.toMillis();
+
+  private final Map<Long, Message> chain = new HashMap<>();
+  private final Map<UserId, Access.Member> members = new HashMap<>();
+  private final Annotations annotations = fresh();
+  private boolean disowning;
+
+  @Test
+  void oneVersionStandsHoweverCorrectionsChainAndBranchAndInWhateverOrderTheyAreRead() {
+    Message order = message(1, "doctor", Content.of("5000 units"));
+    Message second = message(2, "doctor", correcting(order, "2500 units"));
+    Message third = message(3, "doctor", correcting(second, "2000 units"));
+    Message last = message(4, "doctor", correcting(order, "1000 units"));
+    Message forged = message(5, "porter", correcting(last, "9000 units"));
+
+    for (List<Message> read : Collections2.permutations(List.of(second, third, last, forged))) {
+      Annotations all = fresh();
+      read.forEach(all::add);
+      assertThat(List.of(order, second, third))
+          .allSatisfy(old -> assertThat(all.successorOf(old)).contains(last));
+      assertThat(all.successorOf(last)).isEmpty();
+      assertThat(all.predecessorOf(last)).contains(third);
+    }
+  }
+
+  @Test
+  void versionsThatDifferOnlyFarInAreQuotedFromThere() {
+    String history = "No known allergies. ".repeat(30);
+    Message order = message(1, "doctor", Content.of(history + "Give 50 mg"));
+    Message correction = message(2, "doctor", correcting(order, history + "Give 5 mg"));
+
+    assertThat(Excerpt.contrasting(order, correction)).matches("….{0,48}Give 50 mg");
+    assertThat(Excerpt.contrasting(correction, order)).matches("….{0,48}Give 5 mg");
+    assertThat(Excerpt.around("a ".repeat(139) + "2500 mg", 0)).endsWith("a …");
+  }
+
+  @Test
+  void anUrgentMessageIsAwaitedUntilEveryoneHasAcknowledgedThatVeryMessage() {
+    admit(0, "doctor", "ann", "ben");
+    Message urgent = add(1, "doctor", Content.of("bed 4").asUrgent());
+    add(2, "doctor", Content.acknowledging(urgent));
+    add(3, "ben", Content.of("").citing(new Citation(Citation.Kind.ACKNOWLEDGEMENT, 1, Hash.ZERO)));
+    Message anns = add(4, "ann", Content.acknowledging(urgent));
+    add(5, "ann", Content.acknowledging(urgent));
+
+    assertThat(annotations.acknowledgementsOf(urgent))
+        .isEqualTo(new Acknowledgements(List.of(anns), List.of(new UserId("ben"))));
+    assertThat(annotations.awaitedBy(urgent.author())).containsExactly(urgent);
+    assertThat(annotations.owedBy(new UserId("ann"))).isEmpty();
+    assertThat(annotations.owedBy(new UserId("ben"))).containsExactly(urgent);
+
+    add(6, "ben", Content.acknowledging(urgent));
+    assertThat(annotations.awaitedBy(urgent.author())).isEmpty();
+  }
+
+  @Test
+  void aNewMemberOwesWhatWasUnansweredWhenTheyCameAndNobodyOwesWhatWasCorrected() {
+    admit(0, "doctor", "ann");
+    Message answered = add(1, "doctor", Content.of("bed 1").asUrgent());
+    add(2, "ann", Content.acknowledging(answered));
+    Message open = add(3, "doctor", Content.of("bed 2").asUrgent());
+    Message withdrawn = add(4, "doctor", Content.of("bed 3").asUrgent());
+    add(5, "doctor", correcting(withdrawn, "never mind"));
+    admit(6, "cleo");
+    add(7, "ann", Content.acknowledging(open));
+
+    assertThat(annotations.owedBy(new UserId("cleo"))).containsExactly(open);
+    assertThat(annotations.acknowledgementsOf(withdrawn).outstanding()).isEmpty();
+  }
+
+  @Test
+  void aDisownedMessageSaysSoAndNeitherCorrectsNorAcknowledgesNorAlarms() {
+    admit(0, "doctor", "ann");
+    Message order = add(1, "doctor", Content.of("5 mg").asUrgent());
+    disowning = true;
+    Message forged = add(2, "doctor", correcting(order, "50 mg").asUrgent());
+    add(3, "ann", Content.acknowledging(order));
+
+    assertThat(annotations.successorOf(order)).isEmpty();
+    assertThat(annotations.owedBy(new UserId("ann"))).containsExactly(order);
+    assertThat(forged.text()).contains("[" + Caveats.DISOWNED + "] [replies to #1] 50 mg");
+  }
+
+  @Test
+  void noOneSendersClockMakesAMessageOld() {
+    RecentMessages roll = new RecentMessages(new UserId("me"));
+    roll.add(message(1, "slow", Content.of("a"), LAST_WEEK));
+    roll.add(message(2, "slow", Content.of("b"), LAST_WEEK));
+    assertThat(roll.oldThrough(NOW)).isEqualTo(-1);
+
+    roll.add(message(3, "ann", Content.of("c"), LAST_WEEK));
+    assertThat(roll.oldThrough(NOW)).isEqualTo(2);
+
+    roll.add(message(4, "fast", Content.of("d"), 2 * NOW));
+    assertThat(roll.oldThrough(NOW + RecentMessages.SHIFT.toMillis() + 1)).isEqualTo(4);
+  }
+
+  private Annotations fresh() {
+    return new Annotations(index -> Optional.ofNullable(chain.get(index)));
+  }
+
+  private void admit(long index, String... users) {
+    for (String user : users) {
+      members.put(new UserId(user), new Access.Member(false, index));
+    }
+    annotations.update(members, -1);
+  }
+
+  private static Content correcting(Message original, String text) {
+    return Content.of(text).citing(Citation.of(Citation.Kind.CORRECTION, original));
+  }
+
+  private Message add(long index, String author, Content content) {
+    Message message = message(index, author, content);
+    annotations.add(message);
+    return message;
+  }
+
+  private Message message(long index, String author, Content content) {
+    return message(index, author, content, NOW);
+  }
+
+  private Message message(long index, String author, Content content, long writtenAtMillis) {
+    Certificate device =
+        AUTHORITY.certify(
+            new Certificate.Claims(
+                Role.DEVICE, new UserId(author), author, new byte[32], new byte[32]));
+    Message message =
+        new Message(
+            new ConversationId(0, Hash.ZERO),
+            index,
+            Hash.digest(Longs.toByteArray(index)),
+            device,
+            Message.Legibility.READABLE,
+            Optional.of(
+                new Letter(SendId.random(), writtenAtMillis, index - 1, content.toPayload())),
+            false,
+            false,
+            false,
+            disowning,
+            Optional.of(new Arrival(NOW, false)).filter(it -> !it.bearsOut(writtenAtMillis)));
+    chain.put(index, message);
+    return message;
+  }
+}

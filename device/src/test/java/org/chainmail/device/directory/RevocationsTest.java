@@ -1,0 +1,83 @@
+package org.chainmail.device.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.chainmail.client.store.MemoryStore;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.RevocationHead;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
+import org.junit.jupiter.api.Test;
+
+class RevocationsTest {
+  private final SigningKey authority = SigningKey.generate(Ed25519.portable());
+  private final Trust trust = new Trust(authority.publicKey(), Ed25519.portable());
+  private final MemoryStore store = new MemoryStore();
+  private final Revocations known = new Revocations(trust, store, _ -> {});
+  private final List<Revocation> list =
+      IntStream.range(0, 4)
+          .mapToObj(i -> Revocation.issue(new Hash(0, 0, 0, i), new UserId("eve"), authority))
+          .toList();
+
+  private RevocationHead head(int size, long atMillis, SigningKey signer) {
+    Hash hash = Hash.ZERO;
+    for (Revocation revocation : list.subList(0, size)) {
+      hash = revocation.appendTo(hash);
+    }
+    return RevocationHead.issue(size, hash, atMillis, signer);
+  }
+
+  @Test
+  void listInPartsIsCurrentOnlyOnceWhole() {
+    known.learn(0, list.subList(0, 3), head(4, 0, authority));
+    assertThat(known.isCurrent(0)).isFalse();
+
+    known.learn(known.nextWanted(), list.subList(3, 4), head(4, 0, authority));
+    assertThat(known.isCurrent(0)).isTrue();
+    assertThat(list).allMatch(revocation -> known.isRevoked(revocation.certificate()));
+  }
+
+  @Test
+  void listWithOneSwappedOutIsNotCurrentAndCanBeMended() {
+    known.learn(0, List.of(list.get(0), list.get(2)), head(2, 0, authority));
+    assertThat(known.isCurrent(0)).isFalse();
+
+    known.learn(0, list.subList(0, 2), head(2, 0, authority));
+    assertThat(known.isCurrent(0)).isTrue();
+  }
+
+  @Test
+  void olderHeadCannotHideWhatANewerOneAnnounced() {
+    known.learn(0, List.of(), head(1, 5, authority));
+    known.learn(0, List.of(), head(0, 4, authority));
+
+    assertThat(known.isCurrent(5)).isFalse();
+  }
+
+  @Test
+  void headExpiresAndOnlyTheAuthorityRenewsIt() {
+    long later = RevocationHead.LIFETIME.toMillis() + 1;
+    known.learn(0, List.of(), head(0, 0, authority));
+    known.learn(0, List.of(), head(0, later, SigningKey.generate(Ed25519.portable())));
+    assertThat(known.isCurrent(later)).isFalse();
+
+    known.learn(0, List.of(), head(0, later, authority));
+    assertThat(known.isCurrent(later)).isTrue();
+  }
+
+  @Test
+  void restartForgetsNoRevocation() {
+    known.learn(0, list, head(4, 0, authority));
+    Revocations restarted = new Revocations(trust, store, _ -> {});
+    restarted.load();
+    restarted.learn(0, List.of(), head(0, 0, authority));
+
+    assertThat(restarted.isRevoked(list.getLast().certificate())).isTrue();
+    assertThat(restarted.isCurrent(0)).isFalse();
+  }
+}

@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.chainmail.device.content.ConversationReading;
 import org.chainmail.app.http.Problem;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -64,7 +65,7 @@ final class Presenter {
     Conversation conversation = device.conversation(id);
     List<View.Outgoing> outbox = outboxes.of(conversation);
     Summary summary = Await.result(conversation.summary());
-    Reading.Overview overview = readings.of(id).overview(summary);
+    ConversationReading.Overview overview = readings.of(id).overview(summary);
     Annotations annotations = overview.annotations();
     Excerpts excerpts = new Excerpts(annotations, people);
     Unread unread = overview.unread();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.chainmail.device.content.MessageSearch;
 import org.chainmail.app.http.Call;
 import org.chainmail.app.http.LoopbackServer;
 import org.chainmail.app.http.Problem;
@@ -43,7 +44,7 @@ final class SearchRoutes {
         call.optionalText("after")
             .map(this::resume)
             .orElseGet(() -> new Search(device, conversations, call.text("text")));
-    List<Search.Hit> hits = search.more(() -> System.nanoTime() - deadlineNanos < 0);
+    List<MessageSearch.Hit> hits = search.more(() -> System.nanoTime() - deadlineNanos < 0);
     String next = search.hasMore() ? UUID.randomUUID().toString() : null;
     if (next != null) {
       unfinished.put(next, search);
@@ -69,7 +70,7 @@ final class SearchRoutes {
     return search;
   }
 
-  private View.Hit shown(Search.Hit hit, Search search) {
+  private View.Hit shown(MessageSearch.Hit hit, Search search) {
     Message message = hit.message();
     Summary summary = Await.result(device.conversation(message.conversation()).summary());
     View.Excerpt excerpt = presenter.excerpts(summary, message.index()).of(message, hit.excerpt());

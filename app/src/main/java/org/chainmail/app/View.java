@@ -3,6 +3,7 @@ package org.chainmail.app;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Locale;
+import org.chainmail.device.content.MessageSearch;
 import org.chainmail.client.Spans;
 import org.chainmail.client.content.Legible;
 import org.chainmail.client.content.Search;
@@ -122,7 +123,7 @@ final class View {
       List<Summary> listed,
       int unlisted) {}
 
-  record Hit(String conversation, Excerpt excerpt, List<Search.Match> marks) {}
+  record Hit(String conversation, Excerpt excerpt, List<MessageSearch.Match> marks) {}
 
   record SearchResults(
       List<String> titles,

@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import java.time.Duration;
 import java.util.List;
+import org.chainmail.device.content.ConversationReading;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
@@ -19,7 +20,7 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
   /** After messages were printed: what still calls for attention, among them or not. */
   void tellReader(Reading reading) {
     if (!action.json) {
-      Reading.Overview overview = reading.overview(conversation.summary().join());
+      ConversationReading.Overview overview = reading.overview(conversation.summary().join());
       List<Message> owed = overview.annotations().owedBy(device.user());
       if (!owed.isEmpty()) {
         action.tell(

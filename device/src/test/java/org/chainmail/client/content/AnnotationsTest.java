@@ -1,5 +1,6 @@
 package org.chainmail.client.content;
 
+import org.chainmail.device.TestAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
@@ -19,11 +20,10 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.Test;
 
 class AnnotationsTest {
-  private static final Issuer AUTHORITY = Issuer.generate();
+  private static final TestAuthority AUTHORITY = new TestAuthority();
   private static final long NOW = 100 * RecentMessages.SHIFT.toMillis();
   private static final long LAST_WEEK = NOW - 14 * RecentMessages.SHIFT.toMillis();
 

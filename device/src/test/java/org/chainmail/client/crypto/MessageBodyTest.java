@@ -1,5 +1,6 @@
 package org.chainmail.client.crypto;
 
+import org.chainmail.device.TestAuthority;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,7 +23,6 @@ import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Disclosure;
-import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.Test;
 
 /** Builds the layouts of docs/encryption.md with code that shares nothing with the library's. */
@@ -31,7 +31,7 @@ class MessageBodyTest {
       HexFormat.of()
           .parseHex("01" + "0000000000000102" + "0000000000000003" + "0474657874" + "000000026869");
 
-  private final Issuer issuer = Issuer.generate();
+  private final TestAuthority issuer = new TestAuthority();
   private final byte[] secret = Entropy.bytes(32);
   private final EpochKey epoch = new EpochKey(secret);
   private final Certificate ann = device("ann");

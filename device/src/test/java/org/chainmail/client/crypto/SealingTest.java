@@ -1,5 +1,6 @@
 package org.chainmail.client.crypto;
 
+import org.chainmail.device.TestAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -19,14 +20,13 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.Test;
 
 /** Reads the layouts of docs/encryption.md with code that shares nothing with the library's. */
 class SealingTest {
   private static final HexFormat HEX = HexFormat.of();
 
-  private final Issuer issuer = Issuer.generate();
+  private final TestAuthority issuer = new TestAuthority();
   private final byte[] secret = Entropy.bytes(32);
   private final EpochKey key = new EpochKey(secret);
   private final WrappingKey wrapping = new WrappingKey(Entropy.bytes(32));

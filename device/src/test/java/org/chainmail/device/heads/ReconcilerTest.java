@@ -1,5 +1,6 @@
 package org.chainmail.device.heads;
 
+import org.chainmail.device.TestAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,8 +35,6 @@ import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.SignedHead;
 import org.chainmail.wire.Protos;
-import org.chainmail.wire.identity.Identity;
-import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Notice;
@@ -49,8 +48,8 @@ class ReconcilerTest {
   private static final Bulletin ROUND = Bulletin.newBuilder().setPartitions(1).build();
   private static final Bulletin LISTED = ROUND.toBuilder().addListed(0).build();
 
-  private final Issuer issuer = Issuer.generate();
-  private final Signer node = issuer.newIdentity(Role.RELAY, "n1").signer();
+  private final TestAuthority issuer = new TestAuthority();
+  private final Signer node = issuer.newServer(Role.RELAY, "n1");
   private final Map<ConversationId, Chain> held = new HashMap<>();
   private final Set<ConversationId> askedAbout = new HashSet<>();
   private Reconciler reconciler =
@@ -128,8 +127,8 @@ class ReconcilerTest {
   @Test
   void aMalformedRemovalProofCountsAsWithheld() {
     hold(WARD);
-    Identity self = issuer.newIdentity(Role.WITNESS, "w1");
-    Examiner examiner = new Examiner(new Held(), self.certificate(), self.trust());
+    Signer self = issuer.newServer(Role.WITNESS, "w1");
+    Examiner examiner = new Examiner(new Held(), self.certificate(), issuer.trust());
     Dossier.Builder dossier = Dossier.newBuilder();
     dossier.addRemovalsBuilder().setReceipt(ByteString.copyFromUtf8("no receipt"));
     dossier.addRemovalsBuilder().setReceipt(ByteString.copyFrom(held.get(WARD).receipt().encode()));

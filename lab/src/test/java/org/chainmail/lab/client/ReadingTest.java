@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.MessageSearch;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
@@ -45,7 +47,7 @@ class ReadingTest {
       return new Seat(device, ward, new Reading(device, ward));
     }
 
-    Reading.Overview overview() {
+    ConversationReading.Overview overview() {
       return reading.overview(get(ward.catchUp()));
     }
 
@@ -243,7 +245,7 @@ class ReadingTest {
     assertThat(search.unsearched()).isZero();
 
     Search common = new Search(locum, get(locum.conversations()), "note 21");
-    List<Search.Hit> hits = new ArrayList<>();
+    List<MessageSearch.Hit> hits = new ArrayList<>();
     while (common.hasMore()) {
       hits.addAll(common.more(() -> true));
     }

@@ -1,0 +1,82 @@
+package org.chainmail.device;
+
+import java.util.ArrayList;
+import org.chainmail.wire.authority.AuthorityReply;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.device.host.Callback;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.relay.DeviceFrame;
+import java.time.Duration;
+import org.chainmail.protocol.Hash;
+import java.io.IOException;
+import java.util.List;
+import org.chainmail.device.host.Server;
+import org.junit.jupiter.api.Test;
+import org.chainmail.client.Trouble;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ConnectingTest {
+  private final TestWard ward = new TestWard(1);
+  private final TestDevice doctor = ward.enrol("doctor");
+  private final TestDevice nurse = ward.enrol("nurse");
+  private final ConversationId id = ward.found(doctor, nurse);
+
+  @Test
+  void anIdleDeviceOnlyPings() {
+    int before = ward.relay.received.size();
+    ward.pass(Duration.ofMinutes(1));
+
+    assertThat(ward.relay.received.stream().skip(before)).allMatch(DeviceFrame::hasPing).hasSizeBetween(2 * 11, 2 * 13);
+  }
+
+  @Test
+  void aSilentNodeIsLeftForTheOtherWithoutLosingTheSend() {
+    TestHost.Dialled first = doctor.connection;
+    ward.relay.loses = _ -> doctor.connection.equals(first);
+    doctor.send(id, "stop dose");
+    ward.pass(Duration.ofSeconds(1));
+
+    assertThat(doctor.connection.address).isNotEqualTo(first.address);
+    assertThat(first.closed).isTrue();
+    assertThat(nurse.texts).containsExactly("stop dose");
+  }
+
+  @Test
+  void whatWasMissedOrQueuedOfflineFollowsTheReturn() {
+    nurse.cutOff();
+    doctor.send(id, "stop dose");
+    nurse.send(id, "done");
+    ward.pass(Duration.ofSeconds(30));
+    assertThat(nurse.core.trouble()).contains(Trouble.NO_CONNECTION);
+
+    nurse.reachable = true;
+    ward.pass(Duration.ofSeconds(1));
+    assertThat(nurse.texts).containsExactly("stop dose", "done").isEqualTo(doctor.texts);
+  }
+
+  @Test
+  void nonsenseCostsTheConnectionAndNothingElse() {
+    TestHost.Dialled first = nurse.connection;
+    nurse.step(() -> first.events.onFrame(new byte[] {-1}));
+    doctor.send(id, "stop dose");
+    ward.pass(Duration.ofSeconds(1));
+
+    assertThat(first.closed).isTrue();
+    assertThat(nurse.texts).containsExactly("stop dose");
+    assertThat(nurse.host.reported).isEmpty();
+  }
+
+  @Test
+  void theAuthorityIsConnectedForOneQuestionAndItsRefusalIsPassedOn() throws IOException {
+    List<String> failures = new ArrayList<>();
+    nurse.step(() -> nurse.core.revoke(Hash.ZERO, Callback.of(_ -> {}, why -> failures.add(why.getMessage()))));
+    TestHost.Dialled authority = nurse.host.dialled.getLast();
+    nurse.step(authority.events::onOpen);
+    int number = AuthorityRequest.parseFrom(authority.written.remove()).getRequest();
+    nurse.step(() -> authority.events.onFrame(AuthorityReply.newBuilder().setRequest(number).setRefused("no such device").build().toByteArray()));
+
+    assertThat(authority.server).isEqualTo(Server.AUTHORITY);
+    assertThat(failures).containsExactly("no such device");
+    assertThat(authority.closed).isTrue();
+  }
+}

@@ -1,0 +1,112 @@
+package org.chainmail.device;
+
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.Alarm;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.device.content.ConversationReading;
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.device.content.MessageSource;
+import java.util.Optional;
+import org.chainmail.client.Outcome;
+import org.chainmail.wire.Protos;
+import org.chainmail.client.Refusal;
+import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.client.Spans;
+import org.chainmail.client.Status;
+import org.junit.jupiter.api.Test;
+import org.chainmail.client.content.Unread;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ReceivingTest {
+  private final TestWard ward = new TestWard(1);
+  private final TestDevice doctor = ward.enrol("doctor");
+  private final TestDevice nurse = ward.enrol("nurse");
+  private final ConversationId id = ward.found(doctor, nurse);
+
+  private void say(String text) { doctor.send(id, text); ward.settle(); }
+
+  private static boolean isPush(RelayFrame frame) { return frame.hasDelivery() && frame.getRequest() == 0; }
+
+  @Test
+  void aSkippedPushIsReadAndToldInOrder() {
+    nurse.onTheWay = frame -> Optional.of(frame).filter(it -> !isPush(it));
+    say("one");
+    nurse.onTheWay = Optional::of;
+    say("two");
+
+    assertThat(nurse.texts).containsExactly("one", "two");
+  }
+
+  @Test
+  void anAlteredEntryIsNeverShownAndRaisesAnAlarm() {
+    nurse.onTheWay = frame -> Optional.of(frame.getDelivery().getEntriesCount() > 0 ? altered(frame) : frame);
+    say("5 mg");
+
+    assertThat(nurse.texts).isEmpty();
+    assertThat(nurse.alarms).isNotEmpty().allMatch(Alarm.BrokenLink.class::isInstance);
+    nurse.onTheWay = Optional::of;
+    ward.pass(Duration.ofSeconds(10));
+    assertThat(nurse.texts).containsExactly("5 mg");
+  }
+
+  private static RelayFrame altered(RelayFrame frame) {
+    byte[] entry = frame.getDelivery().getEntries(0).toByteArray();
+    entry[entry.length - 1] ^= 1;
+    return frame.toBuilder().setDelivery(frame.getDelivery().toBuilder().setEntries(0, Protos.bytes(entry))).build();
+  }
+
+  @Test
+  void twoReceiptsForOneIndexFreezeTheConversation() {
+    nurse.onTheWay = frame -> Optional.of(frame).filter(it -> !isPush(it));
+    say("stop dose");
+    ward.relay.forgetNewest(id);
+    nurse.send(id, "give dose");
+    ward.settle();
+
+    assertThat(doctor.texts).containsExactly("stop dose");
+    assertThat(doctor.summary(id).status().state()).isEqualTo(Status.State.FORKED);
+    assertThat(doctor.outcomes.get(doctor.send(id, "hello"))).isEqualTo(new Outcome.Refused(Refusal.FORKED));
+  }
+
+  @Test
+  void aNewDeviceIsGrantedTheKeyAndShowsNothingBefore() {
+    say("stop dose");
+    doctor.cutOff();
+    nurse.cutOff();
+    TestDevice tablet = ward.enrol("nurse");
+    ward.pass(Duration.ofSeconds(10));
+    assertThat(tablet.texts).isEmpty();
+
+    doctor.reachable = true;
+    ward.pass(Duration.ofMinutes(1));
+    assertThat(tablet.texts).containsExactly("stop dose");
+    assertThat(tablet.summary(id).title()).isEqualTo("Ward 7");
+  }
+
+  @Test
+  void aRemovedMemberGetsNoKeyToWhatFollows() {
+    doctor.step(() -> doctor.core.conversation(id).changeMembers(List.of(nurse.user()), List.of(), doctor.core.newSendId(), SendWatcher.NONE));
+    ward.settle();
+    say("after");
+
+    assertThat(doctor.texts).containsExactly("after");
+    assertThat(doctor.<List<EpochKey>>call(core -> core.conversation(id).keys())).hasSize(2);
+    assertThat(nurse.<List<EpochKey>>call(core -> core.conversation(id).keys())).hasSize(1);
+  }
+
+  @Test
+  void readingWorksInsideAStep() {
+    say("one");
+    say("two");
+    Unread unread = nurse.call(core -> {
+      MessageSource source = core.conversation(id).source();
+      ConversationReading reading = new ConversationReading(nurse.user(), source);
+      reading.saw(Spans.of(1, 1));
+      return reading.overview(source.summary()).unread();
+    });
+
+    assertThat(unread.spans()).isEqualTo(Spans.of(2, 2));
+  }
+}

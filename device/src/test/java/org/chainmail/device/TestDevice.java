@@ -1,0 +1,87 @@
+package org.chainmail.device;
+
+import org.chainmail.client.Alarm;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.client.DeviceListener;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.chainmail.client.Message;
+import java.util.Optional;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import java.util.Queue;
+import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.client.Summary;
+import org.chainmail.protocol.UserId;
+/** A real core on a {@link TestHost}, and what its user has been told. */
+final class TestDevice implements DeviceListener {
+  final List<String> texts = new ArrayList<>();
+  final List<Alarm> alarms = new ArrayList<>();
+  final Map<SendId, Outcome> outcomes = new LinkedHashMap<>();
+  final Setup setup;
+  final TestHost host;
+
+  /** What the relay has sent, and the device has yet to be given. */
+  final Queue<RelayFrame> inbox = new ArrayDeque<>();
+
+  /** Changes or, by giving nothing, loses what the relay sends to this device. */
+  Function<RelayFrame, Optional<RelayFrame>> onTheWay = Optional::of;
+
+  boolean reachable = true;
+  DeviceCore core;
+  TestHost.Dialled connection;
+  private final TestWard ward;
+
+  TestDevice(TestWard ward, Setup setup, long seed) { this.ward = ward; this.setup = setup; host = new TestHost(seed); open(); }
+
+  /** As after a crash: only the store is kept. */
+  void open() {
+    host.dialled.clear();
+    host.wakeAtMillis = Long.MAX_VALUE;
+    inbox.clear();
+    connection = null;
+    core = new DeviceCore(setup, host);
+    core.listen(this);
+    step(() -> { core.start(); core.resume(); });
+  }
+
+  void step(Runnable events) { core.step(ward.nowMillis(), ward.wallMillis(), events); }
+
+  <T> T call(Function<DeviceCore, T> query) {
+    List<T> result = new ArrayList<>();
+    step(() -> result.add(query.apply(core)));
+    return result.getFirst();
+  }
+
+  SendId send(ConversationId id, String text) { return send(id, text, SendOptions.DEFAULT); }
+
+  SendId send(ConversationId id, String text, SendOptions options) { return call(it -> it.conversation(id).send(Payload.ofText(text), options, SendWatcher.NONE)); }
+
+  Summary summary(ConversationId id) { return call(it -> it.conversation(id).summary().orElseThrow()); }
+
+  void cutOff() {
+    reachable = false;
+    inbox.clear();
+    step(() -> connection.events.onClosed("the cable is out", false));
+  }
+
+  boolean isConnected() { return connection != null && !connection.closed; }
+
+  Certificate certificate() { return setup.signer().certificate(); }
+
+  UserId user() { return certificate().subject(); }
+
+  @Override public void onMessage(Message message) { texts.add(message.text().orElse(message.legibility().name())); }
+
+  @Override public void onAlarm(ConversationId conversation, Alarm alarm) { alarms.add(alarm); }
+
+  @Override public void onSettled(ConversationId conversation, SendId send, Outcome outcome) { outcomes.put(send, outcome); }
+}

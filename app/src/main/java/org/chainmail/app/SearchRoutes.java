@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import org.chainmail.device.content.MessageSearch;
 import org.chainmail.app.http.Call;
 import org.chainmail.app.http.LoopbackServer;
 import org.chainmail.app.http.Problem;
@@ -14,6 +13,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Search;
+import org.chainmail.device.content.MessageSearch;
 
 /** Searches titles and messages, and goes on with a search where it stopped. */
 final class SearchRoutes {

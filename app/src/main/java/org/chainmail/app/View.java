@@ -3,10 +3,9 @@ package org.chainmail.app;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Locale;
-import org.chainmail.device.content.MessageSearch;
 import org.chainmail.client.Spans;
 import org.chainmail.client.content.Legible;
-import org.chainmail.client.content.Search;
+import org.chainmail.device.content.MessageSearch;
 import org.jspecify.annotations.Nullable;
 
 /**

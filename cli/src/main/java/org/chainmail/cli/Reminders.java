@@ -2,7 +2,6 @@ package org.chainmail.cli;
 
 import java.time.Duration;
 import java.util.List;
-import org.chainmail.device.content.ConversationReading;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
@@ -14,6 +13,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Remarks;
 import org.chainmail.cluster.Waiting;
+import org.chainmail.device.content.ConversationReading;
 
 /** What the page shows as banners, on standard error. */
 record Reminders(DeviceAction action, Device device, Conversation conversation) {

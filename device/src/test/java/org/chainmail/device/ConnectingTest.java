@@ -1,19 +1,20 @@
 package org.chainmail.device;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import org.chainmail.client.Trouble;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.Server;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
-import org.chainmail.device.host.Callback;
-import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.relay.DeviceFrame;
-import java.time.Duration;
-import org.chainmail.protocol.Hash;
-import java.io.IOException;
-import java.util.List;
-import org.chainmail.device.host.Server;
 import org.junit.jupiter.api.Test;
-import org.chainmail.client.Trouble;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ConnectingTest {
   private final TestWard ward = new TestWard(1);
@@ -26,7 +27,9 @@ class ConnectingTest {
     int before = ward.relay.received.size();
     ward.pass(Duration.ofMinutes(1));
 
-    assertThat(ward.relay.received.stream().skip(before)).allMatch(DeviceFrame::hasPing).hasSizeBetween(2 * 11, 2 * 13);
+    assertThat(ward.relay.received.stream().skip(before))
+        .allMatch(DeviceFrame::hasPing)
+        .hasSizeBetween(2 * 11, 2 * 13);
   }
 
   @Test
@@ -69,11 +72,21 @@ class ConnectingTest {
   @Test
   void theAuthorityIsConnectedForOneQuestionAndItsRefusalIsPassedOn() throws IOException {
     List<String> failures = new ArrayList<>();
-    nurse.step(() -> nurse.core.revoke(Hash.ZERO, Callback.of(_ -> {}, why -> failures.add(why.getMessage()))));
+    nurse.step(
+        () ->
+            nurse.core.revoke(
+                Hash.ZERO, Callback.of(_ -> {}, why -> failures.add(why.getMessage()))));
     TestHost.Dialled authority = nurse.host.dialled.getLast();
     nurse.step(authority.events::onOpen);
     int number = AuthorityRequest.parseFrom(authority.written.remove()).getRequest();
-    nurse.step(() -> authority.events.onFrame(AuthorityReply.newBuilder().setRequest(number).setRefused("no such device").build().toByteArray()));
+    nurse.step(
+        () ->
+            authority.events.onFrame(
+                AuthorityReply.newBuilder()
+                    .setRequest(number)
+                    .setRefused("no such device")
+                    .build()
+                    .toByteArray()));
 
     assertThat(authority.server).isEqualTo(Server.AUTHORITY);
     assertThat(failures).containsExactly("no such device");

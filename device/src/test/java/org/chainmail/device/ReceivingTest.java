@@ -1,23 +1,24 @@
 package org.chainmail.device;
 
-import org.chainmail.client.crypto.EpochKey;
-import org.chainmail.client.Alarm;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.device.content.ConversationReading;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.List;
-import org.chainmail.device.content.MessageSource;
 import java.util.Optional;
+import org.chainmail.client.Alarm;
 import org.chainmail.client.Outcome;
-import org.chainmail.wire.Protos;
 import org.chainmail.client.Refusal;
-import org.chainmail.wire.relay.RelayFrame;
-import org.chainmail.device.host.SendWatcher;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
-import org.junit.jupiter.api.Test;
 import org.chainmail.client.content.Unread;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.MessageSource;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.RelayFrame;
+import org.junit.jupiter.api.Test;
 
 class ReceivingTest {
   private final TestWard ward = new TestWard(1);
@@ -25,9 +26,14 @@ class ReceivingTest {
   private final TestDevice nurse = ward.enrol("nurse");
   private final ConversationId id = ward.found(doctor, nurse);
 
-  private void say(String text) { doctor.send(id, text); ward.settle(); }
+  private void say(String text) {
+    doctor.send(id, text);
+    ward.settle();
+  }
 
-  private static boolean isPush(RelayFrame frame) { return frame.hasDelivery() && frame.getRequest() == 0; }
+  private static boolean isPush(RelayFrame frame) {
+    return frame.hasDelivery() && frame.getRequest() == 0;
+  }
 
   @Test
   void aSkippedPushIsReadAndToldInOrder() {
@@ -41,7 +47,8 @@ class ReceivingTest {
 
   @Test
   void anAlteredEntryIsNeverShownAndRaisesAnAlarm() {
-    nurse.onTheWay = frame -> Optional.of(frame.getDelivery().getEntriesCount() > 0 ? altered(frame) : frame);
+    nurse.onTheWay =
+        frame -> Optional.of(frame.getDelivery().getEntriesCount() > 0 ? altered(frame) : frame);
     say("5 mg");
 
     assertThat(nurse.texts).isEmpty();
@@ -54,7 +61,9 @@ class ReceivingTest {
   private static RelayFrame altered(RelayFrame frame) {
     byte[] entry = frame.getDelivery().getEntries(0).toByteArray();
     entry[entry.length - 1] ^= 1;
-    return frame.toBuilder().setDelivery(frame.getDelivery().toBuilder().setEntries(0, Protos.bytes(entry))).build();
+    return frame.toBuilder()
+        .setDelivery(frame.getDelivery().toBuilder().setEntries(0, Protos.bytes(entry)))
+        .build();
   }
 
   @Test
@@ -67,7 +76,8 @@ class ReceivingTest {
 
     assertThat(doctor.texts).containsExactly("stop dose");
     assertThat(doctor.summary(id).status().state()).isEqualTo(Status.State.FORKED);
-    assertThat(doctor.outcomes.get(doctor.send(id, "hello"))).isEqualTo(new Outcome.Refused(Refusal.FORKED));
+    assertThat(doctor.outcomes.get(doctor.send(id, "hello")))
+        .isEqualTo(new Outcome.Refused(Refusal.FORKED));
   }
 
   @Test
@@ -87,7 +97,13 @@ class ReceivingTest {
 
   @Test
   void aRemovedMemberGetsNoKeyToWhatFollows() {
-    doctor.step(() -> doctor.core.conversation(id).changeMembers(List.of(nurse.user()), List.of(), doctor.core.newSendId(), SendWatcher.NONE));
+    doctor.step(
+        () ->
+            doctor
+                .core
+                .conversation(id)
+                .changeMembers(
+                    List.of(nurse.user()), List.of(), doctor.core.newSendId(), SendWatcher.NONE));
     ward.settle();
     say("after");
 
@@ -100,12 +116,14 @@ class ReceivingTest {
   void readingWorksInsideAStep() {
     say("one");
     say("two");
-    Unread unread = nurse.call(core -> {
-      MessageSource source = core.conversation(id).source();
-      ConversationReading reading = new ConversationReading(nurse.user(), source);
-      reading.saw(Spans.of(1, 1));
-      return reading.overview(source.summary()).unread();
-    });
+    Unread unread =
+        nurse.call(
+            core -> {
+              MessageSource source = core.conversation(id).source();
+              ConversationReading reading = new ConversationReading(nurse.user(), source);
+              reading.saw(Spans.of(1, 1));
+              return reading.overview(source.summary()).unread();
+            });
 
     assertThat(unread.spans()).isEqualTo(Spans.of(2, 2));
   }

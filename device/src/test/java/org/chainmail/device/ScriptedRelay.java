@@ -1,41 +1,41 @@
 package org.chainmail.device;
 
-import org.chainmail.wire.relay.Append;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainRules;
 import org.chainmail.protocol.ChainState;
-import org.chainmail.wire.relay.ConversationHead;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.wire.relay.Delivery;
-import org.chainmail.wire.relay.DeviceFrame;
-import org.chainmail.wire.relay.Directory;
 import org.chainmail.protocol.Entry;
-import org.chainmail.wire.relay.Grant;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Header;
-import org.chainmail.wire.relay.KeysWanted;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.chainmail.wire.relay.Lookup;
-import java.util.Map;
-import org.chainmail.wire.relay.Offer;
-import java.util.function.Predicate;
-import org.chainmail.wire.Protos;
-import org.chainmail.wire.relay.Read;
 import org.chainmail.protocol.Receipt;
-import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Verdict;
-import org.chainmail.wire.relay.Wrap;
-import org.chainmail.wire.relay.Heads;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.ConversationHead;
+import org.chainmail.wire.relay.Delivery;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Done;
+import org.chainmail.wire.relay.Grant;
+import org.chainmail.wire.relay.Heads;
 import org.chainmail.wire.relay.Keys;
 import org.chainmail.wire.relay.KeysGranted;
+import org.chainmail.wire.relay.KeysWanted;
+import org.chainmail.wire.relay.Lookup;
+import org.chainmail.wire.relay.Offer;
+import org.chainmail.wire.relay.Read;
+import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.wire.relay.Wrap;
 
 /** A relay of one shard that keeps the rules, until a test tells it not to. */
 final class ScriptedRelay {
@@ -49,9 +49,13 @@ final class ScriptedRelay {
     final List<ByteString> entries = new ArrayList<>();
     final List<Wrap> wraps = new ArrayList<>();
 
-    ChainState newest() { return states.getLast(); }
+    ChainState newest() {
+      return states.getLast();
+    }
 
-    Hash hashAt(long index) { return index < 0 ? Hash.ZERO : states.get((int) index).head().hash(); }
+    Hash hashAt(long index) {
+      return index < 0 ? Hash.ZERO : states.get((int) index).head().hash();
+    }
   }
 
   final List<Certificate> enrolled = new ArrayList<>();
@@ -69,82 +73,157 @@ final class ScriptedRelay {
   private final Map<ConversationId, StoredHistory> histories = new LinkedHashMap<>();
 
   ScriptedRelay(TestAuthority authority, Outlet outlet, LongSupplier wallMillis) {
-    this.authority = authority; this.outlet = outlet; this.wallMillis = wallMillis;
+    this.authority = authority;
+    this.outlet = outlet;
+    this.wallMillis = wallMillis;
     node = authority.newServer(Role.RELAY, "n1");
   }
 
-  long head(ConversationId id) { return history(id).entries.size() - 1; }
+  long head(ConversationId id) {
+    return history(id).entries.size() - 1L;
+  }
 
   /** Takes back its newest entry, so that the next one forks the history. */
-  void forgetNewest(ConversationId id) { history(id).states.removeLast(); history(id).entries.removeLast(); }
+  void forgetNewest(ConversationId id) {
+    history(id).states.removeLast();
+    history(id).entries.removeLast();
+  }
 
   void onFrame(Certificate from, DeviceFrame frame) {
     received.add(frame);
-    if (loses.test(frame)) { return; }
+    if (loses.test(frame)) {
+      return;
+    }
     RelayFrame.Builder reply = RelayFrame.newBuilder().setRequest(frame.getRequest());
     switch (frame.getKindCase()) {
-      case APPEND -> { append(from, frame.getAppend()); return; }
+      case APPEND -> {
+        append(from, frame.getAppend());
+        return;
+      }
       case READ -> {
         Read read = frame.getRead();
         ConversationId id = Protos.conversation(read.getConversation());
-        reply.setDelivery(delivery(id, read.getIndex(), Math.min(head(id), read.getIndex() + read.getLimit() - 1)));
+        reply.setDelivery(
+            delivery(
+                id, read.getIndex(), Math.min(head(id), read.getIndex() + read.getLimit() - 1)));
       }
       case SYNC -> reply.setHeads(heads(from.subject()));
       case LOOKUP -> reply.setDirectory(directory(frame.getLookup()));
-      case FETCH_KEYS -> reply.setKeys(Keys.newBuilder().addAllWraps(history(Protos.conversation(frame.getFetchKeys().getConversation())).wraps.stream().filter(wrap -> Protos.hash(wrap.getDevice()).equals(from.id())).toList()));
-      case WANT_KEYS -> outlet.push(_ -> true, RelayFrame.newBuilder().setKeysWanted(KeysWanted.newBuilder().setConversation(frame.getWantKeys().getConversation()).setCertificate(Protos.bytes(from.encode())).addAllEpochs(frame.getWantKeys().getEpochsList())));
+      case FETCH_KEYS ->
+          reply.setKeys(
+              Keys.newBuilder()
+                  .addAllWraps(
+                      history(Protos.conversation(frame.getFetchKeys().getConversation()))
+                          .wraps
+                          .stream()
+                          .filter(wrap -> Protos.hash(wrap.getDevice()).equals(from.id()))
+                          .toList()));
+      case WANT_KEYS ->
+          outlet.push(
+              _ -> true,
+              RelayFrame.newBuilder()
+                  .setKeysWanted(
+                      KeysWanted.newBuilder()
+                          .setConversation(frame.getWantKeys().getConversation())
+                          .setCertificate(Protos.bytes(from.encode()))
+                          .addAllEpochs(frame.getWantKeys().getEpochsList())));
       case GRANT -> grant(frame.getGrant());
       default -> {}
     }
-    outlet.push(from::equals, reply.getKindCase() == RelayFrame.KindCase.KIND_NOT_SET ? reply.setDone(Done.getDefaultInstance()) : reply);
+    outlet.push(
+        from::equals,
+        reply.getKindCase() == RelayFrame.KindCase.KIND_NOT_SET
+            ? reply.setDone(Done.getDefaultInstance())
+            : reply);
   }
 
   private void grant(Grant grant) {
     history(Protos.conversation(grant.getConversation())).wraps.addAll(grant.getWrapsList());
-    outlet.push(device -> grant.getWrapsList().stream().anyMatch(wrap -> Protos.hash(wrap.getDevice()).equals(device.id())), RelayFrame.newBuilder().setKeysGranted(KeysGranted.newBuilder().setConversation(grant.getConversation())));
+    outlet.push(
+        device ->
+            grant.getWrapsList().stream()
+                .anyMatch(wrap -> Protos.hash(wrap.getDevice()).equals(device.id())),
+        RelayFrame.newBuilder()
+            .setKeysGranted(KeysGranted.newBuilder().setConversation(grant.getConversation())));
   }
 
   private void append(Certificate from, Append run) {
     ConversationId id = Protos.conversation(run.getConversation());
     StoredHistory history = history(id);
     ChainState before = history.states.isEmpty() ? ChainState.empty(id) : history.newest();
-    List<Entry> entries = run.getEntriesList().stream().map(bytes -> Entry.decode(id, bytes.toByteArray())).toList();
+    List<Entry> entries =
+        run.getEntriesList().stream().map(bytes -> Entry.decode(id, bytes.toByteArray())).toList();
     Header first = entries.getFirst().header();
     if (first.seq() <= before.lastSeq(from.id())) {
-      outlet.push(from::equals, RelayFrame.newBuilder().setDelivery(delivery(id, first.base().index() + 1, head(id))));
+      outlet.push(
+          from::equals,
+          RelayFrame.newBuilder().setDelivery(delivery(id, first.base().index() + 1, head(id))));
     } else if (!Protos.headBefore(run.getIndex(), run.getPrevious()).equals(before.head())) {
-      outlet.push(from::equals, RelayFrame.newBuilder().setOffer(Offer.newBuilder().setConversation(run.getConversation()).setSeq(first.seq()).setIndex(head(id) + 1).setPrevious(Protos.bytes(before.head().hash()))));
+      outlet.push(
+          from::equals,
+          RelayFrame.newBuilder()
+              .setOffer(
+                  Offer.newBuilder()
+                      .setConversation(run.getConversation())
+                      .setSeq(first.seq())
+                      .setIndex(head(id) + 1)
+                      .setPrevious(Protos.bytes(before.head().hash()))));
     } else {
       ChainState state = before;
       for (Entry entry : entries) {
-        state = ((Verdict.Extends) ChainRules.extend(state, entry, history::hashAt, authority.trust())).state();
+        state =
+            ((Verdict.Extends) ChainRules.extend(state, entry, history::hashAt, authority.trust()))
+                .state();
         history.states.add(state);
       }
       history.entries.addAll(run.getEntriesList());
       history.wraps.addAll(run.getWrapsList());
-      outlet.push(device -> before.access().isMember(device.subject()) || history.newest().access().isMember(device.subject()), RelayFrame.newBuilder().setDelivery(delivery(id, run.getIndex(), head(id))));
+      outlet.push(
+          device ->
+              before.access().isMember(device.subject())
+                  || history.newest().access().isMember(device.subject()),
+          RelayFrame.newBuilder().setDelivery(delivery(id, run.getIndex(), head(id))));
     }
   }
 
   private Delivery.Builder delivery(ConversationId id, long from, long through) {
     StoredHistory history = history(id);
     long first = Math.min(from, through + 1);
-    return Delivery.newBuilder().setConversation(Protos.bytes(id)).setIndex(first).setPrevious(Protos.bytes(history.hashAt(first - 1))).addAllEntries(history.entries.subList((int) first, (int) through + 1)).setReceipt(Protos.bytes(Receipt.sign(history.states.get((int) through).statement(), node).encode())).setHead(head(id));
+    return Delivery.newBuilder()
+        .setConversation(Protos.bytes(id))
+        .setIndex(first)
+        .setPrevious(Protos.bytes(history.hashAt(first - 1)))
+        .addAllEntries(history.entries.subList((int) first, (int) through + 1))
+        .setReceipt(
+            Protos.bytes(
+                Receipt.sign(history.states.get((int) through).statement(), node).encode()))
+        .setHead(head(id));
   }
 
   private Heads.Builder heads(UserId user) {
     Heads.Builder heads = Heads.newBuilder();
-    histories.forEach((id, history) -> {
-      if (!history.states.isEmpty() && history.newest().access().isMember(user)) { heads.addHeads(ConversationHead.newBuilder().setConversation(Protos.bytes(id)).setIndex(head(id))); }
-    });
+    histories.forEach(
+        (id, history) -> {
+          if (!history.states.isEmpty() && history.newest().access().isMember(user)) {
+            heads.addHeads(
+                ConversationHead.newBuilder().setConversation(Protos.bytes(id)).setIndex(head(id)));
+          }
+        });
     return heads;
   }
 
   private Directory.Builder directory(Lookup lookup) {
-    Directory.Builder directory = Directory.newBuilder().setRevocationHead(Protos.bytes(authority.noRevocations(wallMillis.getAsLong()).encode()));
-    enrolled.stream().filter(device -> lookup.getUsersList().contains(device.subject().name())).forEach(device -> directory.addCertificates(Protos.bytes(device.encode())));
+    Directory.Builder directory =
+        Directory.newBuilder()
+            .setRevocationHead(
+                Protos.bytes(authority.noRevocations(wallMillis.getAsLong()).encode()));
+    enrolled.stream()
+        .filter(device -> lookup.getUsersList().contains(device.subject().name()))
+        .forEach(device -> directory.addCertificates(Protos.bytes(device.encode())));
     return directory;
   }
 
-  private StoredHistory history(ConversationId id) { return histories.computeIfAbsent(id, _ -> new StoredHistory()); }
+  private StoredHistory history(ConversationId id) {
+    return histories.computeIfAbsent(id, _ -> new StoredHistory());
+  }
 }

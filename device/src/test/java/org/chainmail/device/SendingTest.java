@@ -1,28 +1,29 @@
 package org.chainmail.device;
 
-import org.chainmail.client.content.Attachment;
-import org.chainmail.device.host.Callback;
-import org.chainmail.client.content.OutgoingFile;
-import org.chainmail.wire.relay.Append;
-import java.util.ArrayList;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.wire.relay.DeviceFrame;
-import java.time.Duration;
-import org.chainmail.protocol.Head;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import org.chainmail.client.store.MemoryStore;
 import java.util.Optional;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
-import org.chainmail.device.host.SendWatcher;
-import org.chainmail.client.store.StoreFailure;
-import org.junit.jupiter.api.Test;
 import org.chainmail.client.Trouble;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.client.store.MemoryStore;
+import org.chainmail.client.store.StoreFailure;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Head;
+import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.junit.jupiter.api.Test;
 
 class SendingTest {
   private final TestWard ward = new TestWard(1);
@@ -31,7 +32,11 @@ class SendingTest {
   private final ConversationId id = ward.found(doctor, nurse);
 
   private List<Append> appendsSince(int received) {
-    return ward.relay.received.stream().skip(received).filter(DeviceFrame::hasAppend).map(DeviceFrame::getAppend).toList();
+    return ward.relay.received.stream()
+        .skip(received)
+        .filter(DeviceFrame::hasAppend)
+        .map(DeviceFrame::getAppend)
+        .toList();
   }
 
   @Test
@@ -62,20 +67,27 @@ class SendingTest {
     ward.settle();
 
     assertThat(doctor.texts).containsExactly("stop dose", "give dose").isEqualTo(nurse.texts);
-    assertThat(doctor.call(core -> core.conversation(id).source().messageAt(2)).orElseThrow().crossed()).isTrue();
+    assertThat(
+            doctor
+                .call(core -> core.conversation(id).source().messageAt(2))
+                .orElseThrow()
+                .crossed())
+        .isTrue();
   }
 
   @Test
   void aMessageThatArrivesInTheStepOfASendDoesNotCountAsSeen() {
     doctor.send(id, "stop dose");
     ward.relay.onFrame(doctor.certificate(), TestWard.parse(doctor.connection.written.remove()));
-    nurse.step(() -> {
-      nurse.connection.events.onFrame(nurse.inbox.remove().toByteArray());
-      nurse.send(id, "give dose", SendOptions.STRICT);
-    });
+    nurse.step(
+        () -> {
+          nurse.connection.events.onFrame(nurse.inbox.remove().toByteArray());
+          nurse.send(id, "give dose", SendOptions.STRICT);
+        });
     ward.settle();
 
-    assertThat(nurse.outcomes.values()).containsExactly(new Outcome.Refused(Refusal.POSITION_TAKEN));
+    assertThat(nurse.outcomes.values())
+        .containsExactly(new Outcome.Refused(Refusal.POSITION_TAKEN));
   }
 
   @Test
@@ -121,8 +133,12 @@ class SendingTest {
     class FailingStore extends MemoryStore {
       boolean full;
 
-      @Override public void commit() {
-        if (full) { throw new StoreFailure(StoreFailure.Kind.DISK_FULL, "the disk is full", new IOException()); }
+      @Override
+      public void commit() {
+        if (full) {
+          throw new StoreFailure(
+              StoreFailure.Kind.DISK_FULL, "the disk is full", new IOException());
+        }
       }
     }
     FailingStore store = new FailingStore();
@@ -130,9 +146,20 @@ class SendingTest {
     ConversationId own = ward.found(porter, nurse);
     List<ConversationId> queued = new ArrayList<>();
     store.full = true;
-    porter.step(() -> porter.core.conversation(own).send(Payload.ofText("bed 4"), SendOptions.DEFAULT, new SendWatcher() {
-      @Override public void onQueued(ConversationId conversation) { queued.add(conversation); }
-    }));
+    porter.step(
+        () ->
+            porter
+                .core
+                .conversation(own)
+                .send(
+                    Payload.ofText("bed 4"),
+                    SendOptions.DEFAULT,
+                    new SendWatcher() {
+                      @Override
+                      public void onQueued(ConversationId conversation) {
+                        queued.add(conversation);
+                      }
+                    }));
 
     assertThat(porter.connection.written).isEmpty();
     assertThat(queued).isEmpty();
@@ -140,24 +167,28 @@ class SendingTest {
   }
 
   @Test
-void aMessageWaitsBehindOneChunkOfTheLargestFileAtMost() {
-  List<Attachment> saved = new ArrayList<>();
-  OutgoingFile scan = new OutgoingFile("scan", "", new byte[Attachment.MAX_BYTES]);
-  doctor.step(() -> doctor.core.conversation(id).upload(scan, Callback.of(saved::add, _ -> {})));
-  while (saved.isEmpty()) {
-    doctor.send(id, "meanwhile");
-    List<DeviceFrame> frames = doctor.connection.written.stream().map(TestWard::parse).toList();
-    assertThat(frames).extracting(DeviceFrame::getKindCase).containsExactly(DeviceFrame.KindCase.PUT_CHUNK, DeviceFrame.KindCase.APPEND);
-    doctor.connection.written.clear();
-    frames.forEach(frame -> ward.relay.onFrame(doctor.certificate(), frame));
-    while (!doctor.inbox.isEmpty()) { doctor.step(() -> doctor.connection.events.onFrame(doctor.inbox.remove().toByteArray())); }
+  void aMessageWaitsBehindOneChunkOfTheLargestFileAtMost() {
+    List<Attachment> saved = new ArrayList<>();
+    OutgoingFile scan = new OutgoingFile("scan", "", new byte[Attachment.MAX_BYTES]);
+    doctor.step(() -> doctor.core.conversation(id).upload(scan, Callback.of(saved::add, _ -> {})));
+    while (saved.isEmpty()) {
+      doctor.send(id, "meanwhile");
+      List<DeviceFrame> frames = doctor.connection.written.stream().map(TestWard::parse).toList();
+      assertThat(frames)
+          .extracting(DeviceFrame::getKindCase)
+          .containsExactly(DeviceFrame.KindCase.PUT_CHUNK, DeviceFrame.KindCase.APPEND);
+      doctor.connection.written.clear();
+      frames.forEach(frame -> ward.relay.onFrame(doctor.certificate(), frame));
+      while (!doctor.inbox.isEmpty()) {
+        doctor.step(() -> doctor.connection.events.onFrame(doctor.inbox.remove().toByteArray()));
+      }
+    }
+
+    assertThat(doctor.texts).hasSize(saved.getFirst().pieces()).hasSizeGreaterThan(100);
   }
 
-  assertThat(doctor.texts).hasSize(saved.getFirst().pieces()).hasSizeGreaterThan(100);
-}
-
-@Test
-void theSameSeedGivesTheSameHistory() {
+  @Test
+  void theSameSeedGivesTheSameHistory() {
     assertThat(headAfterARace(5)).isEqualTo(headAfterARace(5)).isNotEqualTo(headAfterARace(6));
   }
 

@@ -1,26 +1,27 @@
 package org.chainmail.device;
 
-import org.chainmail.client.Alarm;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.client.DeviceListener;
-import java.util.function.Function;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.chainmail.client.Message;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Function;
+import org.chainmail.client.Alarm;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
-import java.util.Queue;
-import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
-import org.chainmail.device.host.SendWatcher;
 import org.chainmail.client.Summary;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.RelayFrame;
+
 /** A real core on a {@link TestHost}, and what its user has been told. */
 final class TestDevice implements DeviceListener {
   final List<String> texts = new ArrayList<>();
@@ -40,7 +41,12 @@ final class TestDevice implements DeviceListener {
   TestHost.Dialled connection;
   private final TestWard ward;
 
-  TestDevice(TestWard ward, Setup setup, long seed) { this.ward = ward; this.setup = setup; host = new TestHost(seed); open(); }
+  TestDevice(TestWard ward, Setup setup, long seed) {
+    this.ward = ward;
+    this.setup = setup;
+    host = new TestHost(seed);
+    open();
+  }
 
   /** As after a crash: only the store is kept. */
   void open() {
@@ -50,10 +56,16 @@ final class TestDevice implements DeviceListener {
     connection = null;
     core = new DeviceCore(setup, host);
     core.listen(this);
-    step(() -> { core.start(); core.resume(); });
+    step(
+        () -> {
+          core.start();
+          core.resume();
+        });
   }
 
-  void step(Runnable events) { core.step(ward.nowMillis(), ward.wallMillis(), events); }
+  void step(Runnable events) {
+    core.step(ward.nowMillis(), ward.wallMillis(), events);
+  }
 
   <T> T call(Function<DeviceCore, T> query) {
     List<T> result = new ArrayList<>();
@@ -61,11 +73,17 @@ final class TestDevice implements DeviceListener {
     return result.getFirst();
   }
 
-  SendId send(ConversationId id, String text) { return send(id, text, SendOptions.DEFAULT); }
+  SendId send(ConversationId id, String text) {
+    return send(id, text, SendOptions.DEFAULT);
+  }
 
-  SendId send(ConversationId id, String text, SendOptions options) { return call(it -> it.conversation(id).send(Payload.ofText(text), options, SendWatcher.NONE)); }
+  SendId send(ConversationId id, String text, SendOptions options) {
+    return call(it -> it.conversation(id).send(Payload.ofText(text), options, SendWatcher.NONE));
+  }
 
-  Summary summary(ConversationId id) { return call(it -> it.conversation(id).summary().orElseThrow()); }
+  Summary summary(ConversationId id) {
+    return call(it -> it.conversation(id).summary().orElseThrow());
+  }
 
   void cutOff() {
     reachable = false;
@@ -73,15 +91,30 @@ final class TestDevice implements DeviceListener {
     step(() -> connection.events.onClosed("the cable is out", false));
   }
 
-  boolean isConnected() { return connection != null && !connection.closed; }
+  boolean isConnected() {
+    return connection != null && !connection.closed;
+  }
 
-  Certificate certificate() { return setup.signer().certificate(); }
+  Certificate certificate() {
+    return setup.signer().certificate();
+  }
 
-  UserId user() { return certificate().subject(); }
+  UserId user() {
+    return certificate().subject();
+  }
 
-  @Override public void onMessage(Message message) { texts.add(message.text().orElse(message.legibility().name())); }
+  @Override
+  public void onMessage(Message message) {
+    texts.add(message.text().orElse(message.legibility().name()));
+  }
 
-  @Override public void onAlarm(ConversationId conversation, Alarm alarm) { alarms.add(alarm); }
+  @Override
+  public void onAlarm(ConversationId conversation, Alarm alarm) {
+    alarms.add(alarm);
+  }
 
-  @Override public void onSettled(ConversationId conversation, SendId send, Outcome outcome) { outcomes.put(send, outcome); }
+  @Override
+  public void onSettled(ConversationId conversation, SendId send, Outcome outcome) {
+    outcomes.put(send, outcome);
+  }
 }

@@ -1,35 +1,43 @@
 package org.chainmail.device;
 
-import org.chainmail.client.crypto.Aead;
-import org.chainmail.client.crypto.Entropy;
-import java.util.ArrayList;
-import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.wire.relay.DeviceFrame;
-import org.chainmail.client.store.DeviceStore;
-import java.time.Duration;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import org.chainmail.client.store.MemoryStore;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
-import java.util.function.Predicate;
-import org.chainmail.wire.relay.RelayFrame;
-import org.chainmail.protocol.Role;
 import org.chainmail.client.SendId;
+import org.chainmail.client.crypto.Aead;
+import org.chainmail.client.crypto.Entropy;
+import org.chainmail.client.crypto.WrappingKey;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.host.Server;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Welcome;
-import org.chainmail.client.crypto.WrappingKey;
-/** Devices and a {@link ScriptedRelay} in one thread. Frames take no time, and move only when the test says. */
+
+/**
+ * Devices and a {@link ScriptedRelay} in one thread. Frames take no time, and move only when the
+ * test says.
+ */
 final class TestWard {
-  static final List<HostAndPort> NODES = List.of(HostAndPort.fromString("n1:1"), HostAndPort.fromString("n2:1"));
+  static final List<HostAndPort> NODES =
+      List.of(HostAndPort.fromString("n1:1"), HostAndPort.fromString("n2:1"));
   private static final long OPENED_AT_MILLIS = 1_800_000_000_000L;
-  private static final RelayFrame WELCOME = RelayFrame.newBuilder().setWelcome(Welcome.newBuilder().setSlots(1).addAuthority("authority:1")).build();
+  private static final RelayFrame WELCOME =
+      RelayFrame.newBuilder()
+          .setWelcome(Welcome.newBuilder().setSlots(1).addAuthority("authority:1"))
+          .build();
 
   private final TestAuthority authority = new TestAuthority();
   private final List<TestDevice> devices = new ArrayList<>();
@@ -37,29 +45,39 @@ final class TestWard {
   private final long seed;
   private long nowMillis;
 
-  TestWard(long seed) { this.seed = seed;
-// The JDK refuses the key and nonce that it used last, which the same seed could give again.
-var _ = Aead.seal(authority.secret(), new byte[0], new byte[0], Entropy.SOURCE);
-}
+  TestWard(long seed) {
+    this.seed = seed;
+    // The JDK refuses the key and nonce that it used last, which the same seed could give again.
+    var _ = Aead.seal(authority.secret(), new byte[0], new byte[0], Entropy.SOURCE);
+  }
 
-  long nowMillis() { return nowMillis; }
+  long nowMillis() {
+    return nowMillis;
+  }
 
-  long wallMillis() { return OPENED_AT_MILLIS + nowMillis; }
+  long wallMillis() {
+    return OPENED_AT_MILLIS + nowMillis;
+  }
 
-  TestDevice enrol(String user) { return enrol(user, new MemoryStore()); }
+  TestDevice enrol(String user) {
+    return enrol(user, new MemoryStore());
+  }
 
   TestDevice enrol(String user, DeviceStore store) {
     WrappingKey wrapping = new WrappingKey(authority.secret());
     Signer signer = authority.newSigner(Role.DEVICE, user, wrapping.publicKey());
     relay.enrolled.add(signer.certificate());
-    Setup setup = new Setup(signer, wrapping, authority.trust(), NODES, List.of(), store, Duration.ofDays(1), null);
+    Setup setup =
+        new Setup(
+            signer, wrapping, authority.trust(), NODES, List.of(), store, Duration.ofDays(1), null);
     devices.add(new TestDevice(this, setup, 1000 * seed + devices.size()));
     settle();
     return devices.getLast();
   }
 
   ConversationId found(TestDevice founder, TestDevice... others) {
-    NewConversation ward = NewConversation.of("Ward 7", Stream.of(others).map(TestDevice::user).toList());
+    NewConversation ward =
+        NewConversation.of("Ward 7", Stream.of(others).map(TestDevice::user).toList());
     SendId send = founder.call(DeviceCore::newSendId);
     founder.step(() -> founder.core.found(ward, send, SendWatcher.NONE));
     settle();
@@ -74,12 +92,19 @@ var _ = Aead.seal(authority.secret(), new byte[0], new byte[0], Entropy.SOURCE);
   void pass(Duration time) {
     long until = nowMillis + time.toMillis();
     for (settle(); nowMillis < until; settle()) {
-      nowMillis = Math.min(until, devices.stream().mapToLong(device -> device.host.wakeAtMillis).min().orElse(until));
+      nowMillis =
+          Math.min(
+              until,
+              devices.stream().mapToLong(device -> device.host.wakeAtMillis).min().orElse(until));
     }
   }
 
   private boolean serve(TestDevice device) {
-    TestHost.Dialled dial = device.host.dialled.stream().filter(it -> it.server == Server.RELAY && !it.closed && !it.equals(device.connection)).findFirst().orElse(null);
+    TestHost.Dialled dial =
+        device.host.dialled.stream()
+            .filter(it -> it.server == Server.RELAY && !it.closed && !it.equals(device.connection))
+            .findFirst()
+            .orElse(null);
     if (dial != null && device.reachable) {
       device.connection = dial;
       device.inbox.clear();
@@ -102,11 +127,17 @@ var _ = Aead.seal(authority.secret(), new byte[0], new byte[0], Entropy.SOURCE);
 
   private void push(Predicate<Certificate> to, RelayFrame.Builder frame) {
     for (TestDevice device : devices) {
-      if (device.isConnected() && to.test(device.certificate())) { device.onTheWay.apply(frame.build()).ifPresent(device.inbox::add); }
+      if (device.isConnected() && to.test(device.certificate())) {
+        device.onTheWay.apply(frame.build()).ifPresent(device.inbox::add);
+      }
     }
   }
 
   static DeviceFrame parse(byte[] frame) {
-    try { return DeviceFrame.parseFrom(frame); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try {
+      return DeviceFrame.parseFrom(frame);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

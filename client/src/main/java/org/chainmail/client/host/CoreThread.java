@@ -106,6 +106,7 @@ public final class CoreThread implements NettyHost.Stepped {
     synchronized (promised) {
       promised.add(future);
     }
+    core.ending().ifPresent(why -> fail(future, why));
     return future;
   }
 

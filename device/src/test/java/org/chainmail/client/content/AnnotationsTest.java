@@ -1,6 +1,5 @@
 package org.chainmail.client.content;
 
-import org.chainmail.device.TestAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
@@ -13,6 +12,7 @@ import org.chainmail.client.Arrival;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.Letter;
+import org.chainmail.device.TestAuthority;
 import org.chainmail.device.content.RecentMessages;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;

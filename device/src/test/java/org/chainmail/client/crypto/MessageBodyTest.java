@@ -1,6 +1,5 @@
 package org.chainmail.client.crypto;
 
-import org.chainmail.device.TestAuthority;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
+import org.chainmail.device.TestAuthority;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;

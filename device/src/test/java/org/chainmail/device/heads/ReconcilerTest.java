@@ -1,6 +1,5 @@
 package org.chainmail.device.heads;
 
-import org.chainmail.device.TestAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.chainmail.device.TestAuthority;
 import org.chainmail.device.chain.Chain;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;

@@ -5,17 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.math.Quantiles;
-import com.google.common.reflect.Reflection;
 import com.microsoft.playwright.Page;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.DeviceListener;
@@ -23,7 +20,6 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
 
@@ -157,7 +153,8 @@ class ScaleTest extends BrowserTest {
     List<Double> delays = new ArrayList<>();
     long startNanos = System.nanoTime();
 
-    CompletableFuture<Attachment> upload = Attachment.upload(ward, "scan", "", new byte[Attachment.MAX_BYTES]);
+    CompletableFuture<Attachment> upload =
+        Attachment.upload(ward, "scan", "", new byte[Attachment.MAX_BYTES]);
     while (!upload.isDone()) {
       long sentNanos = System.nanoTime();
       assertThat(ward.send("meanwhile").settled().join()).isInstanceOf(Outcome.Saved.class);

@@ -16,8 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.chainmail.device.content.ConversationReading;
-import org.chainmail.device.content.MessageSearch;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
@@ -33,6 +31,8 @@ import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Remarks;
 import org.chainmail.client.content.Search;
 import org.chainmail.client.store.MemoryStore;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.MessageSearch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

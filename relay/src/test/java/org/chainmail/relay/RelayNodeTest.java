@@ -1,5 +1,6 @@
 package org.chainmail.relay;
 
+import org.chainmail.protocol.History;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -165,6 +166,30 @@ class RelayNodeTest {
     Delivery again = bob.delivery();
     assertThat(again.getIndex()).isOne();
     assertThat(receipt(again).head()).isEqualTo(saved).isEqualTo(give.headAfter(offered));
+  }
+
+  @Test
+  void aRunThatWasExpectedToLoseIsCheckedWhenItWins() throws Exception {
+    Entry stop = staff.message(aliceName, founded, "stop dose");
+    Entry give = staff.message(bobName, founded, "give dose");
+    alice.append(staff.run(founded.head(), stop));
+    bob.delivery();
+    bob.append(staff.run(founded.head(), give));
+    bob.next(RelayFrame::hasOffer);
+    ChainState raced = after(after(founded, stop), give);
+    bob.append(staff.run(after(founded, stop).head(), give));
+    bob.delivery();
+
+    Entry next = staff.message(bobName, raced, "double it");
+    bob.append(signedForElsewhere(raced.head(), next));
+    assertThat(bob.rejection().getReason()).isEqualTo(Reason.MALFORMED);
+    Append.Builder sound = staff.run(raced.head(), next);
+    bob.append(sound);
+    assertThat(bob.delivery().getEntriesList()).isEqualTo(sound.getEntriesList());
+  }
+
+  private static Append.Builder signedForElsewhere(Head previous, Entry entry) {
+    return staff.run(previous, entry).setEntries(0, staff.run(Head.NONE, entry).getEntries(0));
   }
 
   @Test
@@ -379,7 +404,8 @@ class RelayNodeTest {
   }
 
   private ChainState after(ChainState state, Entry entry) {
-    return ((Verdict.Extends) ChainRules.extendUnsigned(state, entry, _ -> Hash.ZERO)).state();
+    History history = index -> index == 0 ? founded.head().hash() : Hash.ZERO;
+ return ((Verdict.Extends) ChainRules.extendUnsigned(state, entry, history)).state();
   }
 
   private static Receipt receipt(Delivery delivery) {

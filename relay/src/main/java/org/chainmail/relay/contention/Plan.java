@@ -218,8 +218,14 @@ public final class Plan implements Contention {
       return;
     }
     while (!places.isEmpty() && places.firstEntry().getValue().isSigned()) {
-      Place next = places.pollFirstEntry().getValue();
-      tail.append(next.run, next.fits);
+      Place next = places.firstEntry().getValue();
+      if (!tail.append(next.run, next.fits)) {
+        blame(next);
+        cutAt(next);
+        waiting.remove(next.run.device());
+        return;
+      }
+      places.pollFirstEntry();
       onAppended(next.run);
       if (next.hold == Hold.SLOW_TURN) {
         punctuality.of(next.run).onKeptTurn();

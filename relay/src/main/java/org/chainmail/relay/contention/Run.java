@@ -1,5 +1,7 @@
 package org.chainmail.relay.contention;
 
+import org.chainmail.protocol.Trust;
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,22 +19,45 @@ import org.chainmail.wire.relay.Offer;
 import org.chainmail.wire.relay.RelayFrame;
 
 /**
- * One device's entries for consecutive positions, with their signatures already checked.
+ * One device's entries for consecutive positions.
  *
  * @param previous the head that they are signed to extend
  * @param frame the same run as it arrived
+ * @param check whether its signatures hold, which the gateway has mostly found out already
  * @param answer takes the frames that its sender is owed
  */
-public record Run(Head previous, List<Entry> entries, Append frame, Consumer<RelayFrame> answer) {
+public record Run(Head previous, List<Entry> entries, Append frame, Predicate<Run> check, Consumer<RelayFrame> answer) {
+  public static final String BAD_SIGNATURE = "an entry has a bad signature for its position";
+
+  /** For a run whose signatures have been checked. */
+  public static final Predicate<Run> CHECKED = _ -> true;
+
   private static final long NANOS_PER_BYTE = 800; // 10 Mbit/s
 
-  public static Run of(Append frame, Consumer<RelayFrame> answer) {
+  public static Run of(Append frame, Predicate<Run> check, Consumer<RelayFrame> answer) {
     ConversationId conversation = Protos.conversation(frame.getConversation());
     return new Run(
         Protos.headBefore(frame.getIndex(), frame.getPrevious()),
         Protos.entries(conversation, frame.getEntriesList()),
         frame,
+        check,
         answer);
+  }
+
+  public boolean passesCheck() {
+    return check.test(this);
+  }
+
+  /** Checks every signature. */
+  public static boolean isAuthentic(Head previous, List<Entry> entries, Trust trust) {
+    Head head = previous;
+    for (Entry entry : entries) {
+      head = entry.headAfter(head);
+      if (!entry.isAuthentic(head, trust)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public Header firstHeader() {

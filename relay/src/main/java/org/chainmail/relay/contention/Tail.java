@@ -12,8 +12,10 @@ public interface Tail {
   /** What a run would do after this state, or after one that is planned to follow it. */
   Extension judge(ChainState state, Run run);
 
-  /** Accepts a run that is signed for this head, and fits this state. */
-  void append(Run run, Extension.Fits fits);
+  /** Accepts a run that is signed for this head, and fits this state. Gives false, and tells its
+   * sender, if a signature turns out to be bad.
+   */
+  boolean append(Run run, Extension.Fits fits);
 
   /**
    * The compare-and-swap. Tells the sender of a run that breaks the rules, or is a strict loser.
@@ -22,8 +24,7 @@ public interface Tail {
     switch (judge(state(), run)) {
       case Extension.Breaks breaks -> run.reject(Failures.breaking(breaks.fault()));
       case Extension.Fits fits when run.previous().equals(state().head()) -> {
-        append(run, fits);
-        return Attempt.APPENDED;
+        return append(run, fits) ? Attempt.APPENDED : Attempt.REJECTED;
       }
       case Extension.Fits _ when run.frame().getStrict() ->
           run.reject(Failures.of(Failure.Reason.LOST_RACE, "the position is taken"));

@@ -1,6 +1,7 @@
 package org.chainmail.relay.gateway;
 
 import com.google.protobuf.ByteString;
+import org.chainmail.relay.gateway.OpenOffers.Outlook;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
@@ -153,13 +154,16 @@ final class Requests {
       fail(session, frame, Failures.of(Failure.Reason.NOT_FOUND, "there is no slot " + slot));
       return;
     }
-    Forwarding request = new Forwarding(session, frame, subscriptions.apply(slot), screening);
-    Turnstile<Session> turnstile = session.outlet().turnstiles().of(slot, request.traffic());
-    if (frame.hasAppend() && session.offers().overtook(frame.getAppend())) {
+    Outlook outlook = frame.hasAppend() ? session.offers().onRun(frame.getAppend()) : Outlook.CLEAR;
+    if (outlook == Outlook.OVERTAKEN) {
       return;
     }
+    Forwarding request =
+        new Forwarding(
+            session, frame, subscriptions.apply(slot), screening, outlook.isLikelyToLand());
+    Turnstile<Session> turnstile = session.outlet().turnstiles().of(slot, request.traffic());
     // Others may be waiting behind the answer to an offer, and its deadline is short.
-    if (frame.hasAppend() && session.offers().settle(frame.getAppend())) {
+    if (outlook.isAnswer()) {
       turnstile.pass(request);
     } else if (!turnstile.enter(session, request)) {
       turnedAway.increment();

@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import org.chainmail.relay.contention.Run;
 import static org.chainmail.protocol.MalformedException.requireAtMost;
 
 import com.google.protobuf.ByteString;
@@ -94,7 +95,7 @@ final class Screening {
     return slots.iterator().next();
   }
 
-  void requireSound(Append run, Certificate device) {
+  void requireSound(Append run, Certificate device, boolean withSignatures) {
     requireAtMost(run.getEntriesCount(), Limits.RUN_ENTRIES, "the number of entries in a run");
     List<Entry> entries = entries(run);
     long bodyBytes = 0;
@@ -105,9 +106,8 @@ final class Screening {
       bodyBytes += entry.bodyBytes();
     }
     requireAtMost(bodyBytes, Limits.BODY_BYTES, "the size of a run's bodies in bytes");
-    for (Supplier<Boolean> check : signatureChecks(run, entries)) {
-      requireSigned(check.get());
-    }
+    Head previous = Protos.headBefore(run.getIndex(), run.getPrevious());
+    requireSigned(!withSignatures || Run.isAuthentic(previous, entries, trust));
   }
 
   private static List<Entry> entries(Append run) {
@@ -133,7 +133,7 @@ final class Screening {
 
   private static void requireSigned(boolean signed) {
     if (!signed) {
-      throw new MalformedException("an entry has a bad signature for its position");
+      throw new MalformedException(Run.BAD_SIGNATURE);
     }
   }
 
@@ -160,7 +160,7 @@ final class Screening {
         || !receipt.statement().includes(head, path)) {
       throw new MalformedException("the receipt does not cover the entries");
     }
-    signatureChecks(lost, entries).forEach(check -> requireSigned(check.get()));
+    requireSigned(Run.isAuthentic(Protos.headBefore(lost.getIndex(), lost.getPrevious()), entries, trust));
   }
 
   private static void wrap(Wrap wrap) {

@@ -37,7 +37,11 @@ final class Batch {
     add(Operation.newBuilder().setAppend(run.frame()).build());
     judged.put(run.frame(), new JudgedRun(run.entries(), fits));
     lastIndexes.put(chain, chain.state().head().index());
-    hurried |= Sequencer.isWide(chain.state());
+    hurried |= Urgency.isUrgent(chain);
+  }
+
+  int size() {
+    return command.getOperationsCount();
   }
 
   boolean isHurried() {

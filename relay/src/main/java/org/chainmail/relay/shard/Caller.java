@@ -8,8 +8,11 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Reply;
 import org.chainmail.wire.relay.RelayFrame;
 
-/** A device's connection, seen from the leader that its gateway forwarded a request to. */
-record Caller(Cluster cluster, String gateway, long session, Certificate device, int request) {
+/** A device's connection, seen from the leader that its gateway forwarded a request to.
+ *
+ * @param unchecked whether the gateway left the signatures of the request's run to the leader
+ */
+record Caller(Cluster cluster, String gateway, long session, Certificate device, int request, boolean unchecked) {
   /** Raft shares the link, so this is also how long a heartbeat may wait: 70 ms at 1 Gbit/s. */
   private static final long MOST_UNSENT_BYTES = 8 << 20;
 

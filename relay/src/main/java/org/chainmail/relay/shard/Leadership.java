@@ -99,7 +99,11 @@ final class Leadership {
   void serve(Caller caller, DeviceFrame frame) {
     try {
       if (frame.hasAppend()) {
-        sequencer.append(frame.getAppend(), caller::answer, first -> repeat(caller, frame, first));
+        sequencer.append(
+            frame.getAppend(),
+            caller.unchecked() ? run -> Run.isAuthentic(run.previous(), run.entries(), services.trust()) : Run.CHECKED,
+            caller::answer,
+            first -> repeat(caller, frame, first));
       } else {
         var _ =
             fairShare
@@ -295,7 +299,7 @@ final class Leadership {
 
   private RelayFrame requireLanded(List<Append> runs) {
     for (Append frame : runs) {
-      Run run = Run.of(frame, _ -> {});
+      Run run = Run.of(frame, Run.CHECKED, _ -> {});
       Head head = run.previous();
       for (Entry entry : run.entries()) {
         head = entry.headAfter(head);

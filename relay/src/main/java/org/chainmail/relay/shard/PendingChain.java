@@ -1,5 +1,8 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.Failures;
+import com.google.protobuf.ByteString;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -23,6 +26,7 @@ final class PendingChain implements Tail, History {
     void propose(PendingChain chain, Run run, Extension.Fits fits);
   }
 
+  private final ByteString id;
   private final ChainStore store;
   private final Proposer proposer;
   private final Function<ConversationId, Contention> contentions;
@@ -31,10 +35,12 @@ final class PendingChain implements Tail, History {
   private @Nullable Contention contention;
 
   PendingChain(
+      ByteString id,
       ChainState committed,
       ChainStore store,
       Proposer proposer,
       Function<ConversationId, Contention> contentions) {
+    this.id = id;
     this.state = committed;
     this.store = store;
     this.proposer = proposer;
@@ -59,6 +65,15 @@ final class PendingChain implements Tail, History {
 
   void onCommitted(long index) {
     uncommitted.headMap(index, true).clear();
+  }
+
+  /** The conversation as frames name it. */
+  ByteString id() {
+    return id;
+  }
+
+  boolean hasRaced() {
+    return contention != null;
   }
 
   boolean isContended() {
@@ -86,12 +101,17 @@ final class PendingChain implements Tail, History {
   }
 
   @Override
-  public void append(Run run, Extension.Fits fits) {
+  public boolean append(Run run, Extension.Fits fits) {
+    if (!run.passesCheck()) {
+      run.reject(Failures.of(Failure.Reason.MALFORMED, Run.BAD_SIGNATURE));
+      return false;
+    }
     for (Verdict.Extends step : fits.steps()) {
       uncommitted.put(step.state().head().index(), step.link().hash());
     }
     state = fits.state();
     proposer.propose(this, run, fits);
+    return true;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import java.util.function.Predicate;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -51,11 +52,6 @@ import org.jspecify.annotations.Nullable;
 final class Sequencer {
   private static final long TICK_NANOS = 5_000_000;
 
-  /** From this many members, a conversation is wide: see {@link Pace}. */
-  private static final int WIDE_MEMBERS = 64;
-
-  private static final int MOST_WIDE = 10_000;
-
   private static final long BATCH_BYTES = 1 << 20;
   private static final int BATCHES_IN_FLIGHT = 16;
   private static final long QUEUED_BYTES = 16 << 20;
@@ -76,9 +72,7 @@ final class Sequencer {
   private final Queue<Work> queue = new ConcurrentLinkedQueue<>();
   private final Queue<Batch.Proposal> underWay = new ConcurrentLinkedQueue<>();
   private final Pace pace;
-
-  /** Known by their ids' bytes, so that a run can be hurried before it is decoded. */
-  private final Set<ByteString> wide = ConcurrentHashMap.newKeySet();
+  private final Urgency urgency = new Urgency();
 
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -136,10 +130,16 @@ final class Sequencer {
     return stopped;
   }
 
-  /** Takes a run. {@code onRepeat} is given its first header if that seq has already landed. */
-  void append(Append frame, Consumer<RelayFrame> answer, Consumer<Header> onRepeat) {
-    enqueue(frame.getSerializedSize(), () -> route(Run.of(frame, answer), onRepeat));
-    if (wide.contains(frame.getConversation())) {
+  /**
+   * Takes a run.
+   *
+   * @param check is asked about the run's signatures just before it would land
+   * @param onRepeat is given its first header if that seq has already landed
+   */
+  void append(
+      Append frame, Predicate<Run> check, Consumer<RelayFrame> answer, Consumer<Header> onRepeat) {
+    enqueue(frame.getSerializedSize(), () -> route(Run.of(frame, check, answer), onRepeat));
+    if (urgency.isUrgent(frame)) {
       wake();
     }
   }
@@ -249,7 +249,7 @@ final class Sequencer {
       review(chain);
     }
     if (!batch.isEmpty() && waitToPropose(now) == 0) {
-      pace.onProposed(now);
+      pace.onProposed(batch.size(), now);
       submit();
     }
   }
@@ -312,36 +312,26 @@ final class Sequencer {
         run.reject(noRoom.get());
         return;
       }
-      noteWidth(run, state);
-      chain = chain == null ? openChain(state) : chain;
+      chain = chain == null ? openChain(run.frame().getConversation(), state) : chain;
       chain.onRun(run, scheduler.nanoTime());
       review(chain);
     }
-  }
-
-  private void noteWidth(Run run, ChainState state) {
-    if (isWide(state) && wide.add(run.frame().getConversation()) && wide.size() > MOST_WIDE) {
-      wide.clear();
-    }
-  }
-
-  static boolean isWide(ChainState state) {
-    return state.access().members().size() >= WIDE_MEMBERS;
   }
 
   private static UserId sender(Run run) {
     return run.entries().getFirst().sender().subject();
   }
 
-  private PendingChain openChain(ChainState committed) {
+  private PendingChain openChain(ByteString id, ChainState committed) {
     PendingChain chain =
         new PendingChain(
-            committed, store, (from, run, fits) -> batch.add(from, run, fits), contentions::get);
+            id, committed, store, (from, run, fits) -> batch.add(from, run, fits), contentions::get);
     pending.put(committed.conversation(), chain);
     return chain;
   }
 
   private void review(PendingChain chain) {
+    urgency.note(chain);
     if (chain.isContended()) {
       contended.add(chain);
     } else {

@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.protocol.Trust;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Consumer;
 import org.chainmail.consensus.Cluster;
@@ -19,6 +20,7 @@ public record Services(
     Cluster cluster,
     Scheduler scheduler,
     Signer signer,
+    Trust trust,
     Roster directory,
     Tuning tuning,
     DataDisk disk,

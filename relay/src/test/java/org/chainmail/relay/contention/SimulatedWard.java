@@ -119,6 +119,7 @@ final class SimulatedWard implements Tail {
               previous,
               Stream.concat(Stream.of(entry), rest.stream()).toList(),
               frame,
+ Run.CHECKED,
               answer -> after(trip(), () -> hear(answer)));
       after(trip(), () -> inbox.add(run));
     }
@@ -272,7 +273,7 @@ final class SimulatedWard implements Tail {
   }
 
   @Override
-  public void append(Run run, Extension.Fits fits) {
+  public boolean append(Run run, Extension.Fits fits) {
     if (!run.previous().equals(state.head()) || !judge(state, run).equals(fits)) {
       throw new AssertionError("appended without compare-and-swap");
     }
@@ -282,5 +283,6 @@ final class SimulatedWard implements Tail {
     String sender = run.entries().getFirst().sender().subject().name();
     Member member = members.get(Integer.parseInt(sender.substring("nurse".length())));
     after(COMMIT + member.trip(), member::saved);
-  }
+ return true;
+ }
 }

@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.contention.Run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -129,7 +130,7 @@ class DraftsTest implements Replica {
     assertThat(reason).isEqualTo(Failure.Reason.NOT_FOUND);
 
     apply(draft("alice", PHOTO));
-    sequencer.append(citing("alice", PHOTO), answers::add, _ -> {});
+    sequencer.append(citing("alice", PHOTO), Run.CHECKED, answers::add, _ -> {});
     commit(proposals.take());
     assertThat(store.chain(id).state().head().index()).isOne();
     assertThat(holds(PHOTO)).isTrue();
@@ -145,7 +146,7 @@ class DraftsTest implements Replica {
         CompletableFuture.supplyAsync(() -> Uninterruptibles.takeUninterruptibly(proposals));
     while (!next.isDone()) {
       CompletableFuture<RelayFrame> busy = new CompletableFuture<>();
-      sequencer.append(citing("alice", PHOTO), busy::complete, _ -> busy.complete(null));
+      sequencer.append(citing("alice", PHOTO), Run.CHECKED, busy::complete, _ -> busy.complete(null));
       CompletableFuture.anyOf(busy, next).get();
     }
     assertThat(next.get().command.getOperations(0).hasAppend()).isTrue();
@@ -154,7 +155,7 @@ class DraftsTest implements Replica {
   @Test
   void nothingIsDiscardedWhileARunIsUnderWay() throws Exception {
     apply(draft("alice", PHOTO));
-    sequencer.append(citing("alice", PHOTO), answers::add, _ -> {});
+    sequencer.append(citing("alice", PHOTO), Run.CHECKED, answers::add, _ -> {});
     proposals.take();
     assertThat(isProposed(expired())).isFalse();
   }
@@ -224,7 +225,7 @@ class DraftsTest implements Replica {
   }
 
   private Failure.Reason rejectionOf(Append run) throws InterruptedException {
-    sequencer.append(run, answers::add, _ -> {});
+    sequencer.append(run, Run.CHECKED, answers::add, _ -> {});
     return answers.take().getRejected().getFailure().getReason();
   }
 

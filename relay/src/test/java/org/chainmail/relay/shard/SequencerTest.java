@@ -1,5 +1,9 @@
 package org.chainmail.relay.shard;
 
+import org.junit.jupiter.api.Test;
+import java.util.function.Predicate;
+import java.util.Set;
+import org.chainmail.relay.contention.Run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -52,12 +56,27 @@ class SequencerTest {
     assertThat(new Race(seed, folder.resolve("again")).run().head()).isEqualTo(end.head());
   }
 
+  @Test
+  void aPlannedRunThatFailsItsCheckLandsNowhereAndStopsNobody(@TempDir Path folder)
+      throws IOException {
+    Race race = new Race(1, folder);
+    race.forgers = Set.of("nurse7", "nurse8", "nurse30");
+
+    assertThat(race.run().seqs().keySet())
+        .containsExactlyInAnyOrderElementsOf(
+            RACERS.stream()
+                .filter(racer -> !race.forgers.contains(racer))
+                .map(racer -> STAFF.device(racer).certificate().id())
+                .toList());
+  }
+
   private static final class Race implements Replica {
     private final SimulatedScheduler scheduler;
     private final ChainStore store;
     private final ChainStore follower;
     private final Sequencer sequencer;
     private long logFreeAtNanos;
+    Set<String> forgers = Set.of();
 
     Race(long seed, Path folder) throws IOException {
       scheduler = new SimulatedScheduler(seed);
@@ -78,7 +97,7 @@ class SequencerTest {
     ChainState run() {
       try (store;
           follower) {
-        sequencer.append(STAFF.run(Head.NONE, FOUNDING).build(), _ -> {}, _ -> {});
+        sequencer.append(STAFF.run(Head.NONE, FOUNDING).build(), Run.CHECKED, _ -> {}, _ -> {});
         scheduler.runFor(Duration.ofSeconds(1));
         RACERS.forEach(racer -> insist(STAFF.message(racer, state(), "give dose")));
         scheduler.runFor(Duration.ofSeconds(20));
@@ -103,9 +122,10 @@ class SequencerTest {
                   Protos.headBefore(answer.getOffer().getIndex(), answer.getOffer().getPrevious()));
             }
           };
+      Predicate<Run> check = _ -> !forgers.contains(entry.sender().subject().name());
       scheduler.after(
           scheduler.random().nextLong(10 * MILLISECOND, 30 * MILLISECOND),
-          () -> sequencer.append(STAFF.run(previous, entry).build(), hear, _ -> {}));
+          () -> sequencer.append(STAFF.run(previous, entry).build(), check, hear, _ -> {}));
     }
 
     private ChainState state() {

@@ -58,6 +58,7 @@ public final class SimulatedNode implements Program {
                 cluster,
                 scheduler,
                 signer,
+ relay.authority().trust(),
                 mirror.directory(),
                 new Tuning(machine.disk().databases(false)),
                 new DataDisk(() -> FREE_BYTES, 0),

@@ -1,0 +1,40 @@
+package org.chainmail.relay.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PaceTest {
+  private static final long SECOND = 1_000_000_000;
+
+  @ParameterizedTest
+  @CsvSource({
+    // Runs a second, one in how many lost a race, and the proposals that they should take.
+    "20,    0,   20,  20",
+    "200,   0,   200, 200",
+    "1000,  0,   60,  70",
+    "5000,  0,   60,  70",
+    "20000, 0,   150, 170",
+    "5000,  1,   125, 135",
+    "5000,  500, 60,  75"
+  })
+  void aBusyShardGathersAndAQuietOneDoesNot(int runs, int oneIn, int fewest, int most) {
+    Pace pace = new Pace(0);
+    int proposals = 0;
+    int gathered = 0;
+    boolean hurried = false;
+    for (int run = 1; run <= runs; run++) {
+      long now = run * SECOND / runs;
+      gathered++;
+      hurried |= oneIn > 0 && run % oneIn == 0;
+      if (pace.waitNanos(hurried, now) == 0) {
+        pace.onProposed(gathered, now);
+        proposals++;
+        gathered = 0;
+        hurried = false;
+      }
+    }
+    assertThat(proposals).isBetween(fewest, most);
+  }
+}

@@ -79,7 +79,7 @@ public final class RelayNode implements AutoCloseable {
                 cluster,
                 scheduler,
                 identity.signer(),
- identity.trust(),
+                identity.trust(),
                 mirror.directory(),
                 tuning,
                 DataDisk.of(config.data(), config.minFreeBytes()),

@@ -1,6 +1,5 @@
 package org.chainmail.relay;
 
-import org.chainmail.protocol.History;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -33,6 +32,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.History;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Verdict;
@@ -405,7 +405,7 @@ class RelayNodeTest {
 
   private ChainState after(ChainState state, Entry entry) {
     History history = index -> index == 0 ? founded.head().hash() : Hash.ZERO;
- return ((Verdict.Extends) ChainRules.extendUnsigned(state, entry, history)).state();
+    return ((Verdict.Extends) ChainRules.extendUnsigned(state, entry, history)).state();
   }
 
   private static Receipt receipt(Delivery delivery) {

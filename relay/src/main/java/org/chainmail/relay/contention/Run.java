@@ -1,15 +1,15 @@
 package org.chainmail.relay.contention;
 
-import org.chainmail.protocol.Trust;
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
+import org.chainmail.protocol.Trust;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
@@ -26,7 +26,12 @@ import org.chainmail.wire.relay.RelayFrame;
  * @param check whether its signatures hold, which the gateway has mostly found out already
  * @param answer takes the frames that its sender is owed
  */
-public record Run(Head previous, List<Entry> entries, Append frame, Predicate<Run> check, Consumer<RelayFrame> answer) {
+public record Run(
+    Head previous,
+    List<Entry> entries,
+    Append frame,
+    Predicate<Run> check,
+    Consumer<RelayFrame> answer) {
   public static final String BAD_SIGNATURE = "an entry has a bad signature for its position";
 
   /** For a run whose signatures have been checked. */

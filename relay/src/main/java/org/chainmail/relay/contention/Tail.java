@@ -12,7 +12,8 @@ public interface Tail {
   /** What a run would do after this state, or after one that is planned to follow it. */
   Extension judge(ChainState state, Run run);
 
-  /** Accepts a run that is signed for this head, and fits this state. Gives false, and tells its
+  /**
+   * Accepts a run that is signed for this head, and fits this state. Gives false, and tells its
    * sender, if a signature turns out to be bad.
    */
   boolean append(Run run, Extension.Fits fits);

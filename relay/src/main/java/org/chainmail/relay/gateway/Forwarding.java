@@ -12,11 +12,17 @@ import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
 
-/** A request on its way to a shard's leader. A run's signatures are checked only as it leaves.
+/**
+ * A request on its way to a shard's leader. A run's signatures are checked only as it leaves.
  *
  * @param likelyToLand if not, they are left to the leader, which checks them if it lands after all
  */
-record Forwarding(Session session, DeviceFrame frame, Subscription shard, Screening screening, boolean likelyToLand)
+record Forwarding(
+    Session session,
+    DeviceFrame frame,
+    Subscription shard,
+    Screening screening,
+    boolean likelyToLand)
     implements Turnstile.Request {
   Traffic traffic() {
     return switch (frame.getKindCase()) {
@@ -70,7 +76,8 @@ record Forwarding(Session session, DeviceFrame frame, Subscription shard, Screen
             Forwarded.newBuilder()
                 .setSession(session.id())
                 .setCertificate(Protos.bytes(session.peer().encode()))
-                .setFrame(frame).setUnchecked(!likelyToLand)
+                .setFrame(frame)
+                .setUnchecked(!likelyToLand)
                 .build());
     // Appends and syncs wait for the Retry that the slot's next leader brings.
     if (!left && traffic() == Traffic.OTHER_REQUESTS) {

@@ -43,7 +43,8 @@ final class OpenOffers {
     boolean again = before != null && before.seq == offer.getSeq();
     last.put(
         offer.getConversation(),
-        new Passed(offer.getSeq(), offer.getIndex(), again ? Outlook.ANSWER_AGAIN : Outlook.ANSWER));
+        new Passed(
+            offer.getSeq(), offer.getIndex(), again ? Outlook.ANSWER_AGAIN : Outlook.ANSWER));
   }
 
   /** An offer has one answer, and speaks of one more run after that. */

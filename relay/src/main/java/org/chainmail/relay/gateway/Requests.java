@@ -1,7 +1,6 @@
 package org.chainmail.relay.gateway;
 
 import com.google.protobuf.ByteString;
-import org.chainmail.relay.gateway.OpenOffers.Outlook;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
+import org.chainmail.relay.gateway.OpenOffers.Outlook;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.HeadDigests;
 import org.chainmail.wire.Protos;

@@ -1,6 +1,5 @@
 package org.chainmail.relay.gateway;
 
-import org.chainmail.relay.contention.Run;
 import static org.chainmail.protocol.MalformedException.requireAtMost;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +17,7 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Trust;
+import org.chainmail.relay.contention.Run;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -160,7 +160,8 @@ final class Screening {
         || !receipt.statement().includes(head, path)) {
       throw new MalformedException("the receipt does not cover the entries");
     }
-    requireSigned(Run.isAuthentic(Protos.headBefore(lost.getIndex(), lost.getPrevious()), entries, trust));
+    requireSigned(
+        Run.isAuthentic(Protos.headBefore(lost.getIndex(), lost.getPrevious()), entries, trust));
   }
 
   private static void wrap(Wrap wrap) {

@@ -8,11 +8,18 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Reply;
 import org.chainmail.wire.relay.RelayFrame;
 
-/** A device's connection, seen from the leader that its gateway forwarded a request to.
+/**
+ * A device's connection, seen from the leader that its gateway forwarded a request to.
  *
  * @param unchecked whether the gateway left the signatures of the request's run to the leader
  */
-record Caller(Cluster cluster, String gateway, long session, Certificate device, int request, boolean unchecked) {
+record Caller(
+    Cluster cluster,
+    String gateway,
+    long session,
+    Certificate device,
+    int request,
+    boolean unchecked) {
   /** Raft shares the link, so this is also how long a heartbeat may wait: 70 ms at 1 Gbit/s. */
   private static final long MOST_UNSENT_BYTES = 8 << 20;
 
@@ -34,8 +41,13 @@ record Caller(Cluster cluster, String gateway, long session, Certificate device,
     RelayFrame numbered = frame.toBuilder().setRequest(request).build();
     Reply.Builder reply = Reply.newBuilder().setSession(session).setFrame(numbered.toByteString());
     if (frame.hasOffer()) {
-      reply.setOffer(frame.getOffer());
+      cluster.sendNow(gateway, encode(reply.setOffer(frame.getOffer())));
+    } else {
+      cluster.send(gateway, encode(reply));
     }
-    cluster.send(gateway, PeerMessage.newBuilder().setReply(reply).build().toByteArray());
+  }
+
+  private static byte[] encode(Reply.Builder reply) {
+    return PeerMessage.newBuilder().setReply(reply).build().toByteArray();
   }
 }

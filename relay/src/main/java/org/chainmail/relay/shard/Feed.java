@@ -93,7 +93,7 @@ final class Feed {
     }
     for (String gateway : followers) {
       if (toAll || dispatch.gateways().contains(gateway)) {
-        services.cluster().send(gateway, dispatch.messageFor(gateway, shard, position));
+        services.cluster().sendNow(gateway, dispatch.messageFor(gateway, shard, position));
       }
     }
   }

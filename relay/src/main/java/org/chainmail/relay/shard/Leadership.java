@@ -101,7 +101,9 @@ final class Leadership {
       if (frame.hasAppend()) {
         sequencer.append(
             frame.getAppend(),
-            caller.unchecked() ? run -> Run.isAuthentic(run.previous(), run.entries(), services.trust()) : Run.CHECKED,
+            caller.unchecked()
+                ? run -> Run.isAuthentic(run.previous(), run.entries(), services.trust())
+                : Run.CHECKED,
             caller::answer,
             first -> repeat(caller, frame, first));
       } else {

@@ -1,7 +1,5 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.wire.relay.Failure;
-import org.chainmail.wire.Failures;
 import com.google.protobuf.ByteString;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,6 +15,8 @@ import org.chainmail.relay.contention.Run;
 import org.chainmail.relay.contention.Tail;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.Extension;
+import org.chainmail.wire.Failures;
+import org.chainmail.wire.relay.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** One conversation, while its leader holds entries of it that are uncommitted or planned. */

@@ -1,6 +1,5 @@
 package org.chainmail.relay.shard;
 
-import java.util.function.Predicate;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -16,13 +15,13 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.chainmail.consensus.Replica;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
@@ -325,7 +324,11 @@ final class Sequencer {
   private PendingChain openChain(ByteString id, ChainState committed) {
     PendingChain chain =
         new PendingChain(
-            id, committed, store, (from, run, fits) -> batch.add(from, run, fits), contentions::get);
+            id,
+            committed,
+            store,
+            (from, run, fits) -> batch.add(from, run, fits),
+            contentions::get);
     pending.put(committed.conversation(), chain);
     return chain;
   }

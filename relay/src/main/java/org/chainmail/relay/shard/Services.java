@@ -1,10 +1,10 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.protocol.Trust;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Consumer;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.Trust;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;

@@ -65,7 +65,13 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     Certificate device = Certificate.decode(request.getCertificate().toByteArray());
     DeviceFrame frame = request.getFrame();
     Caller caller =
-        new Caller(services.cluster(), gateway, request.getSession(), device, frame.getRequest(), request.getUnchecked());
+        new Caller(
+            services.cluster(),
+            gateway,
+            request.getSession(),
+            device,
+            frame.getRequest(),
+            request.getUnchecked());
     Shard shard = shards.get(number);
     if (shard == null || !shard.serve(caller, frame)) {
       disclaim(gateway, number);

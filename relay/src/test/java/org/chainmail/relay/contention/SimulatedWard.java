@@ -119,7 +119,7 @@ final class SimulatedWard implements Tail {
               previous,
               Stream.concat(Stream.of(entry), rest.stream()).toList(),
               frame,
- Run.CHECKED,
+              Run.CHECKED,
               answer -> after(trip(), () -> hear(answer)));
       after(trip(), () -> inbox.add(run));
     }
@@ -283,6 +283,6 @@ final class SimulatedWard implements Tail {
     String sender = run.entries().getFirst().sender().subject().name();
     Member member = members.get(Integer.parseInt(sender.substring("nurse".length())));
     after(COMMIT + member.trip(), member::saved);
- return true;
- }
+    return true;
+  }
 }

@@ -1,6 +1,5 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.relay.contention.Run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -30,6 +29,7 @@ import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Contention;
+import org.chainmail.relay.contention.Run;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
 import org.chainmail.relay.store.ParsedCommand;
@@ -146,7 +146,8 @@ class DraftsTest implements Replica {
         CompletableFuture.supplyAsync(() -> Uninterruptibles.takeUninterruptibly(proposals));
     while (!next.isDone()) {
       CompletableFuture<RelayFrame> busy = new CompletableFuture<>();
-      sequencer.append(citing("alice", PHOTO), Run.CHECKED, busy::complete, _ -> busy.complete(null));
+      sequencer.append(
+          citing("alice", PHOTO), Run.CHECKED, busy::complete, _ -> busy.complete(null));
       CompletableFuture.anyOf(busy, next).get();
     }
     assertThat(next.get().command.getOperations(0).hasAppend()).isTrue();

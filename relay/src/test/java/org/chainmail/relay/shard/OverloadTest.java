@@ -64,7 +64,7 @@ class OverloadTest {
                 link,
                 scheduler,
                 staff.node("n1"),
- staff.trust(),
+                staff.trust(),
                 new Roster(),
                 new Tuning(64 << 20),
                 new DataDisk(() -> Long.MAX_VALUE, 0),

@@ -1,9 +1,5 @@
 package org.chainmail.relay.shard;
 
-import org.junit.jupiter.api.Test;
-import java.util.function.Predicate;
-import java.util.Set;
-import org.chainmail.relay.contention.Run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -13,8 +9,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.chainmail.consensus.Replica;
 import org.chainmail.protocol.ChainState;
@@ -24,6 +22,7 @@ import org.chainmail.protocol.Head;
 import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.contention.Contention;
+import org.chainmail.relay.contention.Run;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Transaction;
@@ -31,6 +30,7 @@ import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -58,7 +58,7 @@ public final class SimulatedNode implements Program {
                 cluster,
                 scheduler,
                 signer,
- relay.authority().trust(),
+                relay.authority().trust(),
                 mirror.directory(),
                 new Tuning(machine.disk().databases(false)),
                 new DataDisk(() -> FREE_BYTES, 0),

@@ -1,5 +1,6 @@
 package org.chainmail.lab;
 
+import org.chainmail.lab.sim.SimCommand;
 import java.util.List;
 import org.chainmail.cluster.Toolbox;
 import org.chainmail.lab.bench.BenchCommand;
@@ -12,6 +13,6 @@ public final class LabToolbox implements Toolbox {
   @Override
   public List<Class<?>> commands() {
     return List.of(
-        ChaosCommand.class, DemoCommand.class, BenchCommand.class, BenchWorkerCommand.class);
+        ChaosCommand.class, SimCommand.class, DemoCommand.class, BenchCommand.class, BenchWorkerCommand.class);
   }
 }

@@ -60,7 +60,12 @@ public final class Chain {
     return member;
   }
 
-  boolean isAddedAfter(String user, long index) {
+  /** Whoever is added may read history. */
+  public boolean mayRead(String user, long index) {
+    return isMember(user, index) || isAddedAfter(user, index);
+  }
+
+  private boolean isAddedAfter(String user, long index) {
     return membershipChanges.stream().anyMatch(c -> c.index() > index && c.added().contains(user));
   }
 

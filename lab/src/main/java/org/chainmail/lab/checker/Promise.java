@@ -62,9 +62,8 @@ public enum Promise {
   private static boolean mayRead(Ledger ledger, Event.Shown shown) {
     Chain chain = ledger.chain(shown.conversation());
     String user = ledger.userOf(shown.device());
-    // Whoever is added may read history. An entry that the relay has lost is for another rule.
-    return chain.isMember(user, shown.index())
-        || chain.isAddedAfter(user, shown.index())
+    // An entry that the relay has lost is for another rule.
+    return chain.mayRead(user, shown.index())
         || shown.index() > chain.headIndex();
   }
 

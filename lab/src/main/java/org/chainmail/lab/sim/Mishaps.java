@@ -155,7 +155,12 @@ final class Mishaps {
     }
   }
 
-  /** Most often a leader. */
+  @Override
+ public String toString() {
+ return "every %d ms one of %s".formatted(meanGapMillis, kinds);
+ }
+
+ /** Most often a leader. */
   private SimulatedNode anyNode() {
     List<SimulatedNode> nodes = site.relay().nodes();
     List<SimulatedNode> leaders = nodes.stream().filter(SimulatedNode::leadsAShard).toList();

@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim.world;
 
+import java.util.Objects;
 import com.google.common.net.HostAndPort;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,7 +20,9 @@ public final class Network {
   private static final int HANDSHAKE_ROUND_TRIPS = 3;
   private static final long DIAL_NANOS = 10_000_000_000L;
 
-  private record Listener(SimulatedProcess process, Supplier<SimulatedThread> threads, Gate gate) {}
+  private static final long NO_SUCH_HOST_NANOS = 20_000_000;
+
+ private record Listener(SimulatedProcess process, Supplier<SimulatedThread> threads, Gate gate) {}
 
   private final Map<String, Listener> listeners = new HashMap<>();
 
@@ -32,24 +35,25 @@ public final class Network {
     listeners.put(process.machine().name(), new Listener(process, threads, gate));
   }
 
-  /** As {@code WebSocketClient.connect}. The address must have been listened on at some time. */
+  /** As {@code WebSocketClient.connect}.  */
   public CompletableFuture<Connection> dial(
       SimulatedThread thread,
       HostAndPort address,
       Certificate caller,
       Function<Connection, FrameHandler> open) {
-    Call call = new Call(thread, listenerOn(address.getHost()).process.machine(), caller, open);
+    if (!listeners.containsKey(address.getHost()) || address.getPortOrDefault(0) != PORT) {
+ CompletableFuture<Connection> failed = new CompletableFuture<>();
+ thread.after(NO_SUCH_HOST_NANOS, () -> failed.completeExceptionally(lost("there is no such host")));
+ return failed;
+ }
+ Call call = new Call(thread, listenerOn(address.getHost()).process.machine(), caller, open);
     thread.after(DIAL_NANOS, () -> call.fail(lost("it does not answer")));
     call.shakeHands(HANDSHAKE_ROUND_TRIPS);
     return call.admitted;
   }
 
   private Listener listenerOn(String machine) {
-    Listener listener = listeners.get(machine);
-    if (listener == null) {
-      throw new IllegalArgumentException("there is no server named " + machine);
-    }
-    return listener;
+    return Objects.requireNonNull(listeners.get(machine));
   }
 
   private static Disconnect lost(String why) {

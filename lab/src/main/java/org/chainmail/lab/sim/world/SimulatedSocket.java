@@ -66,7 +66,7 @@ final class SimulatedSocket extends AbstractChannel {
   }
 
   private void readSoon() {
-    if (wantsToRead && !readIsComing && !inbox.isEmpty()) {
+    if (open && wantsToRead && !readIsComing && !inbox.isEmpty()) {
       readIsComing = true;
       thread.execute(this::readNow);
     }

@@ -1,0 +1,96 @@
+package org.chainmail.lab.sim;
+
+import com.google.common.collect.ImmutableList;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import org.chainmail.lab.chaos.devices.Auditor;
+import org.chainmail.lab.sim.servers.Site;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.lab.sim.world.SimulatedThread;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Head;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Read;
+import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.Disconnect;
+import org.chainmail.wire.transport.FrameHandler;
+import org.jspecify.annotations.Nullable;
+
+/** As {@link Auditor}: records what the relay holds, from raw frames and without a device's code. */
+final class ChainAudit implements FrameHandler {
+  private static final int REQUEST = 1;
+  private static final int PAGE = 1024;
+
+  private final Site site;
+  private final Queue<ConversationId> unread;
+  private final Map<ConversationId, List<Entry>> chains = new LinkedHashMap<>();
+  private @Nullable Connection connection;
+  private Head head = Head.NONE;
+
+  /** The reader's user must belong to every conversation. */
+  ChainAudit(Site site, Certificate reader, Collection<ConversationId> conversations) {
+    this.site = site;
+    unread = new ArrayDeque<>(conversations);
+    SimulatedThread thread =
+        new Machine(site.world(), "auditor", Machine.Uplink.DATA_CENTRE).start().newThread();
+    var _ = site.network().dial(thread, site.relay().addresses().getFirst(), reader, this::open);
+  }
+
+  private FrameHandler open(Connection opened) {
+    connection = opened;
+    readOn();
+    return this;
+  }
+
+  boolean isDone() {
+    return unread.isEmpty();
+  }
+
+  Map<ConversationId, List<Entry>> chains() {
+    return chains;
+  }
+
+  private void readOn() {
+    if (!isDone()) {
+      Read.Builder read = Read.newBuilder().setConversation(Protos.bytes(unread.element()));
+      read.setIndex(head.index() + 1).setLimit(PAGE);
+      Objects.requireNonNull(connection)
+          .send(DeviceFrame.newBuilder().setRequest(REQUEST).setRead(read).build());
+    }
+  }
+
+  /** A conversation that is refused is recorded as empty, which the checker calls a loss. */
+  @Override
+  public void onFrame(ByteBuf bytes) throws IOException {
+    RelayFrame frame = RelayFrame.parseFrom(bytes.nioBuffer());
+    if (frame.getRequest() != REQUEST) {
+      return;
+    }
+    ConversationId id = unread.element();
+    for (Entry entry : Protos.entries(id, frame.getDelivery().getEntriesList())) {
+      head = entry.headAfter(head);
+      chains.computeIfAbsent(id, _ -> new ArrayList<>()).add(entry);
+      site.world().record(Auditor.held(site.world().millis(), entry, head));
+    }
+    if (frame.getDelivery().getEntriesCount() == 0) {
+      unread.remove();
+      head = Head.NONE;
+    }
+    readOn();
+  }
+
+  @Override
+  public void onClose(Disconnect why) {}
+}

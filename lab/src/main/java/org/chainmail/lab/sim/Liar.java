@@ -1,0 +1,204 @@
+package org.chainmail.lab.sim;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.chainmail.client.store.View;
+import org.chainmail.lab.chaos.devices.Texts;
+import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.liar.Lies;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.world.Dice;
+import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Kind;
+import org.chainmail.wire.Failures;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Delivery;
+import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.Rejected;
+import org.chainmail.wire.relay.RelayFrame;
+
+/** A node in an attacker's hands, which for a while rewrites what it sends to some device. */
+final class Liar {
+  enum Lie {
+    ALTER_ENTRY,
+    DROP_ENTRY,
+    SWAP_ENTRIES,
+    SPOIL_RECEIPT,
+    SPOIL_PROOFS,
+    /** Any frame may be kept back. */
+    WITHHOLD,
+    /** Any earlier frame may come again. */
+    REPLAY,
+    /** A run is said to be rejected, or a request to have failed. */
+    DENY,
+    /** Any bit of any frame may be flipped. */
+    GARBLE
+  }
+
+  private static final List<Failure.Reason> DENIALS =
+      List.of(
+          Failure.Reason.BREAKS_RULES,
+          Failure.Reason.LOST_RACE,
+          Failure.Reason.NOT_FOUND,
+          Failure.Reason.FORBIDDEN,
+          Failure.Reason.MALFORMED,
+          Failure.Reason.BUSY);
+
+  private final World world;
+  private final Staff staff;
+  private final Dice dice;
+  private final Set<SimulatedDevice> victims = new LinkedHashSet<>();
+  private boolean ended;
+
+  Liar(World world, Staff staff) {
+    this.world = world;
+    this.staff = staff;
+    dice = world.dice().split();
+  }
+
+  void begin() {
+    world.after(dice.millis(300, 6000), this::strike);
+  }
+
+  void end() {
+    ended = true;
+    List.copyOf(victims).forEach(this::release);
+  }
+
+  private void strike() {
+    if (ended) {
+      return;
+    }
+    SimulatedDevice victim = dice.pick(staff.devices());
+    Lie lie = dice.pick(List.of(Lie.values()));
+    Duration lasts = dice.millis(200, 8000);
+    Telling telling = new Telling(victim, lie, dice.split());
+    if (victims.add(victim)) {
+      world.recordFault("%s to %s for %d ms".formatted(lie, victim.name(), lasts.toMillis()));
+      world.record(new Event.LiedTo(world.millis(), victim.name()));
+      victim.setLie(telling::rewrite);
+      world.after(lasts, () -> release(victim));
+    }
+    begin();
+  }
+
+  /** An honest node would not keep a connection on which it had lost frames. */
+  private void release(SimulatedDevice victim) {
+    if (victims.remove(victim)) {
+      victim.setLie(List::of);
+      victim.cutFromRelay();
+    }
+  }
+
+  private final class Telling {
+    private final SimulatedDevice victim;
+    private final Lie lie;
+    private final Dice own;
+    private final int oneIn;
+    private final List<byte[]> sent = new ArrayList<>();
+
+    Telling(SimulatedDevice victim, Lie lie, Dice own) {
+      this.victim = victim;
+      this.lie = lie;
+      this.own = own;
+      oneIn = (int) own.spread(1, 10);
+    }
+
+    List<byte[]> rewrite(byte[] bytes) {
+      sent.add(bytes);
+      if (!own.oneIn(oneIn)) {
+        return List.of(bytes);
+      }
+      RelayFrame frame = parse(bytes);
+      return switch (lie) {
+        case ALTER_ENTRY -> one(Lies.inDeliveries(it -> alter(it, frame)).apply(frame));
+        case DROP_ENTRY -> withEntries(frame, all -> all.remove(own.nextInt(all.size())));
+        case SWAP_ENTRIES -> withEntries(frame, all -> Collections.shuffle(all, own));
+        case SPOIL_RECEIPT ->
+            one((own.nextBoolean() ? Lies.noReceipts() : Lies.invalidReceipts()).apply(frame));
+        case SPOIL_PROOFS ->
+            one((own.nextBoolean() ? Lies.noProofs() : Lies.invalidProofs()).apply(frame));
+        case WITHHOLD -> List.of();
+        case REPLAY -> List.of(own.pick(sent), bytes);
+        case DENY -> one(denial(frame));
+        case GARBLE -> List.of(garbled(bytes));
+      };
+    }
+
+    private void alter(Delivery.Builder delivery, RelayFrame frame) {
+      ConversationId id = Protos.conversation(delivery.getConversation());
+      List<Entry> entries = Protos.entries(id, delivery.getEntriesList());
+      if (entries.isEmpty() || entries.getFirst().header().kind() != Kind.MESSAGE) {
+        return;
+      }
+      delivery.setEntries(0, Protos.bytes(Lies.altered(entries.getFirst()).encode()));
+      boolean isNext =
+          victim.view(id).map(View::head).filter(it -> it.index() + 1 == delivery.getIndex()).isPresent();
+      if (isNext && frame.getRequest() == 0) {
+        victim.onceDurable(
+            () -> world.record(new Event.Tampered(world.millis(), victim.name(), Texts.prefix(id))));
+      }
+    }
+
+    private List<byte[]> withEntries(RelayFrame frame, Consumer<List<ByteString>> edit) {
+      List<ByteString> entries = new ArrayList<>(frame.getDelivery().getEntriesList());
+      if (!entries.isEmpty()) {
+        edit.accept(entries);
+      }
+      return one(Lies.inDeliveries(it -> it.clearEntries().addAllEntries(entries)).apply(frame));
+    }
+
+    private RelayFrame denial(RelayFrame frame) {
+      Failure failure = Failures.of(own.pick(DENIALS), "so the liar says");
+      if (frame.getRequest() != 0) {
+        return frame.toBuilder().setFailure(failure).build();
+      }
+      Rejected.Builder rejected = Rejected.newBuilder().setFailure(failure);
+      if (frame.hasOffer()) {
+        rejected.setConversation(frame.getOffer().getConversation());
+        rejected.setSeq(frame.getOffer().getSeq());
+      } else if (frame.getDelivery().getEntriesCount() > 0) {
+        ConversationId id = Protos.conversation(frame.getDelivery().getConversation());
+        rejected.setConversation(Protos.bytes(id));
+        rejected.setSeq(
+            Protos.entries(id, frame.getDelivery().getEntriesList()).getFirst().header().seq());
+      } else {
+        return frame;
+      }
+      return RelayFrame.newBuilder().setRejected(rejected).build();
+    }
+
+    /** Keys are left whole: a wrap's bytes differ from run to run, and so would what follows. */
+    private byte[] garbled(byte[] bytes) {
+      byte[] changed = bytes.clone();
+      if (!parse(bytes).hasKeys() && changed.length > 0) {
+        int at = own.nextInt(own.nextBoolean() ? changed.length : Math.min(changed.length, 100));
+        changed[at] ^= (byte) (1 << own.nextInt(Byte.SIZE));
+      }
+      return changed;
+    }
+  }
+
+  private static List<byte[]> one(RelayFrame frame) {
+    return List.of(frame.toByteArray());
+  }
+
+  private static RelayFrame parse(byte[] bytes) {
+    try {
+      return RelayFrame.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,340 @@
+package org.chainmail.lab.sim;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.Summary;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.Callback;
+import org.chainmail.lab.chaos.devices.Texts;
+import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.world.Dice;
+import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.UserId;
+
+/** What the staff do. As with mishaps, a run has only some kinds of deed besides plain sends. */
+final class Shift {
+  private static final int MOST_CONVERSATIONS = 6;
+  private static final int MOST_NEW_DEVICES = 4;
+
+  /** Past this a new device joins at a checkpoint. */
+  private static final int LONG_HISTORY = 2 * Limits.CHECKPOINT_INTERVAL + 60;
+
+  enum Deed {
+    STRICT_SEND,
+    CANCELLED_SEND,
+    LARGE_SEND,
+    /** Every member sends at once. */
+    RACE,
+    /** One device queues up to 150 messages. */
+    BURST,
+    FOUNDING,
+    REMOVAL,
+    ADDITION,
+    LEAVING,
+    NEW_DEVICE,
+    /** The device goes on running, and its user gets another. */
+    REVOCATION,
+    /** A device drops its connections for a while. */
+    SUSPENSION,
+    /** A device is given an older copy of its folder. */
+    RESTORE,
+    /** A user opens a conversation, which has its heads checked with the witness. */
+    LOOK,
+    /** A user scrolls back to the start. */
+    SCROLL
+  }
+
+  private final World world;
+  private final Staff staff;
+  private final Dice dice;
+  private final List<Deed> deeds;
+  private final long sendGapMillis;
+  private final long deedGapMillis;
+  private final List<Runnable> resumptions = new ArrayList<>();
+  private int sends;
+  private int foundings;
+  private int newDevices;
+  private boolean calm;
+  private boolean over;
+
+  Shift(World world, Staff staff) {
+    this.world = world;
+    this.staff = staff;
+    dice = world.dice().split();
+    deeds = Stream.of(Deed.values()).filter(_ -> dice.nextBoolean()).toList();
+    sendGapMillis = dice.spread(30, 1000) * Math.max(1, staff.users().size() / 8);
+    deedGapMillis = dice.spread(150, 2000) * Math.max(1, staff.users().size() / 8);
+  }
+
+  /** Founds the first conversation, of everybody. */
+ void openWard() {
+ found(staff.sister(), staff.users());
+ }
+
+ void begin(boolean longHistory) {
+    repeat(sendGapMillis, this::chat);
+    if (!deeds.isEmpty()) {
+      repeat(deedGapMillis, () -> perform(dice.pick(deeds)));
+    }
+    if (longHistory) {
+      world.after(Duration.ofSeconds(2), this::writeLongHistory);
+    }
+  }
+
+  /** From now on nobody restores or suspends a device, which would be a fault. */
+  void calmDown() {
+    calm = true;
+    resumptions.forEach(Runnable::run);
+    resumptions.clear();
+  }
+
+  void end() {
+    over = true;
+  }
+
+  private void repeat(long meanGapMillis, Runnable deed) {
+    world.after(
+        Duration.ofNanos(dice.nextLong(2_000_000 * meanGapMillis)),
+        () -> {
+          if (!over) {
+            deed.run();
+            repeat(meanGapMillis, deed);
+          }
+        });
+  }
+
+  private void chat() {
+    SimulatedDevice device = anyDevice();
+    inAnyConversation(device, burst(device, 1));
+    if (dice.oneIn(10)) {
+      device.run(device.recorder()::readHeads);
+    }
+  }
+
+  private void perform(Deed deed) {
+    SimulatedDevice device = anyDevice();
+    UserId other = dice.pick(staff.users());
+    Dice own = dice.split();
+    switch (deed) {
+      case STRICT_SEND ->
+          inAnyConversation(device, (core, it) -> send(device, core, it, SendOptions.STRICT, 50));
+      case CANCELLED_SEND -> inAnyConversation(device, (core, it) -> cancel(device, core, it, own));
+      case LARGE_SEND ->
+          inAnyConversation(
+              device,
+              (core, it) ->
+                  send(device, core, it, SendOptions.DEFAULT, (int) own.spread(2000, 100_000)));
+      case RACE -> race(own);
+      case BURST -> inAnyConversation(device, burst(device, (int) own.spread(2, 150)));
+      case FOUNDING -> found(device, staff.users().stream().filter(_ -> own.oneIn(2)).toList());
+      case REMOVAL -> inAnyConversation(device, change(device, List.of(other), List.of()));
+      case ADDITION -> inAnyConversation(device, change(device, List.of(), List.of(other)));
+      case LEAVING -> inAnyConversation(device, change(device, List.of(device.user()), List.of()));
+      case NEW_DEVICE -> enrol(other);
+      case REVOCATION -> revoke(device);
+      case SUSPENSION -> suspend(device, own.millis(20, 10_000));
+      case RESTORE -> restore(device, own.millis(100, 5000));
+      case LOOK -> inAnyConversation(device, (core, it) -> core.heads().watch(it.id()));
+      case SCROLL ->
+          inAnyConversation(
+              device,
+              (core, it) -> core.conversation(it.id()).from(0, 20, Callback.of(_ -> {}, _ -> {})));
+    }
+  }
+
+  private SimulatedDevice anyDevice() {
+    return dice.pick(staff.devices());
+  }
+
+  /** Half of the time the first, so that one ward is busy. */
+  private void inAnyConversation(SimulatedDevice device, BiConsumer<DeviceCore, Summary> deed) {
+    double which = dice.nextBoolean() ? 0 : dice.nextDouble();
+    List<ConversationId> all = staff.conversations();
+    if (!all.isEmpty()) {
+      in(all.get((int) (which * all.size())), device, deed);
+    }
+  }
+
+  /** Nobody can write in a conversation that their device does not show them to be in. */
+  private static void in(
+      ConversationId id, SimulatedDevice device, BiConsumer<DeviceCore, Summary> deed) {
+    device.run(
+        core -> {
+          if (device.view(id).filter(view -> view.shown() >= 0).isPresent()) {
+            core.conversation(id)
+                .summary()
+                .filter(summary -> summary.members().containsKey(device.user()))
+                .ifPresent(summary -> deed.accept(core, summary));
+          }
+        });
+  }
+
+  private BiConsumer<DeviceCore, Summary> burst(SimulatedDevice device, int count) {
+    return (core, summary) -> {
+      for (int i = 0; i < count; i++) {
+        send(device, core, summary, SendOptions.DEFAULT, 50);
+      }
+    };
+  }
+
+  private String send(
+      SimulatedDevice device, DeviceCore core, Summary summary, SendOptions options, int length) {
+    String name = Texts.name(++sends);
+    String text = Texts.of(name, length);
+    world.record(
+        new Event.Sending(
+            world.millis(),
+            device.name(),
+            Texts.prefix(summary.id()),
+            name,
+            Texts.digest(text),
+            summary.shown(),
+            options.strict()));
+    core.conversation(summary.id())
+        .send(
+            Payload.ofText(text),
+            options.withSeen(summary.shown()).withId(Texts.idOf(name)),
+            device.recorder().watchMessage(name));
+    return name;
+  }
+
+  private void cancel(SimulatedDevice device, DeviceCore core, Summary summary, Dice own) {
+    String name = send(device, core, summary, SendOptions.DEFAULT, 50);
+    world.after(
+        own.millis(1, 2000),
+        () ->
+            device.run(
+                later -> {
+                  world.record(new Event.Cancelling(world.millis(), name));
+                  later.conversation(summary.id()).cancel(Texts.idOf(name));
+                }));
+  }
+
+  private void race(Dice own) {
+    List<ConversationId> all = staff.conversations();
+    if (!all.isEmpty()) {
+      ConversationId id = own.pick(all);
+      staff.devices().forEach(device -> in(id, device, burst(device, 1)));
+    }
+  }
+
+  /** Every member's device sends one message to every conversation. */
+  void everyoneWrites() {
+    for (ConversationId id : staff.conversations()) {
+      List<SimulatedDevice> writers = staff.unrevoked();
+      writers.stream().limit(12).forEach(device -> in(id, device, burst(device, 1)));
+    }
+  }
+
+  private void writeLongHistory() {
+    SimulatedDevice sister = staff.sister();
+    if (!staff.conversations().isEmpty()) {
+      in(staff.conversations().getFirst(), sister, burst(sister, LONG_HISTORY));
+    }
+    world.after(dice.millis(1000, 10_000), () -> enrol(dice.pick(staff.users())));
+  }
+
+  private void found(SimulatedDevice founder, List<UserId> invited) {
+    if (++foundings <= MOST_CONVERSATIONS) {
+      List<UserId> members =
+          Stream.concat(Stream.of(staff.sister().user()), invited.stream()).distinct().toList();
+      String name = Texts.name(++sends);
+      founder.run(
+          core ->
+              core.found(
+                  NewConversation.ofAdmins(name, members),
+                  Texts.idOf(name),
+                  founder.recorder().watchChange(name)));
+    }
+  }
+
+  private BiConsumer<DeviceCore, Summary> change(
+      SimulatedDevice device, List<UserId> removed, List<UserId> added) {
+    return (core, summary) -> {
+      if (!removed.contains(staff.sister().user())) {
+        String name = Texts.name(++sends);
+        world.trace("%s: %s removes %s and adds %s".formatted(name, device.name(), removed, added));
+        core.conversation(summary.id())
+            .changeMembers(
+                removed,
+                added.stream().map(user -> new Control.Seat(user, true)).toList(),
+                Texts.idOf(name),
+                device.recorder().watchChange(name));
+      }
+    };
+  }
+
+  /** As the page asks an admin to, for whoever only a revoked device had added. */
+  void confirmMembers() {
+    SimulatedDevice sister = staff.sister();
+    for (ConversationId id : staff.conversations()) {
+      in(
+          id,
+          sister,
+          (core, summary) -> {
+            if (!summary.unconfirmed().isEmpty() && !sister.recorder().hasUndecided()) {
+              change(sister, List.of(), summary.unconfirmed().stream().sorted().toList())
+                  .accept(core, summary);
+            }
+          });
+    }
+  }
+
+  private boolean enrol(UserId user) {
+    boolean allowed = !over && ++newDevices <= MOST_NEW_DEVICES;
+    if (allowed) {
+      staff.enrol(user);
+    }
+    return allowed;
+  }
+
+  private void revoke(SimulatedDevice device) {
+    if (!device.equals(staff.sister()) && !device.isRevoked() && enrol(device.user())) {
+      device.revoke();
+    }
+  }
+
+  private void suspend(SimulatedDevice device, Duration time) {
+    if (!calm) {
+      world.recordFault("SUSPEND %s for %d ms".formatted(device.name(), time.toMillis()));
+      device.run(DeviceCore::suspend);
+      Runnable resumption = () -> device.run(DeviceCore::resume);
+      resumptions.add(resumption);
+      world.after(
+          time,
+          () -> {
+            if (resumptions.remove(resumption)) {
+              resumption.run();
+            }
+          });
+    }
+  }
+
+  private void restore(SimulatedDevice device, Duration age) {
+    device.backUp();
+    world.after(
+        age,
+        () -> {
+          if (!calm && device.machine().process() != null) {
+            device.machine().kill();
+            device.restoreAtNextStart();
+            device.start();
+          }
+        });
+  }
+
+  @Override
+  public String toString() {
+    return "a send every %d ms, and every %d ms one of %s".formatted(sendGapMillis, deedGapMillis, deeds);
+  }
+}

@@ -1,0 +1,211 @@
+package org.chainmail.lab.sim;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.chainmail.client.store.View;
+import org.chainmail.lab.chaos.devices.Texts;
+import org.chainmail.lab.checker.Chain;
+import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Judgement;
+import org.chainmail.lab.checker.Ledger;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.Site;
+import org.chainmail.lab.sim.world.Dice;
+import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a shift under mishaps and lies, then healing, then the judgement. */
+final class Simulation {
+  /** Without a fault, nothing may wait for longer. It is well short of a send's expiry. */
+  static final Duration BOUND = Duration.ofSeconds(30);
+
+  record Result(long seed, String scene, Judgement judgement, String digest) {
+    String line() {
+      String first =
+          judgement.violations().entrySet().stream()
+              .map(it -> it.getKey() + " (" + it.getValue().getFirst().lines().findFirst().orElse("") + ")")
+              .collect(Collectors.joining(", "));
+      return "seed %d %s %s".formatted(seed, digest, judgement.passed() ? "passed" : "BROKE " + first);
+    }
+  }
+
+  private enum Relay {
+    HONEST,
+    LYING,
+    FORKING
+  }
+
+  private final long seed;
+  private final World world;
+  private final Dice dice;
+  private final Site site;
+  private final Staff staff;
+  private final Shift shift;
+  private final Mishaps mishaps;
+  private final Liar liar;
+  private final Relay relay;
+
+  /** How far each chain had come when every device had had its time to hear of a revocation. */
+  private final Map<ConversationId, Integer> settledLengths = new HashMap<>();
+
+  Simulation(long seed, @Nullable Consumer<String> trace) {
+    this.seed = seed;
+    world = new World(seed, trace);
+    dice = world.dice().split();
+    site = Site.start(world);
+    // A ward of over 32 changes its keys in another way.
+    staff = new Staff(site, dice.oneIn(25) ? dice.between(34, 38) : dice.between(2, 7));
+    shift = new Shift(world, staff);
+    mishaps = new Mishaps(site, staff.devices());
+    liar = new Liar(world, staff);
+    relay = dice.oneIn(8) ? Relay.FORKING : dice.oneIn(4) ? Relay.LYING : Relay.HONEST;
+  }
+
+  Result run() {
+    work();
+    Judgement judgement = settleAndJudge();
+    if (judgement.passed() && relay != Relay.FORKING) {
+      shift.everyoneWrites();
+      judgement = settleAndJudge();
+    }
+    String scene =
+        "%s, %d devices, %s relay; %s; %s"
+            .formatted(site, staff.devices().size(), relay, shift, mishaps);
+    return new Result(seed, scene, judgement, world.digest());
+  }
+
+  List<Event> events() {
+    return world.events();
+  }
+
+  private void work() {
+    shift.openWard();
+ world.runUntil(() -> !staff.conversations().isEmpty(), BOUND);
+ shift.begin(staff.users().size() < 8 && dice.oneIn(12));
+    mishaps.begin();
+    if (relay == Relay.LYING) {
+      liar.begin();
+    }
+    world.runFor(dice.millis(1000, 10_000));
+    Fork fork = relay == Relay.FORKING ? new Fork(site, staff, dice.split()) : null;
+    world.runFor(dice.millis(2000, 15_000));
+    if (fork != null) {
+      fork.end();
+    }
+    liar.end();
+    shift.calmDown();
+    mishaps.heal();
+    world.record(new Event.Healed(world.millis(), BOUND.toMillis()));
+    // Traffic can starve a sender, but it also hides a lost push.
+    if (dice.oneIn(3)) {
+      world.runFor(dice.millis(3000, 40_000));
+    }
+    shift.end();
+  }
+
+  private Judgement settleAndJudge() {
+    world.runFor(Duration.ofSeconds(3));
+    if (relay == Relay.FORKING) {
+      world.runFor(BOUND);
+    } else {
+      world.runUntil(this::hasSettled, BOUND);
+    }
+    
+    world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : BOUND);
+    staff.devices().forEach(device -> device.run(device.recorder()::readHeads));
+    world.runFor(Duration.ofMillis(100));
+    ChainAudit audit = audit();
+ if (audit.isDone()) {
+      Ledger ledger = new Ledger(world.events());
+      audit.chains().forEach((id, entries) -> findLeaks(id, entries, ledger));
+      world.record(new Event.Ended(world.millis()));
+    }
+    return Judgement.of(new Ledger(world.events()));
+  }
+
+  /** Devices may still be changing keys by themselves, and the record must end with all of that. */
+  private ChainAudit audit() {
+    ChainAudit audit;
+    long before;
+    do {
+      before = entriesOnDevices();
+      audit = new ChainAudit(site, staff.sister().certificate(), staff.conversations());
+    } while (world.runUntil(audit::isDone, BOUND) && entriesOnDevices() != before);
+    return audit;
+  }
+
+  private long entriesOnDevices() {
+    return staff.conversations().stream().mapToLong(this::newestIndex).sum();
+  }
+
+  private long newestIndex(ConversationId id) {
+    return staff.devices().stream()
+        .flatMap(device -> device.view(id).stream())
+        .mapToLong(view -> view.head().index())
+        .max()
+        .orElse(0);
+  }
+
+  /** It only looks into the devices' stores, since a question might wake one that is stuck. */
+  private boolean hasSettled() {
+    shift.confirmMembers();
+    return staff.unrevoked().stream().noneMatch(device -> device.recorder().hasUndecided())
+        && staff.conversations().stream().allMatch(this::isEverywhere);
+  }
+
+  private boolean isEverywhere(ConversationId id) {
+    long newest = newestIndex(id);
+    return membersOf(id).stream()
+        .allMatch(device -> device.view(id).filter(it -> it.shown() == newest).isPresent());
+  }
+
+  private List<SimulatedDevice> membersOf(ConversationId id) {
+    View known = staff.sister().view(id).orElse(View.empty(id));
+    return staff.unrevoked().stream()
+        .filter(device -> device.equals(staff.sister()) || known.access().isMember(device.user()))
+        .toList();
+  }
+
+  /** Gives whether every member's device has shown all that it holds. */
+  private boolean readBack() {
+    shift.confirmMembers();
+    boolean done = true;
+    for (ConversationId id : staff.conversations()) {
+      for (SimulatedDevice device : membersOf(id)) {
+        long shown = device.view(id).map(View::shown).orElse(-1L);
+        if (device.recorder().readBackThrough(id) < shown) {
+          device.run(core -> device.recorder().readBack(core, id));
+          done = false;
+        }
+      }
+    }
+    return done;
+  }
+
+  private void findLeaks(ConversationId id, List<Entry> entries, Ledger ledger) {
+    Chain chain = ledger.chain(Texts.prefix(id));
+    int settled = settledLengths.computeIfAbsent(id, _ -> entries.size());
+    for (SimulatedDevice device : staff.devices()) {
+      Hash holder = device.certificate().id();
+      for (int index = 0; index < entries.size(); index++) {
+        Entry entry = entries.get(index);
+        boolean barred =
+            !chain.mayRead(device.user().name(), index) || (device.isRevoked() && index >= settled);
+        if (barred
+            && entry.header().kind() == Kind.MESSAGE
+            && staff.wraps().holdersOf(entry.header().epoch()).contains(holder)) {
+          world.record(new Event.KeyLeak(world.millis(), device.name(), Texts.prefix(id), index));
+          break;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package org.chainmail.lab.sim.devices;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.chainmail.device.host.Server;
+import org.chainmail.device.host.Socket;
+import org.chainmail.device.host.SocketEvents;
+import org.chainmail.lab.sim.world.World;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.Disconnect;
+import org.chainmail.wire.transport.FrameHandler;
+import org.jspecify.annotations.Nullable;
+
+/** A core's connection to a server. Frames that arrive together share a step. */
+final class DeviceSocket<F> implements Socket, FrameHandler {
+  private final SimulatedDevice device;
+  private final SimulatedHost host;
+  private final World world;
+  private final Server server;
+  private final SocketEvents<F> events;
+  private final List<byte[]> arrived = new ArrayList<>();
+  private String name = "";
+  private @Nullable Connection connection;
+  private boolean closed;
+
+  DeviceSocket(SimulatedDevice device, SimulatedHost host, Server server, SocketEvents<F> events) {
+    this.device = device;
+    this.host = host;
+    this.server = server;
+    this.events = events;
+    world = device.machine().world();
+  }
+
+  void dial(HostAndPort address) {
+    HostAndPort target = server == Server.RELAY ? device.route(address) : address;
+    name = target.getHost();
+    trace("dials");
+    var _ =
+        device
+            .network()
+            .dial(host.thread(), target, device.certificate(), this::open)
+            .exceptionally(
+                failure -> {
+                  onClose((Disconnect) failure);
+                  return null;
+                });
+  }
+
+  private FrameHandler open(Connection opened) {
+    connection = opened;
+    if (closed) {
+      opened.close();
+    } else {
+      trace("is admitted by");
+      host.step(events::onOpen);
+    }
+    return this;
+  }
+
+  @Override
+  public void send(List<byte[]> frames) {
+    host.onceDurable(
+        () -> {
+          for (byte[] frame : frames) {
+            watch(frame);
+            Objects.requireNonNull(connection).write(frame);
+          }
+          Objects.requireNonNull(connection).flush();
+        });
+  }
+
+  private void watch(byte[] frame) {
+    if (world.isTracing()) {
+      world.trace(device.name() + " > " + name + " " + FrameText.sent(server, frame));
+    }
+    if (server == Server.RELAY) {
+      try {
+        device.wraps().onSent(DeviceFrame.parseFrom(frame));
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  @Override
+  public void onFrame(ByteBuf frame) {
+    arrived.add(ByteBufUtil.getBytes(frame));
+  }
+
+  @Override
+  public void onReadComplete() {
+    List<byte[]> frames = List.copyOf(arrived);
+    arrived.clear();
+    if (!closed) {
+      host.step(frames.isEmpty() ? events::onPartOfFrame : () -> frames.forEach(this::receive));
+    }
+  }
+
+  private void receive(byte[] sent) {
+    for (byte[] frame : server == Server.RELAY ? device.asTold(sent) : List.of(sent)) {
+      if (world.isTracing()) {
+        world.trace(device.name() + " < " + name + " " + FrameText.received(server, frame));
+      }
+      if (!closed) {
+        events.onFrame(frame);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    host.sockets().remove(this);
+    if (connection != null) {
+      trace("hangs up on");
+      host.onceDurable(connection::close);
+    }
+  }
+
+  /** As if the relay had, with all that was on its way. */
+  void cutIfToRelay() {
+    if (server == Server.RELAY) {
+      arrived.clear();
+      onClose(new Disconnect(Disconnect.Reason.LOST, "the connection was lost"));
+      if (connection != null) {
+        connection.close();
+      }
+    }
+  }
+
+  @Override
+  public void onClose(Disconnect why) {
+    if (!arrived.isEmpty()) {
+      onReadComplete();
+    }
+    if (!closed) {
+      closed = true;
+      host.sockets().remove(this);
+      trace("(" + why.getMessage() + ") loses");
+      boolean revoked = why.reason() == Disconnect.Reason.REVOKED;
+      host.step(() -> events.onClosed(String.valueOf(why.getMessage()), revoked));
+    }
+  }
+
+  private void trace(String what) {
+    if (world.isTracing()) {
+      world.trace(device.name() + " " + what + " " + name);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package org.chainmail.lab.sim.devices;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.chainmail.client.SendId;
+import org.chainmail.client.store.MemoryStore;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.Records;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.protocol.ConversationId;
+
+/** A device's store that remembers each write, so that a crash can take the last ones back. */
+final class JournalledStore extends MemoryStore {
+  private final List<Consumer<JournalledStore>> journal = new ArrayList<>();
+  private boolean copied;
+
+  /** How many writes it has had. */
+  int position() {
+    return journal.size();
+  }
+
+  /** What a new process finds if so many writes had reached the disk. */
+  JournalledStore reopenedAt(int position) {
+    JournalledStore reopened = new JournalledStore();
+    journal.subList(0, position).forEach(write -> write.accept(reopened));
+    return reopened;
+  }
+
+  void markCopied() {
+    copied = true;
+    journal.add(JournalledStore::markCopied);
+  }
+
+  @Override
+  public boolean claimIfCopied() {
+    boolean wasCopied = copied;
+    if (wasCopied) {
+      copied = false;
+      journal.add(JournalledStore::claimIfCopied);
+    }
+    return wasCopied;
+  }
+
+  @Override
+  public void put(View view) {
+    super.put(view);
+    journal.add(store -> store.put(view));
+  }
+
+  @Override
+  public void put(ConversationId conversation, List<StoredEntry> entries) {
+    super.put(conversation, entries);
+    List<StoredEntry> written = List.copyOf(entries);
+    journal.add(store -> store.put(conversation, written));
+  }
+
+  @Override
+  public void put(Outgoing send) {
+    super.put(send);
+    journal.add(store -> store.put(Records.decodeOutgoing(Records.encode(send))));
+  }
+
+  @Override
+  public void forget(ConversationId conversation) {
+    super.forget(conversation);
+    journal.add(store -> store.forget(conversation));
+  }
+
+  @Override
+  public void forget(SendId send) {
+    super.forget(send);
+    journal.add(store -> store.forget(send));
+  }
+
+  @Override
+  public void putNote(String name, byte[] value) {
+    super.putNote(name, value);
+    journal.add(store -> store.putNote(name, value));
+  }
+}

@@ -1,0 +1,188 @@
+package org.chainmail.lab.sim.devices;
+
+import com.google.common.net.HostAndPort;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.chainmail.client.crypto.WrappingKey;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.View;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.Setup;
+import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.sim.servers.Site;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.lab.sim.world.Network;
+import org.chainmail.lab.sim.world.Program;
+import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
+
+/** A real device core on a machine of its own, through all its restarts. */
+public final class SimulatedDevice implements Program {
+  private static final Duration OLDEST_REVOCATIONS = Duration.ofHours(24);
+
+  private record Backup(JournalledStore store, int position, long atMillis) {}
+
+  private final Site site;
+  private final World world;
+  private final Machine machine;
+  private final WrappingKey wrappingKey;
+  private final Signer signer;
+  private final SentWraps wraps;
+  private final Recorder recorder = new Recorder(this);
+  private UnaryOperator<HostAndPort> route = UnaryOperator.identity();
+  private Function<byte[], List<byte[]>> lie = List::of;
+  private @Nullable SimulatedHost host;
+  private @Nullable Backup backup;
+  private boolean restoring;
+  private boolean revoked;
+
+  /** Enrols it. It does not run yet. */
+  public SimulatedDevice(Site site, Machine machine, UserId user, SentWraps wraps) {
+    this.site = site;
+    this.machine = machine;
+    this.wraps = wraps;
+    world = site.world();
+    wrappingKey = new WrappingKey(world.dice().bytes(WrappingKey.BYTES));
+    signer = site.authority().enrol(user.name(), wrappingKey.publicKey());
+  }
+
+  @Override
+  public void start() {
+    host = new SimulatedHost(this, machine.start(), storeAtStart());
+    world.record(new Event.Opened(world.millis(), name(), user().name()));
+    var _ = host.core().listen(recorder);
+    host.post(
+        core -> {
+          core.start();
+          recorder.onStart(core);
+          core.resume();
+        });
+  }
+
+  private JournalledStore storeAtStart() {
+    if (restoring && backup != null) {
+      restoring = false;
+      world.record(new Event.Restored(world.millis(), name(), backup.atMillis));
+      JournalledStore copy = backup.store.reopenedAt(backup.position);
+      copy.markCopied();
+      recorder.onRestored();
+      backup = null;
+      return copy;
+    }
+    return host == null ? new JournalledStore() : host.remains();
+  }
+
+  Setup setupWith(DeviceStore store) {
+    return new Setup(
+        signer,
+        wrappingKey,
+        site.authority().trust(),
+        site.relay().addresses(),
+        site.witnesses().stream().map(witness -> Network.addressOf(witness.name())).toList(),
+        store,
+        OLDEST_REVOCATIONS,
+        null);
+  }
+
+  /** As a step, soon. Nothing happens on a device that is down. */
+  public void run(Consumer<DeviceCore> events) {
+    if (host != null) {
+      host.post(events);
+    }
+  }
+
+  /** From inside a step. */
+  public void onceDurable(Runnable effect) {
+    if (host != null) {
+      host.onceDurable(effect);
+    }
+  }
+
+  /** Looks into the store, which tells the device nothing. */
+  public Optional<View> view(ConversationId conversation) {
+    return Optional.ofNullable(host).map(it -> it.store().view(conversation));
+  }
+
+  /** Copies its folder, unless it is in the middle of a write. */
+  public void backUp() {
+    if (host != null && host.isSynced()) {
+      backup = new Backup(host.store(), host.store().position(), world.millis());
+    }
+  }
+
+  /** Its next start is from the last copy, if there is one. */
+  public void restoreAtNextStart() {
+    restoring = backup != null;
+  }
+
+  public void revoke() {
+    revoked = true;
+    site.authority().revoke(certificate());
+    world.record(new Event.Revoked(world.millis(), name()));
+  }
+
+  public boolean isRevoked() {
+    return revoked;
+  }
+
+  /** Whichever node it dials, it reaches the one that this gives. */
+  public void reroute(UnaryOperator<HostAndPort> newRoute) {
+    route = newRoute;
+    cutFromRelay();
+  }
+
+  /** From now on it gets these in place of each frame that the relay sends. */
+  public void setLie(Function<byte[], List<byte[]>> newLie) {
+    lie = newLie;
+  }
+
+  public void cutFromRelay() {
+    SimulatedHost running = host;
+    if (running != null) {
+      running
+          .thread()
+          .execute(() -> List.copyOf(running.sockets()).forEach(DeviceSocket::cutIfToRelay));
+    }
+  }
+
+  HostAndPort route(HostAndPort address) {
+    return route.apply(address);
+  }
+
+  List<byte[]> asTold(byte[] frame) {
+    return lie.apply(frame);
+  }
+
+  public Recorder recorder() {
+    return recorder;
+  }
+
+  public Certificate certificate() {
+    return signer.certificate();
+  }
+
+  public UserId user() {
+    return certificate().subject();
+  }
+
+  @Override
+  public Machine machine() {
+    return machine;
+  }
+
+  Network network() {
+    return site.network();
+  }
+
+  SentWraps wraps() {
+    return wraps;
+  }
+}

@@ -1,6 +1,5 @@
 package org.chainmail.wire;
 
-import java.util.concurrent.ThreadLocalRandom;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Fault;
@@ -21,10 +20,10 @@ public final class Failures {
     return Failure.newBuilder().setReason(reason).setDetail(detail).build();
   }
 
-  /** The wait is random, so that those who were turned away together do not return together. */
+  /** Devices add to the wait at random, so that they do not all return together. */
   public static Failure forNow(Failure.Reason reason, String detail) {
-    int wait = ThreadLocalRandom.current().nextInt(RETRY_MILLIS / 2, 2 * RETRY_MILLIS);
-    return of(reason, detail).toBuilder().setRetryAfterMs(wait).build();
+
+    return of(reason, detail).toBuilder().setRetryAfterMs(RETRY_MILLIS).build();
   }
 
   public static Failure breaking(Fault fault) {

@@ -99,6 +99,9 @@ public sealed interface Event {
       boolean live)
       implements Claim {}
 
+  /** A device that joined at a checkpoint holds the entries from an index on, and no others. */
+  record Holds(long at, String device, String conversation, long from) implements Event {}
+
   /** A device displays a message as waiting for its key. */
   record Locked(long at, String device, String conversation, long index, String hash)
       implements Claim {}

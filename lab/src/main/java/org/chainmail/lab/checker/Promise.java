@@ -63,8 +63,7 @@ public enum Promise {
     Chain chain = ledger.chain(shown.conversation());
     String user = ledger.userOf(shown.device());
     // An entry that the relay has lost is for another rule.
-    return chain.mayRead(user, shown.index())
-        || shown.index() > chain.headIndex();
+    return chain.mayRead(user, shown.index()) || shown.index() > chain.headIndex();
   }
 
   private static Stream<String> each(Ledger ledger, Class<? extends Event> type) {

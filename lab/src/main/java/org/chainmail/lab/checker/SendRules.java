@@ -84,11 +84,19 @@ final class SendRules {
         .all(Shown.class)
         .forEach(s -> authorsIn(authors, s.conversation()).put(s.index(), s.sender()));
     Map<String, String> violations = new LinkedHashMap<>();
-    for (Shown shown : ledger.all(Shown.class).toList()) {
-      ledger
-          .send(shown.send())
-          .flatMap(s -> crossingFault(s, shown, authorsIn(authors, shown.conversation())))
-          .ifPresent(fault -> violations.putIfAbsent(shown.send(), fault + ": " + shown));
+    Map<View, Long> heldFrom = new HashMap<>();
+    for (Event event : ledger.events()) {
+      if (event instanceof Event.Holds holds) {
+        heldFrom.put(new View(holds.device(), holds.conversation()), holds.from());
+      } else if (event instanceof Shown shown) {
+        // A device cannot mark a message for crossing one that it has never had.
+        NavigableMap<Long, String> known = authorsIn(authors, shown.conversation());
+        long from = heldFrom.getOrDefault(new View(shown.device(), shown.conversation()), 0L);
+        ledger
+            .send(shown.send())
+            .flatMap(s -> crossingFault(s, shown, known, from))
+            .ifPresent(fault -> violations.putIfAbsent(shown.send(), fault + ": " + shown));
+      }
     }
     return violations.values().stream();
   }
@@ -99,7 +107,7 @@ final class SendRules {
   }
 
   private static Optional<String> crossingFault(
-      Sending sending, Shown shown, NavigableMap<Long, String> authors) {
+      Sending sending, Shown shown, NavigableMap<Long, String> authors, long heldFrom) {
     if (shown.index() <= sending.seen()) {
       return Optional.of("placed ahead of entry " + sending.seen() + ", which its author had read");
     }
@@ -108,7 +116,9 @@ final class SendRules {
     if (sending.strict() && !between.isEmpty()) {
       return Optional.of("a strict send was not placed straight after " + sending.seen());
     }
-    boolean missedOthers = between.stream().anyMatch(author -> !author.equals(shown.sender()));
+    boolean missedOthers =
+        authors.subMap(Math.max(sending.seen() + 1, heldFrom), shown.index()).values().stream()
+            .anyMatch(author -> !author.equals(shown.sender()));
     return missedOthers && !shown.crossed()
         ? Optional.of("not marked as crossed, though written at " + sending.seen())
         : Optional.empty();

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import com.google.common.collect.ImmutableList;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -28,7 +27,9 @@ import org.chainmail.wire.transport.Disconnect;
 import org.chainmail.wire.transport.FrameHandler;
 import org.jspecify.annotations.Nullable;
 
-/** As {@link Auditor}: records what the relay holds, from raw frames and without a device's code. */
+/**
+ * As {@link Auditor}: records what the relay holds, from raw frames and without a device's code.
+ */
 final class ChainAudit implements FrameHandler {
   private static final int REQUEST = 1;
   private static final int PAGE = 1024;

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.chainmail.client.store.View;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Event;
@@ -144,10 +143,15 @@ final class Liar {
       }
       delivery.setEntries(0, Protos.bytes(Lies.altered(entries.getFirst()).encode()));
       boolean isNext =
-          victim.view(id).map(View::head).filter(it -> it.index() + 1 == delivery.getIndex()).isPresent();
+          victim
+              .view(id)
+              .map(View::head)
+              .filter(it -> it.index() + 1 == delivery.getIndex())
+              .isPresent();
       if (isNext && frame.getRequest() == 0) {
         victim.onceDurable(
-            () -> world.record(new Event.Tampered(world.millis(), victim.name(), Texts.prefix(id))));
+            () ->
+                world.record(new Event.Tampered(world.millis(), victim.name(), Texts.prefix(id))));
       }
     }
 

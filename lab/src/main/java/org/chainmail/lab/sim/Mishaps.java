@@ -156,11 +156,11 @@ final class Mishaps {
   }
 
   @Override
- public String toString() {
- return "every %d ms one of %s".formatted(meanGapMillis, kinds);
- }
+  public String toString() {
+    return "every %d ms one of %s".formatted(meanGapMillis, kinds);
+  }
 
- /** Most often a leader. */
+  /** Most often a leader. */
   private SimulatedNode anyNode() {
     List<SimulatedNode> nodes = site.relay().nodes();
     List<SimulatedNode> leaders = nodes.stream().filter(SimulatedNode::leadsAShard).toList();

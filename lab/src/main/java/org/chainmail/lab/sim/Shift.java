@@ -77,11 +77,11 @@ final class Shift {
   }
 
   /** Founds the first conversation, of everybody. */
- void openWard() {
- found(staff.sister(), staff.users());
- }
+  void openWard() {
+    found(staff.sister(), staff.users());
+  }
 
- void begin(boolean longHistory) {
+  void begin(boolean longHistory) {
     repeat(sendGapMillis, this::chat);
     if (!deeds.isEmpty()) {
       repeat(deedGapMillis, () -> perform(dice.pick(deeds)));
@@ -335,6 +335,7 @@ final class Shift {
 
   @Override
   public String toString() {
-    return "a send every %d ms, and every %d ms one of %s".formatted(sendGapMillis, deedGapMillis, deeds);
+    return "a send every %d ms, and every %d ms one of %s"
+        .formatted(sendGapMillis, deedGapMillis, deeds);
   }
 }

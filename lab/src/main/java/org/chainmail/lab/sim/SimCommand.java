@@ -8,8 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 import org.chainmail.lab.checker.RecordFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,7 +33,10 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--runs", paramLabel = "N", description = "With consecutive seeds. Default: 1.")
   private int runs = 1;
 
-  @Option(names = "--parallel", paramLabel = "N", description = "Runs at once. Default: one a core.")
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      description = "Runs at once. Default: one a core.")
   private int parallel = Runtime.getRuntime().availableProcessors();
 
   @Option(names = "--trace", description = "Print every event and frame of one run.")

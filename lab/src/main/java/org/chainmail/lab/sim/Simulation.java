@@ -31,9 +31,15 @@ final class Simulation {
     String line() {
       String first =
           judgement.violations().entrySet().stream()
-              .map(it -> it.getKey() + " (" + it.getValue().getFirst().lines().findFirst().orElse("") + ")")
+              .map(
+                  it ->
+                      it.getKey()
+                          + " ("
+                          + it.getValue().getFirst().lines().findFirst().orElse("")
+                          + ")")
               .collect(Collectors.joining(", "));
-      return "seed %d %s %s".formatted(seed, digest, judgement.passed() ? "passed" : "BROKE " + first);
+      return "seed %d %s %s"
+          .formatted(seed, digest, judgement.passed() ? "passed" : "BROKE " + first);
     }
   }
 
@@ -88,8 +94,8 @@ final class Simulation {
 
   private void work() {
     shift.openWard();
- world.runUntil(() -> !staff.conversations().isEmpty(), BOUND);
- shift.begin(staff.users().size() < 8 && dice.oneIn(12));
+    world.runUntil(() -> !staff.conversations().isEmpty(), BOUND);
+    shift.begin(staff.users().size() < 8 && dice.oneIn(12));
     mishaps.begin();
     if (relay == Relay.LYING) {
       liar.begin();
@@ -118,12 +124,12 @@ final class Simulation {
     } else {
       world.runUntil(this::hasSettled, BOUND);
     }
-    
+
     world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : BOUND);
     staff.devices().forEach(device -> device.run(device.recorder()::readHeads));
     world.runFor(Duration.ofMillis(100));
     ChainAudit audit = audit();
- if (audit.isDone()) {
+    if (audit.isDone()) {
       Ledger ledger = new Ledger(world.events());
       audit.chains().forEach((id, entries) -> findLeaks(id, entries, ledger));
       world.record(new Event.Ended(world.millis()));

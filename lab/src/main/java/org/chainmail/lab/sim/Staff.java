@@ -44,7 +44,8 @@ final class Staff {
 
   /** Starts a new device. */
   void enrol(UserId user) {
-    String name = user.name() + "." + (devices.stream().filter(it -> it.user().equals(user)).count() + 1);
+    String name =
+        user.name() + "." + (devices.stream().filter(it -> it.user().equals(user)).count() + 1);
     Machine machine = new Machine(site.world(), name, dice.pick(UPLINKS));
     devices.add(new SimulatedDevice(site, machine, user, wraps));
     devices.getLast().start();

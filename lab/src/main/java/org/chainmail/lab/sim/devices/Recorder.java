@@ -2,7 +2,6 @@ package org.chainmail.lab.sim.devices;
 
 import static org.chainmail.lab.chaos.devices.Texts.prefix;
 
-import org.chainmail.client.store.View;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,6 +18,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
@@ -41,6 +41,8 @@ public final class Recorder implements DeviceListener {
   private final Set<String> undecided = new LinkedHashSet<>();
   private final Set<ConversationId> heardOf = new LinkedHashSet<>();
   private final Map<ConversationId, Long> readBackTo = new LinkedHashMap<>();
+
+  private final Map<ConversationId, Long> oldestOnRecord = new HashMap<>();
 
   Recorder(SimulatedDevice device) {
     this.device = device;
@@ -109,11 +111,15 @@ public final class Recorder implements DeviceListener {
 
   /** Reads one more page, counting from entry 0, as far as the first message that lacks its key. */
   public void readBack(DeviceCore core, ConversationId id) {
- long shown = device.view(id).map(View::shown).orElse(-1L);
- long from = readBackThrough(id) + 1;
- long end = Math.min(shown + 1, from + PAGE);
- core.conversation(id).from(from, PAGE,
-            Callback.of(items -> onPage(id, items, end), why -> world().trace(device.name() + ": " + why)));
+    long shown = device.view(id).map(View::shown).orElse(-1L);
+    long from = readBackThrough(id) + 1;
+    long end = Math.min(shown + 1, from + PAGE);
+    core.conversation(id)
+        .from(
+            from,
+            PAGE,
+            Callback.of(
+                items -> onPage(id, items, end), why -> world().trace(device.name() + ": " + why)));
   }
 
   private void onPage(ConversationId id, List<Item> items, long end) {
@@ -149,7 +155,8 @@ public final class Recorder implements DeviceListener {
     String where = prefix(receipt.conversation());
     String node = receipt.node().subject().name();
     record(
-        at -> new Event.Receipted(at, device.name(), where, head.index(), prefix(head.hash()), node));
+        at ->
+            new Event.Receipted(at, device.name(), where, head.index(), prefix(head.hash()), node));
   }
 
   @Override
@@ -184,6 +191,7 @@ public final class Recorder implements DeviceListener {
       record(at -> new Event.Locked(at, device.name(), where, message.index(), hash));
       return false;
     }
+    noteOldest(message.conversation());
     String text = message.content().map(Content::text).orElse(message.legibility().name());
     record(
         at ->
@@ -199,6 +207,14 @@ public final class Recorder implements DeviceListener {
                 message.crossed(),
                 live));
     return true;
+  }
+
+  private void noteOldest(ConversationId id) {
+    long oldest = device.view(id).map(view -> view.origin().oldest()).orElse(0L);
+    if (oldest != oldestOnRecord.getOrDefault(id, 0L)) {
+      device.onceDurable(() -> oldestOnRecord.put(id, oldest));
+      record(at -> new Event.Holds(at, device.name(), prefix(id), oldest));
+    }
   }
 
   private void record(LongFunction<Event> event) {

@@ -1,9 +1,9 @@
 package org.chainmail.lab.sim.world;
 
-import java.util.Objects;
 import com.google.common.net.HostAndPort;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,7 +22,7 @@ public final class Network {
 
   private static final long NO_SUCH_HOST_NANOS = 20_000_000;
 
- private record Listener(SimulatedProcess process, Supplier<SimulatedThread> threads, Gate gate) {}
+  private record Listener(SimulatedProcess process, Supplier<SimulatedThread> threads, Gate gate) {}
 
   private final Map<String, Listener> listeners = new HashMap<>();
 
@@ -35,18 +35,19 @@ public final class Network {
     listeners.put(process.machine().name(), new Listener(process, threads, gate));
   }
 
-  /** As {@code WebSocketClient.connect}.  */
+  /** As {@code WebSocketClient.connect}. */
   public CompletableFuture<Connection> dial(
       SimulatedThread thread,
       HostAndPort address,
       Certificate caller,
       Function<Connection, FrameHandler> open) {
     if (!listeners.containsKey(address.getHost()) || address.getPortOrDefault(0) != PORT) {
- CompletableFuture<Connection> failed = new CompletableFuture<>();
- thread.after(NO_SUCH_HOST_NANOS, () -> failed.completeExceptionally(lost("there is no such host")));
- return failed;
- }
- Call call = new Call(thread, listenerOn(address.getHost()).process.machine(), caller, open);
+      CompletableFuture<Connection> failed = new CompletableFuture<>();
+      thread.after(
+          NO_SUCH_HOST_NANOS, () -> failed.completeExceptionally(lost("there is no such host")));
+      return failed;
+    }
+    Call call = new Call(thread, listenerOn(address.getHost()).process.machine(), caller, open);
     thread.after(DIAL_NANOS, () -> call.fail(lost("it does not answer")));
     call.shakeHands(HANDSHAKE_ROUND_TRIPS);
     return call.admitted;

@@ -1,5 +1,7 @@
 package org.chainmail.witness;
 
+import org.jspecify.annotations.Nullable;
+import org.chainmail.storage.RecordCache;
 import static org.chainmail.witness.WitnessTuning.RECORDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -51,7 +53,6 @@ final class ConversationStore implements AutoCloseable {
   /** In the units of {@link HeldConversation#weight}: about 60 MB. */
   private static final long CACHED_WEIGHT = 1_000_000;
 
-  private static final int ENTRY_OVERHEAD_BYTES = 180;
 
   private final Database database;
   private final Map<ConversationId, HeldConversation> changed = new HashMap<>();
@@ -65,14 +66,9 @@ final class ConversationStore implements AutoCloseable {
 
   /**
    * Most messages go to a conversation that has been quiet for minutes, so only a cache of nearly
-   * all of them spares the reads. As bytes they cost the collector little.
+   * all of them spares the reads. A record's owner there is its slot.
    */
-  private final Cache<ConversationId, byte[]> encoded =
-      Caffeine.newBuilder()
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 4)
-          .weigher((ConversationId _, byte[] bytes) -> bytes.length + ENTRY_OVERHEAD_BYTES)
-          .executor(Runnable::run)
-          .build();
+  private final RecordCache encoded = new RecordCache(Runtime.getRuntime().maxMemory() / 4);
 
   private final Certificates certificates;
   private final ChangeLog changeLog;
@@ -105,10 +101,19 @@ final class ConversationStore implements AutoCloseable {
     if (held != null) {
       return held;
     }
-    byte[] stored = encoded.get(conversation, id -> database.get(RECORDS, conversationKey(id)));
+    byte[] stored = encoded.get(conversation.slot(), conversation.founding(), Integer.MAX_VALUE);
+    stored = stored != null ? stored : readFromDisk(conversation);
     return stored == null
         ? new HeldConversation(conversation)
         : HeldConversation.decode(conversation, stored, certificates);
+  }
+
+  private byte @Nullable [] readFromDisk(ConversationId conversation) {
+    byte[] stored = database.get(RECORDS, conversationKey(conversation));
+    if (stored != null) {
+      encoded.put(conversation.slot(), conversation.founding(), stored);
+    }
+    return stored;
   }
 
   void put(HeldConversation held) {
@@ -185,7 +190,7 @@ final class ConversationStore implements AutoCloseable {
     for (HeldConversation held : changed.values()) {
       byte[] bytes = held.encode(certificates);
       pending.put(RECORDS, conversationKey(held.conversation()), bytes);
-      encoded.put(held.conversation(), bytes);
+      encoded.put(held.conversation().slot(), held.conversation().founding(), bytes);
       remember(held);
       changeLog.noteChange(held.conversation());
       held.seating().untold().forEach(user -> changeLog.noteRemoval(held.conversation(), user));

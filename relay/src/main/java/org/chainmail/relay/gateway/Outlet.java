@@ -20,6 +20,7 @@ final class Outlet {
   private final EventLoop loop;
   private final Turnstiles turnstiles;
   private final Set<Session> sessions = new LinkedHashSet<>();
+  private final Set<Session> lagging = new LinkedHashSet<>();
   private final Runnable drain = this::drain;
   private final List<Session> unflushed = new ArrayList<>();
 
@@ -81,9 +82,9 @@ final class Outlet {
    * own bound, but thousands of them together would exhaust the node.
    */
   private void trimTo(long mostUnsentBytes) {
+    lagging.removeIf(session -> !session.isOpen() || session.unsentBytes() <= 0);
     List<Session> behind =
-        sessions.stream()
-            .filter(session -> session.unsentBytes() > 0)
+        lagging.stream()
             .sorted(Comparator.comparingLong(Session::unsentBytes))
             .toList();
     long unsent = 0;
@@ -97,6 +98,11 @@ final class Outlet {
 
   long nanoTime() {
     return loop.ticker().nanoTime();
+  }
+
+  /** On the loop only. The kernel has had no room for all that the session was sent. */
+  void onLagging(Session session) {
+    lagging.add(session);
   }
 
   /** On the loop only. */

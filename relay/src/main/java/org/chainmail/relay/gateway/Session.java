@@ -138,6 +138,9 @@ final class Session implements FrameHandler {
     last = null;
     if (frame != null) {
       connection.send(frame);
+      if (unsentBytes() > 0) {
+        outlet.onLagging(this);
+      }
     }
   }
 

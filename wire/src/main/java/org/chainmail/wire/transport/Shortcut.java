@@ -22,14 +22,15 @@ final class Shortcut {
   /** What one TLS record holds. */
   static final int MOST_BYTES = 16 << 10;
 
-  private record Scratch(ByteBuffer plain, ByteBuffer sealed) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Scratch(ByteBuffer[] plain, ByteBuffer sealed) {}
 
   private static final FastThreadLocal<Scratch> SCRATCH =
       new FastThreadLocal<>() {
         @Override
         protected Scratch initialValue() {
           return new Scratch(
-              ByteBuffer.allocateDirect(MOST_BYTES), ByteBuffer.allocateDirect(2 * MOST_BYTES));
+              new ByteBuffer[] {ByteBuffer.allocateDirect(MOST_BYTES)}, ByteBuffer.allocateDirect(2 * MOST_BYTES));
         }
       };
 
@@ -60,10 +61,10 @@ final class Shortcut {
       return false;
     }
     Scratch scratch = SCRATCH.get();
-    ByteBuffer plain = frame.copyTo(scratch.plain.clear()).flip();
+    ByteBuffer plain = frame.copyTo(scratch.plain[0].clear()).flip();
     ByteBuffer sealed = scratch.sealed.clear();
     try {
-      engine.wrap(plain, sealed);
+      engine.wrap(scratch.plain, 0, 1, sealed); // The other forms write to the engine's cold arrays.
       if (plain.hasRemaining()) {
         throw new IOException("TLS takes no more");
       }

@@ -1,7 +1,5 @@
 package org.chainmail.witness;
 
-import org.jspecify.annotations.Nullable;
-import org.chainmail.storage.RecordCache;
 import static org.chainmail.witness.WitnessTuning.RECORDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -28,9 +26,11 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
 import org.chainmail.storage.Database;
+import org.chainmail.storage.RecordCache;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.heads.PostLimits;
 import org.chainmail.wire.witness.RosterProof;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's conversations in RocksDB, and as many as fit in memory. Changes gather until
@@ -52,7 +52,6 @@ final class ConversationStore implements AutoCloseable {
 
   /** In the units of {@link HeldConversation#weight}: about 60 MB. */
   private static final long CACHED_WEIGHT = 1_000_000;
-
 
   private final Database database;
   private final Map<ConversationId, HeldConversation> changed = new HashMap<>();

@@ -207,7 +207,9 @@ final class Flight {
       run.sends.forEach(send -> outcomes.countSignature(send.id()));
     }
 
-    relay.send(DeviceFrame.newBuilder().setAppend(signed.toBuilder().setUnprompted(beforeOffer)));
+    boolean patient = transmissions == 0 && run.isOneEntryAmongFew();
+    Append.Builder append = signed.toBuilder().setUnprompted(beforeOffer).setPatient(patient);
+    relay.send(DeviceFrame.newBuilder().setAppend(append));
     transmissions++;
     unanswered = true;
     sentAtMillis = steps.nowMillis();

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * one lands at most; and a send is recognised on the chain by its id.
  */
 final class Run {
+  private static final int FEW_MEMBERS = 12;
+
   private static final int BASE_MARGIN = 2 * Limits.RUN_ENTRIES;
 
   final List<Entry> entries = new ArrayList<>(1);
@@ -131,6 +133,11 @@ final class Run {
       checkedAgainst = chain.access();
     }
     return true;
+  }
+
+  /** Then a short delay neither slows a backlog nor makes a race much likelier. */
+  boolean isOneEntryAmongFew() {
+    return entries.size() == 1 && sealedOn.access().members().size() <= FEW_MEMBERS;
   }
 
   Append signedAfter(Head previous, long roundTripMillis) {

@@ -78,13 +78,20 @@ record Forwarding(
                 .setCertificate(Protos.bytes(session.peer().encode()))
                 .setFrame(frame)
                 .setUnchecked(!likelyToLand)
-                .build());
+                .build(),
+            isPatient());
     // Appends and syncs wait for the Retry that the slot's next leader brings.
     if (!left && traffic() == Traffic.OTHER_REQUESTS) {
       String detail = "shard " + shard.number() + " has no leader that this node can reach";
       fail(Failures.forNow(Failure.Reason.UNAVAILABLE, detail));
     }
     return left;
+  }
+
+  private boolean isPatient() {
+    return frame.hasGetMarks()
+        || frame.hasPutMark()
+        || (likelyToLand && frame.getAppend().getPatient());
   }
 
   void fail(Failure failure) {

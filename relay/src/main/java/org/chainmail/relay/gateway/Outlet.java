@@ -84,9 +84,7 @@ final class Outlet {
   private void trimTo(long mostUnsentBytes) {
     lagging.removeIf(session -> !session.isOpen() || session.unsentBytes() <= 0);
     List<Session> behind =
-        lagging.stream()
-            .sorted(Comparator.comparingLong(Session::unsentBytes))
-            .toList();
+        lagging.stream().sorted(Comparator.comparingLong(Session::unsentBytes)).toList();
     long unsent = 0;
     for (Session session : behind) {
       unsent += session.unsentBytes();

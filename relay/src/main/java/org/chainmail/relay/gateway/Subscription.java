@@ -55,12 +55,18 @@ final class Subscription {
   }
 
   /** Gives false if the shard has no leader that this gateway follows. */
-  boolean forward(Forwarded request) {
+  boolean forward(Forwarded request, boolean patient) {
     String node = leader;
-    if (node != null) {
-      send(node, PeerMessage.newBuilder().setForwarded(request));
+    if (node == null) {
+      return false;
     }
-    return node != null;
+    byte[] message = encode(PeerMessage.newBuilder().setForwarded(request));
+    if (patient) {
+      cluster.sendSoon(node, message);
+    } else {
+      cluster.send(node, message);
+    }
+    return true;
   }
 
   void probe(Probe probe) {
@@ -127,6 +133,10 @@ final class Subscription {
   }
 
   private void send(String node, PeerMessage.Builder message) {
-    cluster.send(node, message.setShard(shard).build().toByteArray());
+    cluster.send(node, encode(message));
+  }
+
+  private byte[] encode(PeerMessage.Builder message) {
+    return message.setShard(shard).build().toByteArray();
   }
 }

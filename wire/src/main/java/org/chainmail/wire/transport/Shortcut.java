@@ -30,7 +30,8 @@ final class Shortcut {
         @Override
         protected Scratch initialValue() {
           return new Scratch(
-              new ByteBuffer[] {ByteBuffer.allocateDirect(MOST_BYTES)}, ByteBuffer.allocateDirect(2 * MOST_BYTES));
+              new ByteBuffer[] {ByteBuffer.allocateDirect(MOST_BYTES)},
+              ByteBuffer.allocateDirect(2 * MOST_BYTES));
         }
       };
 
@@ -64,7 +65,8 @@ final class Shortcut {
     ByteBuffer plain = frame.copyTo(scratch.plain[0].clear()).flip();
     ByteBuffer sealed = scratch.sealed.clear();
     try {
-      engine.wrap(scratch.plain, 0, 1, sealed); // The other forms write to the engine's cold arrays.
+      engine.wrap(
+          scratch.plain, 0, 1, sealed); // The other forms write to the engine's cold arrays.
       if (plain.hasRemaining()) {
         throw new IOException("TLS takes no more");
       }

@@ -17,14 +17,6 @@
       <artifactId>chainmail-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.boofcv</groupId>
       <artifactId>boofcv-recognition</artifactId>
       <version>1.2.2</version>

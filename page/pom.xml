@@ -7,6 +7,16 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>chainmail-page</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-device</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.grack</groupId>
+      <artifactId>nanojson</artifactId>
+    </dependency>
+  </dependencies>
   <build>
     <resources>
       <resource>

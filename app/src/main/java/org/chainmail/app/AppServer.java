@@ -6,7 +6,13 @@ import java.nio.file.Path;
 import org.chainmail.app.http.LoopbackServer;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
-import org.chainmail.client.Subscription;
+import org.chainmail.client.DeviceFolder;
+import org.chainmail.client.host.CoreThread;
+import org.chainmail.client.host.LocalDevice;
+import org.chainmail.page.Fields;
+import org.chainmail.page.PageService;
+import org.chainmail.page.Reply;
+import org.chainmail.page.Request;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -18,69 +24,41 @@ public final class AppServer implements AutoCloseable {
   private final LoopbackServer server;
   private final Path home;
   private final @Nullable Reopener reopener;
-  private Serving serving;
-
-  /** The parts that belong to one opening of the device. */
-  private record Serving(
-      UserId user,
-      Updates updates,
-      Subscription listening,
-      MarkTraffic marks,
-      OnScreen onScreen,
-      Uploads uploads) {
-    void close() {
-      listening.close();
-      updates.close();
-      marks.close();
-      onScreen.close();
-    }
-  }
+  private volatile PageService page;
+  private final UserId user;
 
   private AppServer(Device device, Path home, int port, @Nullable Reopener reopener)
       throws IOException {
     this.server = LastingAddress.bind(device, port);
     this.home = home;
     this.reopener = reopener;
-    this.serving = serve(device);
-    server.start();
+    this.page = serve(device, home);
+    this.user = device.user();
+    server.route("POST passphrase", this::setPassphrase);
+    server.start((request, reply) -> page.handle(request, reply));
   }
 
-  private Serving serve(Device device) {
-    OnScreen onScreen = new OnScreen(device.heads());
-    People people = new People(device);
-    Updates updates = new Updates(device, people, onScreen);
-    Titles titles = new Titles(device.user(), people, updates::onChanged);
-    Readings readings = new Readings(device);
-    MarkTraffic marks = new MarkTraffic(device, readings, updates::onChanged);
-    Uploads uploads = new Uploads(device, updates::onChanged);
-    Presenter presenter =
-        new Presenter(device, people, titles, readings, marks, new Outboxes(device, uploads));
-    Subscription listening = device.listen(updates);
-
-    server.route("GET updates", call -> updates.stream(call, presenter));
-    new DeviceRoutes(device, home, updates::wake, this::onPassphrase).addTo(server);
-    new SearchRoutes(device, presenter, titles).addTo(server);
-    new Drafts(device).addTo(server);
-    Routes routes = new Routes(server, device);
-    new ConversationRoutes(device, presenter, onScreen).addTo(routes);
-    new ReadRoutes(readings, marks, people).addTo(routes);
-    new SendRoutes(device, readings, marks, uploads).addTo(routes);
-    new CheckRoutes(device, updates, people).addTo(routes);
-    return new Serving(device.user(), updates, listening, marks, onScreen, uploads);
+  private static PageService serve(Device device, Path home) {
+    CoreThread thread = LocalDevice.threadOf(device);
+    return new PageService(thread.core(), new ProcessHost(thread, home));
   }
 
-  private void onPassphrase(String passphrase) {
+  private void setPassphrase(Request request, Reply reply) throws IOException {
+    Fields change = request.json();
+    String current = change.text("current");
+    DeviceFolder.setPassphrase(home, current.isEmpty() ? null : current, change.text("next"));
     if (reopener != null) {
-      reopener.usePassphrase(passphrase);
+      reopener.usePassphrase(change.text("next"));
     }
+    reply.answer(true);
   }
 
   /** The link stays as it is. Open pages find their updates ended, and ask again. */
-  private synchronized void onReopened(Device device) {
-    Serving stopped = serving;
-    serving = serve(device);
-    serving.uploads.inherit(stopped.uploads);
+  private void onReopened(Device device) {
+    PageService stopped = page;
+    page = serve(device, home);
     stopped.close();
+    page.inherit(stopped);
   }
 
   /**
@@ -107,8 +85,8 @@ public final class AppServer implements AutoCloseable {
     }
   }
 
-  public synchronized UserId user() {
-    return serving.user;
+  public UserId user() {
+    return user;
   }
 
   /** Whoever has this link can act as the device's user, until the server is closed. */
@@ -123,9 +101,7 @@ public final class AppServer implements AutoCloseable {
     if (reopener != null) {
       reopener.stopWatching();
     }
-    synchronized (this) {
-      serving.close();
-    }
+    page.close();
     if (reopener != null) {
       reopener.close();
     }

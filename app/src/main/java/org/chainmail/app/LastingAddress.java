@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.Optional;
 import org.chainmail.app.http.LoopbackServer;
 import org.chainmail.client.Device;
+import org.chainmail.client.content.Pages;
 import org.chainmail.client.crypto.Aead;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -30,7 +31,7 @@ final class LastingAddress {
 
   /** A port of zero means the last one, or any if that is taken. */
   static LoopbackServer bind(Device device, int port) throws IOException {
-    Optional<LastingAddress> last = Await.result(device.note(NOTE)).map(LastingAddress::decode);
+    Optional<LastingAddress> last = Pages.await(device.note(NOTE)).map(LastingAddress::decode);
     if (last.isPresent() && (port == 0 || port == last.get().port)) {
       try {
         return new LoopbackServer(last.get().port, last.get().renewalKey);
@@ -41,7 +42,7 @@ final class LastingAddress {
     byte[] renewalKey = new byte[Aead.KEY_BYTES];
     new SecureRandom().nextBytes(renewalKey);
     LoopbackServer server = new LoopbackServer(port, renewalKey);
-    Await.result(
+    Pages.await(
         device.putNote(NOTE, new Encoder().u32(server.link().getPort()).raw(renewalKey).toBytes()));
     return server;
   }

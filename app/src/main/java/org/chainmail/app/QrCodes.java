@@ -19,7 +19,7 @@ import javax.imageio.ImageIO;
 import javax.imageio.ImageReader;
 import javax.imageio.stream.ImageInputStream;
 import javax.imageio.stream.MemoryCacheImageInputStream;
-import org.chainmail.app.http.Problem;
+import org.chainmail.page.Problem;
 
 /** Compare codes as QR symbols, and back. */
 final class QrCodes {

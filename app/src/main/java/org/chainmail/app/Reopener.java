@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.Trouble;
+import org.chainmail.client.content.Pages;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,8 +74,8 @@ final class Reopener implements AutoCloseable {
     }
     Device fresh = builder.open();
     try {
-      Await.result(fresh.putNote(PROBE, new byte[PROBE_BYTES]));
-      Await.result(fresh.putNote(PROBE, new byte[0]));
+      Pages.await(fresh.putNote(PROBE, new byte[PROBE_BYTES]));
+      Pages.await(fresh.putNote(PROBE, new byte[0]));
     } catch (RuntimeException e) {
       fresh.close();
       throw e;

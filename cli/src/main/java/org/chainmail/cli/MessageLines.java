@@ -14,7 +14,7 @@ import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Legible;
-import org.chainmail.client.content.Transcript;
+import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.protocol.UserId;
 
 /** One verified entry as a line of output. */
@@ -30,13 +30,13 @@ final class MessageLines {
               + message.author()
               + caveats(message, annotations)
               + ": "
-              + Wording.indented(Legible.withHarmlessFormatting(Transcript.body(message)));
+              + Wording.indented(Legible.withHarmlessFormatting(TranscriptParts.body(message)));
       case MembershipChange change ->
           "%d  * %s %s"
               .formatted(
                   change.index(),
                   change.sender().subject(),
-                  Transcript.describeInFull(change, UserId::name));
+                  TranscriptParts.describeInFull(change, UserId::name));
     };
   }
 

@@ -1,11 +1,13 @@
 package org.chainmail.device;
 
 import com.google.common.collect.Iterables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.ChainmailException;
@@ -33,12 +35,16 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Chain;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.content.Chunks;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.ExportParts;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.content.ReadMarkKeeper;
 import org.chainmail.device.content.RecentMessages;
 import org.chainmail.device.content.SealedMarks;
+import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
@@ -48,6 +54,7 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -102,6 +109,12 @@ public final class ConversationCore {
             store.pending(id, Integer.MAX_VALUE)),
         send,
         watcher);
+  }
+
+  /** Sets whether members are admins, and confirms them. It never admits anyone. */
+  public void changeRights(List<Control.Seat> seats, SendId send, SendWatcher watcher) {
+    List<UserId> users = seats.stream().map(Control.Seat::user).toList();
+    change(new Control.Members(List.of(), List.copyOf(seats), users), send, watcher);
   }
 
   /** Posts an entry that is no message. */
@@ -315,6 +328,39 @@ public final class ConversationCore {
     return List.copyOf(active().state.view().keyring().keys().values());
   }
 
+  /** {@code time} words a Unix time. */
+  public TranscriptParts transcript(LongFunction<String> time) {
+    return new TranscriptParts(
+        steps,
+        summary().orElseThrow(() -> new MalformedException("there is no conversation " + id)),
+        this::fromWithinAMinute,
+        new ConversationReading(device.signer().certificate().subject(), source()),
+        device.colleagues(),
+        services.relay().isOnline(),
+        time);
+  }
+
+  private void fromWithinAMinute(long index, int count, Callback<List<Item>> result) {
+    Callback<List<Item>> caller = steps.deferred(result);
+    Consumer<Runnable> first =
+        steps.within(
+            Duration.ofMinutes(1),
+            () -> caller.fail("the relay has not supplied entry " + index),
+            Runnable::run);
+    active()
+        .timeline()
+        .from(
+            index,
+            count,
+            Callback.of(
+                items -> first.accept(() -> caller.accept(items)),
+                why -> first.accept(() -> caller.fail(why))));
+  }
+
+  public ExportParts export(boolean discloseKeys) {
+    return new ExportParts(new ExportSource(), device.signer(), discloseKeys);
+  }
+
   public void upload(OutgoingFile file, Callback<Attachment> result) {
     chunks()
         .upload(
@@ -384,6 +430,38 @@ public final class ConversationCore {
 
   private static long bounded(long index) {
     return Math.clamp(index, 0, Long.MAX_VALUE / 2);
+  }
+
+  private final class ExportSource implements ExportParts.Source {
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    @Override
+    public void isLevel(Callback<Boolean> result) {
+      Consumer<Boolean> first = steps.within(PATIENCE, false, steps.deferred(result)::accept);
+      if (services.relay().isOnline()) {
+        whenCaughtUp(
+            Callback.of(
+                it -> first.accept(it.status().missing().isEmpty() && !it.status().isStopped()),
+                _ -> first.accept(false)));
+      } else {
+        first.accept(false);
+      }
+    }
+
+    @Override
+    public Chain chain() {
+      return device.heads().chain(id);
+    }
+
+    @Override
+    public void entries(long index, int limit, Callback<List<StoredEntry>> result) {
+      ConversationCore.this.entries(index, limit, result);
+    }
+
+    @Override
+    public List<EpochKey> keys() {
+      return ConversationCore.this.keys();
+    }
   }
 
   private final class StoredSource implements MessageSource {

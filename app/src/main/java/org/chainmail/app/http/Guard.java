@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.chainmail.page.Problem;
 
 /** Keeps out other web sites, and other users of the same machine. */
 final class Guard {

@@ -6,17 +6,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeoutException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.chainmail.client.ChainmailException;
-import org.chainmail.protocol.MalformedException;
+import org.chainmail.page.Problem;
+import org.chainmail.page.Reply;
+import org.chainmail.page.Request;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,11 +21,10 @@ import org.slf4j.LoggerFactory;
 public final class LoopbackServer implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(LoopbackServer.class);
   private static final String API = "/api/";
-  private static final Pattern WITH_ID = Pattern.compile("([^/]+)/([^/]+)/([^/]+)");
 
-  /** Runs on a thread of its own, so it may block. */
+  /** Runs on a thread of its own, so it may block. It may also reply later, from any thread. */
   public interface Handler {
-    void handle(Call call) throws IOException, InterruptedException;
+    void handle(Request request, Reply reply) throws IOException;
   }
 
   static {
@@ -57,14 +53,15 @@ public final class LoopbackServer implements AutoCloseable {
     route("GET renewal-key", renewal::giveKey);
   }
 
-  /** Routes are like "GET people" or "POST conversations/{id}/send". */
+  /** A route is as {@link Request#route} gives it. */
   public void route(String route, Handler handler) {
     routes.put(route, handler);
   }
 
-  public void start() {
+  /** {@code otherwise} takes every call that has no route of its own. */
+  public void start(Handler otherwise) {
     server.setExecutor(threads);
-    server.createContext("/", this::serve);
+    server.createContext("/", exchange -> serve(exchange, otherwise));
     server.start();
   }
 
@@ -79,68 +76,31 @@ public final class LoopbackServer implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  private void serve(HttpExchange exchange) throws IOException {
+  private void serve(HttpExchange exchange, Handler otherwise) throws IOException {
     Guard.harden(exchange.getResponseHeaders());
+    HttpReply reply = new HttpReply(exchange);
     try {
-      dispatch(exchange);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      dispatch(exchange, reply, otherwise);
     } catch (RuntimeException e) {
-      Problem problem = explain(e);
-      if (exchange.getResponseCode() != -1) {
-        // Closing the exchange would end the answer properly, and half an export would look whole.
-        throw new IOException("the answer was cut short", problem);
-      }
-      byte[] sentence = String.valueOf(problem.getMessage()).getBytes(StandardCharsets.UTF_8);
-      new Call(exchange, "").answer(problem.status(), "text/plain; charset=utf-8", sentence);
+      reply.refuse(Problem.of(e, log::error));
     }
-    exchange.close();
+    reply.writeAll();
   }
 
-  private void dispatch(HttpExchange exchange) throws IOException, InterruptedException {
+  private void dispatch(HttpExchange exchange, Reply reply, Handler otherwise) throws IOException {
     guard.requireOwnOrigin(exchange.getRequestHeaders());
+    String method = exchange.getRequestMethod();
     String path = exchange.getRequestURI().getRawPath();
+    String query = "?" + Objects.toString(exchange.getRequestURI().getRawQuery(), "");
     if (path.equals("/renewal")) {
-      renewal.giveSealedToken(new Call(exchange, ""));
-      return;
+      renewal.giveSealedToken(new Request(method, query, new byte[0]), reply);
+    } else if (path.startsWith(API)) {
+      guard.requireToken(exchange.getRequestHeaders());
+      byte[] body = exchange.getRequestBody().readNBytes(Request.MOST_BYTES + 1);
+      Request request = new Request(method, path.substring(API.length()) + query, body);
+      routes.getOrDefault(request.route(), otherwise).handle(request, reply);
+    } else {
+      PageFiles.serve(path, reply);
     }
-    if (!path.startsWith(API)) {
-      PageFiles.serve(path, new Call(exchange, ""));
-      return;
-    }
-    guard.requireToken(exchange.getRequestHeaders());
-    Matcher parts = WITH_ID.matcher(path.substring(API.length()));
-    boolean hasId = parts.matches();
-    String route =
-        hasId ? parts.group(1) + "/{id}/" + parts.group(3) : path.substring(API.length());
-    Handler handler = routes.get(exchange.getRequestMethod() + " " + route);
-    if (handler == null) {
-      throw Problem.notFound("There is no such call.");
-    }
-    handler.handle(new Call(exchange, hasId ? parts.group(2) : ""));
-  }
-
-  private static Problem explain(Throwable failure) {
-    if (failure instanceof CompletionException && failure.getCause() != null) {
-      return explain(failure.getCause());
-    }
-    return switch (failure) {
-      case Problem problem -> problem;
-      case MalformedException e -> Problem.badRequest(sentence(e));
-      case ChainmailException e -> new Problem(409, sentence(e));
-      case TimeoutException _ ->
-          Problem.unavailable("The hospital's servers did not answer. Try again shortly.");
-      default -> {
-        log.error("A request from the page failed", failure);
-        yield new Problem(500, "Chainmail ran into a fault of its own. Its log has the details.");
-      }
-    };
-  }
-
-  private static String sentence(RuntimeException e) {
-    String clause = String.valueOf(e.getMessage());
-    return Character.toUpperCase(clause.charAt(0))
-        + clause.substring(1)
-        + (clause.endsWith(".") ? "" : ".");
   }
 }

@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.chainmail.page.Problem;
+import org.chainmail.page.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** The page's own files and its template library, from the class path. They hold no secret. */
@@ -22,14 +24,14 @@ final class PageFiles {
 
   private PageFiles() {}
 
-  static void serve(String requested, Call call) throws IOException {
+  static void serve(String requested, Reply reply) throws IOException {
     String path = requested.equals("/") ? "/index.html" : requested;
     Matcher file = FILE.matcher(path);
     try (InputStream in = file.matches() ? open(path) : null) {
       if (in == null) {
         throw Problem.notFound("There is no such page.");
       }
-      call.answer(200, TYPES.get(file.group(1)) + "; charset=utf-8", in.readAllBytes());
+      reply.last(200, TYPES.get(file.group(1)) + "; charset=utf-8", in.readAllBytes());
     }
   }
 

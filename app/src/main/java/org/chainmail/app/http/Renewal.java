@@ -1,9 +1,10 @@
 package org.chainmail.app.http;
 
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import org.chainmail.client.crypto.Aead;
+import org.chainmail.page.Reply;
+import org.chainmail.page.Request;
 
 /**
  * Lets a page that was open before a restart learn the new token. While the server is down anything
@@ -22,12 +23,12 @@ final class Renewal {
   }
 
   /** Only for a caller that has shown the token. */
-  void giveKey(Call call) throws IOException {
-    call.answerFile(key);
+  void giveKey(Request request, Reply reply) {
+    reply.last(200, Reply.BYTES, key);
   }
 
-  void giveSealedToken(Call call) throws IOException {
-    byte[] challenge = call.text("challenge").getBytes(StandardCharsets.UTF_8);
-    call.answerFile(Aead.seal(key, challenge, token, RANDOM));
+  void giveSealedToken(Request request, Reply reply) {
+    byte[] challenge = request.text("challenge").getBytes(StandardCharsets.UTF_8);
+    reply.last(200, Reply.BYTES, Aead.seal(key, challenge, token, RANDOM));
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LoopbackServerTest {
-  record Note(String text) {}
 
   private static final byte[] RENEWAL_KEY = new byte[Aead.KEY_BYTES];
 
@@ -29,18 +27,11 @@ class LoopbackServerTest {
   @BeforeEach
   void start() throws IOException {
     server = new LoopbackServer(0, RENEWAL_KEY);
-    server.route("GET secret", call -> call.answer("stop dose"));
+    server.route("GET secret", (_, reply) -> reply.answer("stop dose"));
     server.route(
-        "POST notes/{id}/echo", call -> call.answer(call.id() + call.json(Note.class).text));
-    server.route(
-        "GET export",
-        call -> {
-          OutputStream out = call.stream();
-          out.write(new byte[10]);
-          out.flush();
-          throw Problem.unavailable("The connection dropped.");
-        });
-    server.start();
+        "POST notes/{id}/echo",
+        (request, reply) -> reply.answer(request.id() + request.json().text("text")));
+    server.start((_, reply) -> reply.part(new byte[10], reply::abort));
     bearer = "Bearer " + server.link().getFragment().substring("token=".length());
   }
 
@@ -110,7 +101,7 @@ class LoopbackServerTest {
     assertThat(post("{\"text\": \"b\"}").body()).isEqualTo("\"ab\"");
     HttpResponse<String> answer = post("{\"text\": patient}");
     assertThat(answer.statusCode()).isEqualTo(400);
-    assertThat(answer.body()).isEqualTo("The request is not a valid Note.");
+    assertThat(answer.body()).isEqualTo("The request is not a JSON object.");
   }
 
   @Test

@@ -1,21 +1,15 @@
 package org.chainmail.client.crypto;
 
 import com.google.common.primitives.Bytes;
-import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
-import javax.crypto.AEADBadTagException;
-import javax.crypto.Cipher;
-import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
+import org.chainmail.protocol.crypto.Primitives;
 
 /** AES-256-GCM with a random nonce. A box is the nonce, the ciphertext and the tag. */
 public final class Aead {
   public static final int KEY_BYTES = 32;
   static final int NONCE_BYTES = 12;
-  private static final int TAG_BYTES = 16;
-  private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(Aead::newCipher);
 
   private Aead() {}
 
@@ -28,11 +22,7 @@ public final class Aead {
 
   /** The ciphertext and the tag. The nonce must never be used again with this key. */
   static byte[] encrypt(byte[] key, byte[] nonce, byte[] context, byte[] plain) {
-    try {
-      return cipher(Cipher.ENCRYPT_MODE, key, nonce, context).doFinal(plain);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
+    return Primitives.aesGcmEncrypt(key, nonce, context, plain);
   }
 
   /** Empty if the box, the key or the context is not the one that was sealed. */
@@ -50,32 +40,6 @@ public final class Aead {
   /** The reverse of {@link #encrypt}, for the bytes from {@code start} on. */
   static Optional<byte[]> decrypt(
       byte[] key, byte[] nonce, byte[] context, byte[] bytes, int start) {
-    if (bytes.length < start + TAG_BYTES) {
-      return Optional.empty();
-    }
-    try {
-      Cipher cipher = cipher(Cipher.DECRYPT_MODE, key, nonce, context);
-      return Optional.of(cipher.doFinal(bytes, start, bytes.length - start));
-    } catch (AEADBadTagException e) {
-      return Optional.empty();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
-  }
-
-  private static Cipher cipher(int mode, byte[] key, byte[] nonce, byte[] context)
-      throws GeneralSecurityException {
-    Cipher cipher = CIPHER.get();
-    cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(8 * TAG_BYTES, nonce));
-    cipher.updateAAD(context);
-    return cipher;
-  }
-
-  private static Cipher newCipher() {
-    try {
-      return Cipher.getInstance("AES/GCM/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
+    return Primitives.aesGcmDecrypt(key, nonce, context, bytes, start);
   }
 }

@@ -2,12 +2,9 @@ package org.chainmail.client.crypto;
 
 import com.google.common.primitives.Bytes;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.chainmail.client.SendId;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -17,6 +14,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Purpose;
+import org.chainmail.protocol.crypto.Primitives;
 import org.chainmail.protocol.evidence.Disclosure;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class MessageBody {
   private static final byte[] MESSAGE = Sealing.tag("message");
   private static final int PLAINTEXT_VERSION = 1;
-  private static final String HMAC = "HmacSHA256";
-  private static final ThreadLocal<Mac> MACS = ThreadLocal.withInitial(MessageBody::newMac);
 
   /** Where the first format has a random nonce, so that no key is needed to tell them apart. */
   private static final byte[] MARKER = "CMBODY\0\2".getBytes(StandardCharsets.US_ASCII);
@@ -164,22 +160,7 @@ public final class MessageBody {
   }
 
   private static byte[] derive(EpochKey epoch, byte[] context, byte[] nonce) {
-    Mac mac = MACS.get();
-    try {
-      mac.init(new SecretKeySpec(epoch.secret(), HMAC));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
-    mac.update(context);
-    return mac.doFinal(nonce);
-  }
-
-  private static Mac newMac() {
-    try {
-      return Mac.getInstance(HMAC);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
+    return Primitives.hmacSha256(epoch.secret(), Bytes.concat(context, nonce));
   }
 
   private static byte[] plaintextOf(Letter letter) {

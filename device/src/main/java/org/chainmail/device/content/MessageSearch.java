@@ -41,6 +41,13 @@ public class MessageSearch {
   /** Where a word that matches lies in a text, in UTF-16 units. The end is outside it. */
   public record Match(int start, int end) {}
 
+  /** Why {@link #read} returned. */
+  public enum Progress {
+    ENOUGH,
+    OUT_OF_TIME,
+    NEEDS_RELAY
+  }
+
   private record Cursor(ConversationId id, long oldestOnDevice, long next) {}
 
   private final Function<ConversationId, MessageSource> sources;
@@ -49,6 +56,7 @@ public class MessageSearch {
   private final Deque<Cursor> onRelay = new ArrayDeque<>();
   private final List<Hit> found = new ArrayList<>();
   private int untouched;
+  private int owedPages = LEAST_PAGES;
   private long locked;
 
   public MessageSearch(
@@ -63,19 +71,34 @@ public class MessageSearch {
 
   /** The next hits, newest first. It reads on until it has enough, or its time is up. */
   public synchronized List<Hit> more(BooleanSupplier hasTime) {
-    int owedPages = LEAST_PAGES;
+    read(hasTime);
+    return take();
+  }
+
+  /** Reads on, for a caller that cannot wait for all of {@link #more} at once. */
+  public synchronized Progress read(BooleanSupplier hasTime) {
     // Every conversation's newest messages are read before the hits are counted.
-    while ((untouched > 0 || found.size() < HITS_AT_ONCE)
-        && (owedPages-- > 0 || hasTime.getAsBoolean())) {
+    while (untouched > 0 || found.size() < HITS_AT_ONCE) {
+      if (owedPages-- <= 0 && !hasTime.getAsBoolean()) {
+        return Progress.OUT_OF_TIME;
+      }
       if (!onDevice.isEmpty()) {
         untouched--;
         Cursor cursor = onDevice.remove();
         long from = startOfPage(cursor, MessageSource.PAGE_ENTRIES);
         take(cursor, from, sources.apply(cursor.id).between(from, cursor.next));
-      } else if (onRelay.isEmpty() || !fetch(onRelay.remove())) {
+      } else if (onRelay.isEmpty()) {
         break;
+      } else if (!fetch(onRelay.remove())) {
+        return Progress.NEEDS_RELAY;
       }
     }
+    return Progress.ENOUGH;
+  }
+
+  /** The next hits of those that have been read. */
+  public synchronized List<Hit> take() {
+    owedPages = LEAST_PAGES;
     found.sort(
         Comparator.comparingLong((Hit hit) -> hit.message.atMillis())
             .thenComparingLong(hit -> hit.message.index())

@@ -1,0 +1,150 @@
+package org.chainmail.device.content;
+
+import com.google.common.collect.Maps;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.Chain;
+import org.chainmail.device.host.Callback;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.evidence.Disclosure;
+import org.chainmail.protocol.evidence.ExportWriter;
+import org.chainmail.protocol.evidence.SignedHead;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A conversation's whole history, as a file that {@link org.chainmail.protocol.evidence.Audit}
+ * checks offline. Whatever the device lacks is fetched and verified.
+ */
+public final class ExportParts implements Parts {
+  /** What it needs of a conversation's core. Callbacks come after a commit. */
+  public interface Source {
+    /** Whether the device has all that the relay has, and nothing is amiss. */
+    void isLevel(Callback<Boolean> result);
+
+    Chain chain();
+
+    void entries(long index, int limit, Callback<List<StoredEntry>> result);
+
+    List<EpochKey> keys();
+  }
+
+  private static final int PAGE_ENTRIES = 1024;
+
+  private final Source source;
+  private final Signer signer;
+  private final boolean discloseKeys;
+  private final ByteArrayOutputStream written = new ByteArrayOutputStream();
+  private final Set<Hash> retired = new HashSet<>();
+  private @Nullable Boolean level;
+  private @Nullable Chain chain;
+  private @Nullable ExportWriter file;
+  private Map<Hash, EpochKey> keys = Map.of();
+  private long next;
+
+  /** {@code discloseKeys} includes what opens the messages in the file, and no others. */
+  public ExportParts(Source source, Signer signer, boolean discloseKeys) {
+    this.source = source;
+    this.signer = signer;
+    this.discloseKeys = discloseKeys;
+    level = discloseKeys ? null : false;
+  }
+
+  @Override
+  public boolean isWhole() {
+    return chain != null && next > chain.receipt().head().index();
+  }
+
+  /** The head through which it was written. */
+  public SignedHead head() {
+    return SignedHead.sign(Objects.requireNonNull(chain).receipt(), signer);
+  }
+
+  @Override
+  public void next(Callback<byte[]> part) {
+    if (level == null) {
+      source.isLevel(
+          part.from(
+              isLevel -> {
+                level = isLevel;
+                return new byte[0];
+              }));
+    } else if (chain == null) {
+      chain = source.chain();
+      // Older epochs' keys come with the entries that opened them.
+      source.entries(0, 1, part.from(_ -> new byte[0]));
+    } else {
+      if (next == 0 && discloseKeys) {
+        keys = Maps.uniqueIndex(source.keys(), EpochKey::commitment);
+      }
+      Chain through = chain;
+      source.entries(next, PAGE_ENTRIES, part.after(page -> write(page, through, part)));
+    }
+  }
+
+  private void write(List<StoredEntry> page, Chain through, Callback<byte[]> part) {
+    if (page.isEmpty() || page.getFirst().index() != next) {
+      part.fail("entry " + next + " is not available for the export");
+      return;
+    }
+    try {
+      file = file == null ? new ExportWriter(through.receipt(), signer, written) : file;
+      for (Iterator<StoredEntry> each = page.iterator(); each.hasNext() && !isWhole(); next++) {
+        Entry entry = each.next().entry();
+        file.add(entry, disclosure(entry, through));
+      }
+      if (isWhole()) {
+        file.finish();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e); // It writes to memory.
+    }
+    byte[] bytes = written.toByteArray();
+    written.reset();
+    part.accept(bytes);
+  }
+
+  private Disclosure disclosure(Entry entry, Chain through) {
+    if (Boolean.TRUE.equals(level)) {
+      firstVersionEpoch(entry, keys).ifPresent(retired::add);
+    }
+    Hash epoch = entry.header().epoch();
+    EpochKey key = keys.get(epoch);
+    boolean closed = retired.contains(epoch) || !through.access().openEpochs().containsKey(epoch);
+    return key == null ? Disclosure.NOTHING : MessageBody.disclose(key, closed, entry);
+  }
+
+  /** No device seals under an epoch of version 1 any more, though it stays open on the chain. */
+  private static Optional<Hash> firstVersionEpoch(Entry entry, Map<Hash, EpochKey> keys) {
+    if (entry.header().kind() == Kind.MESSAGE) {
+      return Optional.empty();
+    }
+    return switch (Control.of(entry)) {
+      case Control.Found found -> ifFirstVersion(keys.get(found.commitment()), found.sealed());
+      case Control.Epoch epoch -> ifFirstVersion(keys.get(epoch.commitment()), epoch.sealed());
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<Hash> ifFirstVersion(@Nullable EpochKey key, byte[] sealed) {
+    return Optional.ofNullable(key)
+        .filter(
+            it -> Sealing.openEpoch(it, sealed).filter(box -> box.maker().isEmpty()).isPresent())
+        .map(EpochKey::commitment);
+  }
+}

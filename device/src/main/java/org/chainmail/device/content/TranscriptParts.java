@@ -1,0 +1,219 @@
+package org.chainmail.device.content;
+
+import com.google.common.base.Joiner;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import org.chainmail.client.Item;
+import org.chainmail.client.MembershipChange;
+import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Caveats;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Legible;
+import org.chainmail.device.directory.ColleagueLookups;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.UserId;
+
+/** A whole conversation as plain text, for people to read. It proves nothing by itself. */
+public final class TranscriptParts implements Parts {
+  /** Reads a conversation by position. The callback comes after a commit. */
+  public interface History {
+    void from(long index, int count, Callback<List<Item>> result);
+  }
+
+  private static final int BATCH = 500;
+
+  private enum Stage {
+    FETCH,
+    LOOK_UP,
+    ANNOTATE,
+    WRITE,
+    WHOLE
+  }
+
+  private final Steps steps;
+  private final Summary summary;
+  private final History history;
+  private final ConversationReading reading;
+  private final ColleagueLookups colleagues;
+  private final boolean online;
+  private final LongFunction<String> time;
+  private Stage stage = Stage.FETCH;
+  private long next;
+
+  /** {@code time} words a Unix time. */
+  public TranscriptParts(
+      Steps steps,
+      Summary summary,
+      History history,
+      ConversationReading reading,
+      ColleagueLookups colleagues,
+      boolean online,
+      LongFunction<String> time) {
+    this.steps = steps;
+    this.summary = summary;
+    this.history = history;
+    this.reading = reading;
+    this.colleagues = colleagues;
+    this.online = online;
+    this.time = time;
+    next = summary.shown();
+  }
+
+  @Override
+  public boolean isWhole() {
+    return stage == Stage.WHOLE;
+  }
+
+  @Override
+  public void next(Callback<byte[]> part) {
+    Callback<String> text = part.from(words -> words.getBytes(StandardCharsets.UTF_8));
+    switch (stage) {
+      case FETCH -> {
+        stage = online ? Stage.LOOK_UP : Stage.ANNOTATE;
+        history.from(
+            0,
+            BATCH,
+            text.from(_ -> "")); // Fetches all the rest, faster than reading back to it would.
+      }
+      case LOOK_UP -> {
+        stage = Stage.ANNOTATE;
+        colleagues.lookUp(
+            summary.members().keySet(), Callback.of(_ -> text.accept(""), _ -> text.accept("")));
+      }
+      case ANNOTATE -> {
+        next = Math.max(0, next - BATCH);
+        reading.annotationsSince(next, summary);
+        stage = next > 0 ? stage : Stage.WRITE;
+        steps.deferred(text).accept(next > 0 ? "" : heading());
+      }
+      case WRITE -> {
+        Annotations annotations = reading.annotationsSince(0, summary);
+        history.from(next, BATCH, text.from(items -> entries(items, annotations)));
+      }
+      case WHOLE -> throw new IllegalStateException("the transcript is whole");
+    }
+  }
+
+  private String heading() {
+    return "%s\nConversation %s\n".formatted(Legible.line(summary.title()), summary.id())
+        + (summary.status().state().accuses()
+            ? "WARNING: tampering was detected in this conversation.\n"
+            : "")
+        + members();
+  }
+
+  private String entries(List<Item> items, Annotations annotations) {
+    StringBuilder text = new StringBuilder();
+    items.stream()
+        .filter(item -> item.index() <= summary.shown())
+        .forEach(item -> text.append(entry(item, annotations)));
+    next = items.isEmpty() ? Long.MAX_VALUE : items.getLast().index() + 1;
+    if (next > summary.shown()) {
+      stage = Stage.WHOLE;
+      text.append("\nEnd of transcript.\n");
+    }
+    return text.toString();
+  }
+
+  private String members() {
+    StringBuilder list = new StringBuilder("\nMembers at the end:\n");
+    new TreeMap<>(summary.members())
+        .forEach(
+            (user, member) ->
+                list.append(
+                    "    @%s%s, since #%d: %s\n"
+                        .formatted(
+                            user,
+                            member.admin() ? ", admin" : "",
+                            member.admittedAt(),
+                            colleagues.of(List.of(user)).getFirst().label())));
+    return list.toString();
+  }
+
+  /** As {@link #describe}, and a founding names its members, however many they are. */
+  public static String describeInFull(MembershipChange change, Function<UserId, String> nameOf) {
+    List<String> others =
+        change.added().stream()
+            .filter(seat -> change.index() == 0 && !seat.user().equals(change.sender().subject()))
+            .map(seat -> nameOf.apply(seat.user()) + (seat.admin() ? " (admin)" : ""))
+            .toList();
+    return describe(change, nameOf)
+        + (others.isEmpty() ? "" : " with " + String.join(", ", others));
+  }
+
+  /** What a change did, such as "added Bob", with its author left for the caller to name. */
+  public static String describe(MembershipChange change, Function<UserId, String> nameOf) {
+    UserId author = change.sender().subject();
+    if (change.index() == 0) {
+      return "started this conversation";
+    }
+    if (change.added().isEmpty() && change.removed().equals(List.of(author))) {
+      return "left";
+    }
+    List<String> deeds = new ArrayList<>();
+    addDeed(deeds, "removed %s", change.removed(), nameOf);
+    addDeed(deeds, "added %s", seated(change, false), nameOf);
+    addDeed(deeds, "made %s admin", seated(change, true), nameOf);
+    return deeds.isEmpty() ? "changed nothing" : String.join(" and ", deeds);
+  }
+
+  private static List<UserId> seated(MembershipChange change, boolean admin) {
+    return change.added().stream()
+        .filter(seat -> seat.admin() == admin)
+        .map(Control.Seat::user)
+        .toList();
+  }
+
+  private static void addDeed(
+      List<String> deeds, String deed, List<UserId> users, Function<UserId, String> nameOf) {
+    if (!users.isEmpty()) {
+      deeds.add(deed.formatted(Joiner.on(", ").join(users.stream().map(nameOf).toList())));
+    }
+  }
+
+  private String entry(Item item, Annotations annotations) {
+    String heading =
+        "\n#%d @%s (%s)"
+            .formatted(
+                item.index(),
+                item.sender().subject(),
+                Legible.line(item.sender().claims().displayName()));
+    return switch (item) {
+      case MembershipChange change ->
+          heading + " " + describeInFull(change, user -> "@" + user) + "\n";
+      // Indented, so that no text can pass for another message's heading.
+      case Message message ->
+          heading
+              + circumstances(message, annotations)
+              + "\n"
+              + Legible.text(body(message)).indent(4);
+    };
+  }
+
+  /** On a line of their own, where a right-to-left name cannot reorder them. */
+  private String circumstances(Message message, Annotations annotations) {
+
+    List<String> lines = new ArrayList<>(Caveats.of(message, annotations, time));
+    message.letter().ifPresent(_ -> lines.addFirst(time.apply(message.atMillis())));
+    return lines.stream().map(line -> "\n  " + line).collect(Collectors.joining());
+  }
+
+  /** What a message says, or why that is not known. */
+  public static String body(Message message) {
+    return switch (message.legibility()) {
+      case READABLE -> message.content().map(Content::describe).orElse("[not text]");
+      case AWAITING_KEY -> "[this device has no key for it]";
+      case UNREADABLE -> "[unreadable]";
+      case ERASED -> "[erased]";
+    };
+  }
+}

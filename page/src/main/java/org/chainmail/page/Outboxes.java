@@ -1,0 +1,81 @@
+package org.chainmail.page;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Overruled;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.Unsent;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Legible;
+import org.chainmail.device.ConversationCore;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the user's messages that are on their way, were not sent, or went unwanted. */
+record Outboxes(Uploads uploads) {
+
+  List<View.Outgoing> of(ConversationCore conversation) {
+    List<View.Outgoing> uploading = uploads.in(conversation.id());
+    List<View.Outgoing> all = new ArrayList<>();
+    for (Unsent unsent : conversation.unsent()) {
+      Content content =
+          Content.in(unsent.payload()).orElse(Content.of(unsent.payload().toString()));
+      if (content.isAcknowledgement() || !content.isRemark()) {
+        all.add(unsent(unsent, content));
+      }
+    }
+    for (Overruled overruled : conversation.explainOverruled()) {
+      Content content =
+          conversation
+              .source()
+              .tryBetween(overruled.index(), overruled.index())
+              .flatMap(items -> Item.messagesIn(items).stream().findFirst())
+              .flatMap(Message::content)
+              .orElse(Content.of(""));
+      all.add(shown(overruled.id(), "went", why(overruled), content, overruled.index()));
+    }
+    uploading.stream()
+        .filter(upload -> all.stream().noneMatch(send -> send.id().equals(upload.id())))
+        .forEachOrdered(all::add);
+    return all;
+  }
+
+  private static View.Outgoing unsent(Unsent unsent, Content content) {
+    return unsent.outcome() instanceof Outcome.Refused(Refusal reason)
+        ? shown(unsent.id(), "refused", inPlainWords(reason), content, null)
+        : shown(unsent.id(), unsent.stopping() ? "stopping" : "pending", null, content, null);
+  }
+
+  private static View.Outgoing shown(
+      SendId id, String state, @Nullable String reason, Content content, @Nullable Long index) {
+    return new View.Outgoing(
+        id.toString(),
+        state,
+        reason,
+        Legible.text(content.text()),
+        content.urgent(),
+        content.cites().filter(_ -> content.isAcknowledgement()).map(Citation::index).orElse(null),
+        Excerpts.fileOf(content),
+        index);
+  }
+
+  private static String why(Overruled overruled) {
+    return overruled.stop() == Refusal.CANCELLED
+        ? "It had already left when you cancelled it. Correct it if it must not be acted on."
+        : "It had already left when its time ran out. Correct it if it no longer applies.";
+  }
+
+  static String inPlainWords(Refusal reason) {
+    return switch (reason) {
+      case POSITION_TAKEN -> "Something new arrived first. Read it, then decide.";
+      case EXPIRED -> "It could not go in time. Check that it still applies.";
+      case CANCELLED -> "You cancelled it.";
+      case EARLIER_SEND_VOIDED -> "The message before it was not sent either.";
+      default -> "That is because " + reason.explanation() + ".";
+    };
+  }
+}

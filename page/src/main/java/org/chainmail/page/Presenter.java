@@ -1,0 +1,211 @@
+package org.chainmail.page;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Spans;
+import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Acknowledgements;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Unread;
+import org.chainmail.device.ConversationCore;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
+
+/** Describes conversations to the page: a line for the list, or a page of the timeline. */
+final class Presenter {
+  private static final int PAGE_ENTRIES = 512;
+  private static final int URGENT_LISTED = 100;
+  private static final int CROSSINGS_KEPT = 2048;
+
+  private final Session session;
+  private final DeviceCore device;
+  private final People people;
+  private final Titles titles;
+  private final Readings readings;
+  private final MarkTraffic marks;
+  private final Outboxes outboxes;
+
+  /** In a race of hundreds every message crosses hundreds, and a page is often asked for again. */
+  private final Map<Hash, List<Long>> crossings = new Recent<>(CROSSINGS_KEPT);
+
+  Presenter(
+      Session session,
+      People people,
+      Titles titles,
+      Readings readings,
+      MarkTraffic marks,
+      Outboxes outboxes) {
+    this.titles = titles;
+    this.session = session;
+    this.device = session.device();
+    this.people = people;
+    this.readings = readings;
+    this.marks = marks;
+    this.outboxes = outboxes;
+  }
+
+  /** Empty until the conversation's founding has been saved. */
+  Optional<View.Summary> summary(ConversationId id) {
+    ConversationCore conversation = device.conversation(id);
+    return conversation.summary().map(summary -> summary(conversation, summary));
+  }
+
+  private View.Summary summary(ConversationCore conversation, Summary summary) {
+    ConversationId id = summary.id();
+    List<View.Outgoing> outbox = outboxes.of(conversation);
+    ConversationReading.Overview overview = readings.of(id).overview(summary);
+    Annotations annotations = overview.annotations();
+    Excerpts excerpts = new Excerpts(annotations, people);
+    Unread unread = overview.unread();
+    List<Spans.Span> spans = unread.spans().list();
+    marks.onListed(id, unread.count() > 0);
+    List<View.Outgoing> refused = inState(outbox, "refused");
+    int went = inState(outbox, "went").size();
+    return new View.Summary(
+        id.toString(),
+        titles.of(summary),
+        summary.partner().isPresent(),
+        titles.replacement(summary).map(ConversationId::toString).orElse(null),
+        summary.shown(),
+        spans.isEmpty() ? summary.shown() : spans.getFirst().from() - 1,
+        unread.count(),
+        spans,
+        unread.unchecked(),
+        overview
+            .last()
+            .map(Message::atMillis)
+            .filter(at -> at > 0)
+            .orElseGet(() -> conversation.metAtMillis().orElse(0L)),
+        overview.last().map(excerpts::of).orElse(null),
+        newest(annotations.owedBy(session.user())).stream().map(excerpts::of).toList(),
+        newest(annotations.awaitedBy(session.user())).stream()
+            .map(it -> unanswered(it, excerpts))
+            .toList(),
+        outbox.size() - refused.size() - went,
+        refused.size(),
+        refused.stream().filter(View.Outgoing::urgent).count(),
+        went,
+        summary.status().state().accuses() && !isReportedFork(summary),
+        Standings.hindrance(summary.status()),
+        succession(conversation, summary));
+  }
+
+  private static List<View.Outgoing> inState(List<View.Outgoing> outbox, String state) {
+    return outbox.stream().filter(send -> send.state().equals(state)).toList();
+  }
+
+  private static List<Message> newest(List<Message> urgent) {
+    return urgent.subList(Math.max(0, urgent.size() - URGENT_LISTED), urgent.size());
+  }
+
+  private View.Unanswered unanswered(Message urgent, Excerpts excerpts) {
+    Acknowledgements answers = excerpts.annotations().acknowledgementsOf(urgent);
+    return new View.Unanswered(
+        excerpts.of(urgent), answers.given().size(), people.of(answers.outstanding()));
+  }
+
+  /** For quoting any message from an index on. */
+  Excerpts excerpts(Summary summary, long index) {
+    return new Excerpts(readings.of(summary.id()).annotationsSince(index, summary), people);
+  }
+
+  /**
+   * Of the entries asked for, those that exist. What is on the device never waits for what is not.
+   */
+  void page(ConversationCore conversation, long askedFrom, long askedThrough, Call call) {
+    if (askedFrom < 0 || askedThrough < -1 || askedThrough - askedFrom >= PAGE_ENTRIES) {
+      throw Problem.badRequest("A page is up to " + PAGE_ENTRIES + " entries, from index 0 on.");
+    }
+    Summary summary = Routes.summaryOf(conversation);
+    long through = Math.min(askedThrough, summary.shown());
+    long from = through >= summary.oldest() ? Math.max(askedFrom, summary.oldest()) : askedFrom;
+    Runnable answer =
+        () ->
+            readings.readBackTo(
+                from,
+                conversation,
+                call,
+                () -> call.answer(page(conversation, from, askedThrough)));
+    if (from <= through && from < summary.oldest()) {
+      session.requireOnline();
+      conversation.from(from, (int) (through - from + 1), call.then(_ -> answer.run()));
+    } else if (from <= through && summary.status().waitingFor().contains(Status.Wait.KEY)) {
+      // The key may be on its way, and locked rows should not flash by.
+      conversation.from(from, (int) (through - from + 1), call.then(_ -> answer.run()));
+    } else {
+      answer.run();
+    }
+  }
+
+  /** In one step, so that a send is either among the rows or in the outbox. */
+  private View.Page page(ConversationCore conversation, long from, long askedThrough) {
+    Summary summary = Routes.summaryOf(conversation);
+    long through = Math.min(askedThrough, summary.shown());
+    Excerpts excerpts = excerpts(summary, Math.min(from, summary.shown() + 1));
+    List<Item> items = conversation.source().between(from, through);
+    // What is quoted must be checked for corrections, which takes reading all that follows it.
+    long oldestQuoted = Math.max(summary.oldest(), from - DeviceListener.LOOK_BACK);
+    Rows.Source source =
+        new Rows.Source(
+            conversation.source(),
+            oldestQuoted,
+            index -> excerpts(summary, index),
+            this::crossedBy);
+    List<View.Row> rows = new Rows(source, excerpts, session.user()).of(items);
+    long revision = readings.of(conversation.id()).revision();
+    return new View.Page(from, through, rows, detail(summary, outboxes.of(conversation), revision));
+  }
+
+  private static View.@Nullable Succession succession(
+      ConversationCore conversation, Summary summary) {
+    if (summary.predecessor().isEmpty() || summary.oldest() > 0) {
+      return null;
+    }
+    String earlier = summary.predecessor().get().conversation().toString();
+    return conversation.source().between(0, 0).stream()
+        .map(founding -> new View.Succession(earlier, founding.sender().subject().name()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A fork never mends, and an alarm that cannot be put away would teach people to ignore it. */
+  private boolean isReportedFork(Summary summary) {
+    return summary.status().state() == Status.State.FORKED
+        && device.note(CheckRoutes.reportedNote(summary.id())).isPresent();
+  }
+
+  private List<Long> crossedBy(Message message) {
+    return crossings.computeIfAbsent(
+        message.hash(), _ -> device.conversation(message.conversation()).crossedBy(message));
+  }
+
+  private View.Detail detail(Summary summary, List<View.Outgoing> unsent, long revision) {
+    List<UserId> users = summary.members().keySet().stream().sorted().toList();
+    List<View.Person> persons = people.of(users);
+    List<View.Member> members = new ArrayList<>();
+    for (UserId user : users) {
+      members.add(
+          new View.Member(
+              persons.get(members.size()),
+              summary.isAdmin(user),
+              summary.unconfirmed().contains(user)));
+    }
+    return new View.Detail(
+        members,
+        Standings.of(summary.status(), people),
+        unsent,
+        summary.status().waitingFor().stream().map(Status.Wait::name).sorted().toList(),
+        people.cautions(session.user(), summary),
+        revision);
+  }
+}

@@ -1,0 +1,173 @@
+package org.chainmail.page;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.chainmail.client.Item;
+import org.chainmail.client.MembershipChange;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Acknowledgements;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Excerpt;
+import org.chainmail.client.content.Legible;
+import org.chainmail.device.content.MessageSource;
+import org.chainmail.device.content.TranscriptParts;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.UserId;
+
+/** Turns one stretch of a conversation into the rows of the timeline. */
+final class Rows {
+  private static final int CROSSED_QUOTED = 3;
+
+  /**
+   * Where the messages that rows quote come from.
+   *
+   * @param oldest the first index that may be quoted; never one that the relay would have to supply
+   * @param excerptsSince for quoting any message from an index on
+   */
+  record Source(
+      MessageSource messages,
+      long oldest,
+      LongFunction<Excerpts> excerptsSince,
+      Function<Message, List<Long>> crossedBy) {}
+
+  private final Source source;
+  private final People people;
+  private final UserId me;
+  private final Map<Long, Item> atHand = new HashMap<>();
+  private Excerpts excerpts;
+  private long quotableFrom;
+
+  /** {@code excerpts} serves for the rows themselves. */
+  Rows(Source source, Excerpts excerpts, UserId me) {
+    this.source = source;
+    this.excerpts = excerpts;
+    this.people = excerpts.people();
+    this.me = me;
+  }
+
+  List<View.Row> of(List<Item> items) {
+    items.forEach(item -> atHand.put(item.index(), item));
+    quotableFrom = items.isEmpty() ? 0 : items.getFirst().index();
+    return items.stream().filter(Rows::hasRow).map(this::row).toList();
+  }
+
+  private static boolean hasRow(Item item) {
+    return !(item instanceof Message message)
+        || message.content().filter(it -> it.isRemark() && !it.isAcknowledgement()).isEmpty();
+  }
+
+  private View.Row row(Item item) {
+    return switch (item) {
+      case MembershipChange change -> bare(item, "notice", notice(change));
+      case Message message ->
+          switch (message.legibility()) {
+            case READABLE ->
+                Content.in(message)
+                    .map(content -> readable(message, content))
+                    .orElseGet(() -> bare(item, "unreadable", ""));
+            case AWAITING_KEY -> bare(item, "locked", "");
+            case UNREADABLE -> bare(item, "unreadable", "");
+            case ERASED -> bare(item, "erased", "");
+          };
+    };
+  }
+
+  private String notice(MembershipChange change) {
+    return isolated(people.of(change.sender()))
+        + " "
+        + TranscriptParts.describe(change, user -> isolated(people.of(user)));
+  }
+
+  /** Between Unicode's isolates, so that a right-to-left name cannot reorder the sentence. */
+  private static String isolated(View.Person person) {
+    return "%c%s%c".formatted(0x2068, person.name(), 0x2069);
+  }
+
+  private View.Row bare(Item item, String kind, String text) {
+    return new View.Row(
+        item.index(),
+        item.hash().toString(),
+        kind,
+        people.of(item.sender()),
+        text,
+        0,
+        item instanceof Message message && message.disowned(),
+        View.Body.NONE);
+  }
+
+  private View.Row readable(Message message, Content content) {
+    Annotations annotations = excerpts.annotations();
+    Acknowledgements answers = annotations.acknowledgementsOf(message);
+    View.Body body =
+        new View.Body(
+            content.urgent(),
+            Excerpts.fileOf(content),
+            content.cites().map(citation -> cited(citation, message)).orElse(null),
+            message.crossed() ? crossing(message) : null,
+            excerpts.current(message),
+            answers.given().stream().map(excerpts::of).toList(),
+            people.of(answers.outstanding()),
+            answers.outstanding().contains(me),
+            message.isFromFeed(),
+            message.timing() == Message.Timing.ON_TIME
+                ? null
+                : new View.Timing(View.word(message.timing()), message.writtenAtMillis()),
+            annotations.stopOf(message).map(View::word).orElse(null));
+    return new View.Row(
+        message.index(),
+        message.hash().toString(),
+        "message",
+        people.of(message.sender()),
+        Legible.text(content.text()),
+        message.atMillis(),
+        message.disowned(),
+        body);
+  }
+
+  private View.Citation cited(Citation citation, Message by) {
+    Optional<Message> original =
+        citation.index() < by.index() && citation.kind() != Citation.Kind.ACKNOWLEDGEMENT
+            ? quotable(citation.index()).filter(citation::matches)
+            : Optional.empty();
+    Optional<View.Excerpt> quoted =
+        citation.kind() == Citation.Kind.CORRECTION
+            ? original
+                .map(cited -> excerpts.annotations().predecessorOf(by).orElse(cited))
+                .map(replaced -> excerpts.of(replaced, Excerpt.contrasting(replaced, by)))
+            : original.map(it -> excerpts.of(it));
+    return new View.Citation(
+        View.word(citation.kind()),
+        quoted.map(View.Excerpt::index).orElse(citation.index()),
+        quoted.orElse(null));
+  }
+
+  /** None are listed if they are far back or not on this device, and the warning still stands. */
+  private View.Crossing crossing(Message message) {
+    List<Long> unseen = source.crossedBy.apply(message);
+    List<Message> latest =
+        unseen.subList(Math.max(0, unseen.size() - CROSSED_QUOTED), unseen.size()).stream()
+            .flatMap(index -> quotable(index).stream())
+            .toList();
+    long listedFrom =
+        unseen.isEmpty() ? 0 : Math.max(source.oldest, unseen.getLast() - Limits.BASE_REACH + 1);
+    boolean atLeast = message.letter().filter(it -> it.firstUnseen() < listedFrom).isPresent();
+    return new View.Crossing(unseen.size(), atLeast, latest.stream().map(excerpts::of).toList());
+  }
+
+  private Optional<Message> quotable(long index) {
+    if (index < quotableFrom && index >= source.oldest) {
+      excerpts = source.excerptsSince.apply(index);
+      quotableFrom = index;
+    }
+    if (index >= source.oldest && !atHand.containsKey(index)) {
+      source.messages.between(index, index).forEach(item -> atHand.put(index, item));
+    }
+    return atHand.get(index) instanceof Message message ? Optional.of(message) : Optional.empty();
+  }
+}

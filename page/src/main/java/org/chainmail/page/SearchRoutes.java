@@ -1,0 +1,127 @@
+package org.chainmail.page;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.chainmail.client.Message;
+import org.chainmail.device.ConversationCore;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.content.MessageSearch;
+import org.chainmail.device.content.MessageSource;
+import org.chainmail.protocol.ConversationId;
+
+/** Searches titles and messages, and goes on with a search where it stopped. */
+final class SearchRoutes {
+  private static final int LONGEST_SECONDS = 120;
+  private static final int SEARCHES_KEPT = 16;
+  private static final long MILLIS_PER_STEP = 20;
+
+  /** For history that is on its way from the relay. */
+  private static final Duration FETCH_POLL = Duration.ofMillis(50);
+
+  private final Session session;
+  private final DeviceCore device;
+  private final Presenter presenter;
+  private final Titles titles;
+  private final Readings readings;
+  private final Map<String, MessageSearch> unfinished = new Recent<>(SEARCHES_KEPT);
+
+  SearchRoutes(Session session, Presenter presenter, Titles titles, Readings readings) {
+    this.session = session;
+    this.device = session.device();
+    this.presenter = presenter;
+    this.titles = titles;
+    this.readings = readings;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("GET search", this::search);
+  }
+
+  private void search(Call call) {
+    Request request = call.request();
+    long seconds = Math.clamp(request.number("seconds"), 1, LONGEST_SECONDS);
+    MessageSearch search =
+        request
+            .optionalText("after")
+            .map(this::resume)
+            .orElseGet(() -> start(request.text("text")));
+    read(search, session.host().nowMillis() + 1000 * seconds, call);
+  }
+
+  private MessageSearch start(String text) {
+    Map<ConversationId, MessageSource> sources = new HashMap<>();
+    return new MessageSearch(
+        id -> sources.computeIfAbsent(id, _ -> device.conversation(id).source()),
+        device.conversations(),
+        text);
+  }
+
+  private MessageSearch resume(String token) {
+    MessageSearch search = unfinished.remove(token);
+    if (search == null) {
+      throw Problem.notFound("That search has ended. Type it again.");
+    }
+    return search;
+  }
+
+  /** In short steps, so that messages get through meanwhile. */
+  private void read(MessageSearch search, long deadlineMillis, Call call) {
+    long pauseAtMillis = session.host().nowMillis() + MILLIS_PER_STEP;
+    MessageSearch.Progress progress = search.read(() -> session.host().nowMillis() < pauseAtMillis);
+    boolean waits = progress == MessageSearch.Progress.NEEDS_RELAY;
+    if (progress == MessageSearch.Progress.ENOUGH
+        || (waits && !session.isOnline())
+        || session.host().nowMillis() >= deadlineMillis) {
+      quote(search, search.take(), new ArrayList<>(), call);
+    } else {
+      call.after(waits ? FETCH_POLL : Duration.ZERO, () -> read(search, deadlineMillis, call));
+    }
+  }
+
+  /** A hit is shown with its corrections, which takes reading all that follows it. */
+  private void quote(
+      MessageSearch search, List<MessageSearch.Hit> hits, List<View.Hit> shown, Call call) {
+    if (shown.size() == hits.size()) {
+      answer(search, shown, call);
+      return;
+    }
+    MessageSearch.Hit hit = hits.get(shown.size());
+    Message message = hit.message();
+    ConversationCore conversation = device.conversation(message.conversation());
+    readings.readBackTo(
+        message.index(),
+        conversation,
+        call,
+        () -> {
+          View.Excerpt excerpt =
+              presenter
+                  .excerpts(Routes.summaryOf(conversation), message.index())
+                  .of(message, hit.excerpt());
+          shown.add(
+              new View.Hit(
+                  conversation.id().toString(), excerpt, search.matchesIn(excerpt.text())));
+          quote(search, hits, shown, call);
+        });
+  }
+
+  private void answer(MessageSearch search, List<View.Hit> hits, Call call) {
+    String next = search.hasMore() ? device.newSendId().toString() : null;
+    if (next != null) {
+      unfinished.put(next, search);
+    }
+    call.answer(
+        new View.SearchResults(
+            device.conversations().stream()
+                .filter(summary -> search.matches(titles.of(summary)))
+                .map(summary -> summary.id().toString())
+                .toList(),
+            hits,
+            next == null && search.unsearched() == 0,
+            next,
+            search.unsearched(),
+            search.needsRelay() && !session.isOnline()));
+  }
+}

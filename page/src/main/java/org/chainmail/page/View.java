@@ -1,0 +1,163 @@
+package org.chainmail.page;
+
+import java.util.List;
+import java.util.Locale;
+import org.chainmail.client.Spans;
+import org.chainmail.client.content.Legible;
+import org.chainmail.device.content.MessageSearch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the page is sent, as JSON. The page's types.d.ts mirrors and explains these. All text in
+ * them has been through {@link Legible}.
+ */
+final class View {
+  record Person(String user, String name, String department, String reach) {}
+
+  record Member(Person person, boolean admin, boolean unconfirmed) {}
+
+  record Excerpt(
+      long index,
+      Person sender,
+      String text,
+      long at,
+      boolean disowned,
+      @Nullable Excerpt current) {}
+
+  record Unanswered(Excerpt inline, int acknowledged, List<Person> outstanding) {}
+
+  record Summary(
+      String id,
+      String title,
+      boolean direct,
+      @Nullable String replacedBy,
+      long head,
+      long read,
+      int unread,
+      List<Spans.Span> unreadSpans,
+      long unchecked,
+      long activeAt,
+      @Nullable Excerpt last,
+      List<Excerpt> toAcknowledge,
+      List<Unanswered> unanswered,
+      long pending,
+      long refused,
+      long urgentUnsent,
+      long went,
+      boolean alarm,
+      @Nullable String hindrance,
+      @Nullable Succession continues) {}
+
+  record Succession(String conversation, String founder) {}
+
+  record Standing(String state, long index, long at, List<Person> colleagues, long revocationsAt) {}
+
+  record Outgoing(
+      String id,
+      String state,
+      @Nullable String reason,
+      String text,
+      boolean urgent,
+      @Nullable Long acknowledges,
+      @Nullable FileLabel file,
+      @Nullable Long index) {}
+
+  record Detail(
+      List<Member> members,
+      Standing standing,
+      List<Outgoing> outgoing,
+      List<String> waitingFor,
+      List<String> cautions,
+      long revision) {}
+
+  record FileLabel(String name, long size, String type) {}
+
+  record Citation(String kind, long index, @Nullable Excerpt original) {}
+
+  record Crossing(int count, boolean atLeast, List<Excerpt> latest) {}
+
+  record Timing(String kind, long writtenAt) {}
+
+  record Body(
+      boolean urgent,
+      @Nullable FileLabel file,
+      @Nullable Citation cites,
+      @Nullable Crossing crossed,
+      @Nullable Excerpt current,
+      List<Excerpt> acknowledgements,
+      List<Person> outstanding,
+      boolean owed,
+      boolean feed,
+      @Nullable Timing timing,
+      @Nullable String stopped) {
+    static final Body NONE =
+        new Body(false, null, null, null, null, List.of(), List.of(), false, false, null, null);
+  }
+
+  record Row(
+      long index,
+      String hash,
+      String kind,
+      Person sender,
+      String text,
+      long at,
+      boolean disowned,
+      Body inline) {}
+
+  record Page(long from, long through, List<Row> rows, Detail detail) {}
+
+  record Reader(Person person, List<Spans.Span> saw) {}
+
+  record Notice(String id, String kind, String text, long at) {}
+
+  record Update(
+      Person me,
+      boolean online,
+      @Nullable String trouble,
+      @Nullable String whyOffline,
+      List<Notice> notices,
+      long clockError,
+      List<Summary> conversations,
+      List<Summary> listed,
+      int unlisted) {}
+
+  record Hit(String conversation, Excerpt excerpt, List<MessageSearch.Match> marks) {}
+
+  record SearchResults(
+      List<String> titles,
+      List<Hit> hits,
+      boolean complete,
+      @Nullable String next,
+      long unsearched,
+      boolean offline) {}
+
+  record OwnDevice(
+      String id,
+      String fingerprint,
+      boolean current,
+      String label,
+      long enrolledAt,
+      long lastUsedAt) {}
+
+  record OwnDevices(List<OwnDevice> devices, boolean locked, @Nullable String problem) {}
+
+  record Code(String text, List<String> qr) {}
+
+  record Comparison(
+      String verdict,
+      long index,
+      Code reply,
+      boolean finished,
+      Person colleague,
+      String relation,
+      String tone,
+      String headline,
+      String advice) {}
+
+  private View() {}
+
+  /** Such as "no-device". */
+  static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -40,6 +40,7 @@ public final class AuthorityServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuthorityServer.class);
   private static final Duration RESIGN_INTERVAL = Duration.ofMinutes(1);
   private static final int REQUESTS_IN_FLIGHT = 256;
+  private static final int DEVICE_REQUESTS_IN_FLIGHT = 8;
   private static final int GUEST_REQUESTS_IN_FLIGHT = 1;
 
   private final Authority authority;
@@ -158,9 +159,9 @@ public final class AuthorityServer implements AutoCloseable {
     public void onFrame(ByteBuf frame) throws IOException {
       AuthorityRequest request = AuthorityRequest.parseFrom(frame.nioBuffer());
       int limit =
-          peer == null || peer.role() == Role.DEVICE
+          peer == null
               ? GUEST_REQUESTS_IN_FLIGHT
-              : REQUESTS_IN_FLIGHT;
+              : peer.role() == Role.DEVICE ? DEVICE_REQUESTS_IN_FLIGHT : REQUESTS_IN_FLIGHT;
       if (inFlight.incrementAndGet() > limit) {
         throw new Disconnect(Disconnect.Reason.BUSY, "over " + limit + " requests at once");
       }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.chainmail.authority.provider.ProviderConfig;
 import org.chainmail.authority.push.PushServices;
 import org.chainmail.wire.Settings;
+import org.chainmail.wire.Urls;
 import org.chainmail.wire.channel.Greeting;
 import org.chainmail.wire.transport.PublicTls;
 
@@ -69,7 +70,9 @@ public record BrowserConfig(
     }
     return new BrowserConfig(
         PublicTls.of(settings),
-        settings.has("page") ? Optional.of(settings.secureUrl("page")) : Optional.empty(),
+        settings.has("page")
+            ? Optional.of(Urls.asFolder(settings.secureUrl("page")))
+            : Optional.empty(),
         settings.optionalPort("page_port"),
         via,
         settings.has("provider")

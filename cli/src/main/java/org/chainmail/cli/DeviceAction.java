@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.chainmail.client.Trouble;
 import org.chainmail.client.people.Audience;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -39,6 +41,13 @@ abstract class DeviceAction extends Action {
       description = "How long to wait for the relay. Default: 15.")
   Duration patience = Duration.ofSeconds(15);
 
+  @Option(
+      names = "--shared",
+      paramLabel = "PAGE",
+      description =
+          "In place of --home, on a shared PC: sign in at the hospital's page for this one command.")
+  @Nullable URI shared;
+
   private Device device;
 
   abstract int run(Device device) throws Exception;
@@ -46,7 +55,8 @@ abstract class DeviceAction extends Action {
   @Override
   public final Integer call() throws Exception {
     Preload.await();
-    try (Device opened = home.open()) {
+    try (Device opened =
+        shared == null ? home.open() : HospitalPage.at(shared).openAtSharedPc(this::tell)) {
       device = opened;
       Set<String> told = ConcurrentHashMap.newKeySet();
       Consumer<Notice> once =
@@ -212,8 +222,12 @@ abstract class DeviceAction extends Action {
 
   /** A founder picks a shard for good, so it first hears which shards are open today. */
   final void awaitConnection(Device device) {
+    awaitConnectionOr(device, "Nothing was created.");
+  }
+
+  final void awaitConnectionOr(Device device, String consequence) {
     if (!Waiting.until(patience, device::isOnline)) {
-      throw new CommandFailure(noAnswer() + " Nothing was created.");
+      throw new CommandFailure(noAnswer() + " " + consequence);
     }
   }
 

@@ -49,10 +49,11 @@ final class DevicesCommand extends DeviceAction {
                 verb,
                 OwnDevice.fingerprint(own.id()),
                 Wording.device(own.label(), own.enrolledAtMillis(), own.lastUsedAtMillis()),
-                current ? "  (this device)" : ""),
+                own.spareKey() ? "  (spare key)" : current ? "  (this device)" : ""),
         new JsonObject()
             .put("device", own.id())
             .put("current", current)
+            .put("spare_key", own.spareKey())
             .put("label", own.label())
             .put("enrolled", Wording.instant(own.enrolledAtMillis()))
             .put("last_used", Wording.instant(own.lastUsedAtMillis())));

@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.net.UnknownHostException;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.protocol.Certificate;
@@ -28,13 +29,20 @@ final class EnrollCommand extends Action {
   @Nullable String invitation;
 
   @Option(
+      names = "--sign-in",
+      paramLabel = "PAGE",
+      description =
+          "In place of an invitation: sign in with the provider of the hospital whose page this is.")
+  @Nullable URI page;
+
+  @Option(
       names = "--label",
       paramLabel = "TEXT",
       description = "What to call it in the list of your devices. Default: this machine's name.")
   @Nullable String label;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (DeviceFolder.isEnrolled(home.path)) {
       throw new CommandFailure(
           "%s already holds a device. Give the new one a folder of its own with --home."
@@ -64,12 +72,15 @@ final class EnrollCommand extends Action {
     }
   }
 
-  private String invitationText() throws IOException {
+  private String invitationText() throws IOException, InterruptedException {
+    if (page != null) {
+      return HospitalPage.at(page).signIn(this::tell);
+    }
     if (invitation != null) {
       return Lines.argumentOrInput(invitation);
     }
     if (user == null) {
-      throw misuse("give a USER, or an --invitation");
+      throw misuse("give a USER, an --invitation or --sign-in");
     }
     return dir.open().invite(user.name());
   }

@@ -64,7 +64,9 @@ final class HomeOption {
     char[] typed = console == null ? null : console.readPassword("%s: ", prompt);
     if (typed == null) {
       throw new CommandFailure(
-          "This needs a passphrase. Run it in a terminal, or set " + variable + ".");
+          "This needs a %s. Run it in a terminal, or set %s."
+              .formatted(
+                  variable.endsWith("PASSPHRASE") ? "passphrase" : "recovery phrase", variable));
     }
     return new String(typed);
   }

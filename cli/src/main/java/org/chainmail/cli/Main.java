@@ -65,6 +65,8 @@ public final class Main {
           ContinueCommand.class,
           AppCommand.class,
           DevicesCommand.class,
+          SpareKeyCommands.Add.class,
+          SpareKeyCommands.Recover.class,
           PassphraseCommand.class,
           ClusterCommands.class,
           AuthorityCommands.class,

@@ -29,6 +29,10 @@ final class PageCommands {
   static class Digest extends AuthorityAction {
     @Override
     int run(AuthorityClient authority) throws IOException {
+      if (!Site.isBuilt()) {
+        throw new CommandFailure(
+            "This build of Chainmail holds no page. Install npm, and build it again.");
+      }
       Site site = Site.of(authority.anchor(), authority.site());
       use(site);
       print(site.digest(), new JsonObject().put("digest", site.digest()));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -59,9 +60,20 @@ final class Ward implements AutoCloseable {
     return run(List.of(with(words, LAUNCHER.toString(), WAIT, "--home", home(device).toString())));
   }
 
+  Typed withPhrase(String phrase, String... words) {
+    return run(
+        Stream.concat(Stream.of(LAUNCHER.toString()), Stream.of(with(words, WAIT))).toList(),
+        Map.of("CHAINMAIL_PHRASE", phrase));
+  }
+
   private Typed run(List<String> words) {
+    return run(words, Map.of());
+  }
+
+  private Typed run(List<String> words, Map<String, String> variables) {
     ProcessBuilder command = new ProcessBuilder(words);
     command.environment().keySet().removeIf(name -> name.startsWith("CHAINMAIL_"));
+    command.environment().putAll(variables);
     command.environment().put("LC_ALL", "C");
     command.environment().put("HOME", folder.toString());
     command.environment().put("CHAINMAIL_SERVER_OPTS", "-Xmx768m");

@@ -5,10 +5,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.heads.Heads;
 import org.chainmail.client.people.Colleagues;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.SpareKeys;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -129,6 +131,19 @@ public interface Device extends AutoCloseable {
 
   /** Has the authority revoke one of this user's devices, for good. */
   CompletableFuture<Void> revoke(Hash device);
+
+  /**
+   * Adds a spare key, through which a new device or a shared PC reads this user's history.
+   *
+   * @param invitation from a sign-in or an operator. Empty will do in the device's first hour.
+   */
+  CompletableFuture<SpareKeys.Added> addSpareKey(SpareKey key, String label, String invitation);
+
+  /** Takes the keys that this device lacks from a spare key, with no colleague online. */
+  CompletableFuture<Void> recover(SpareKey key);
+
+  /** Where urgent messages wake this device: a Web Push endpoint, or empty for nowhere. */
+  CompletableFuture<Void> wakeThrough(String endpoint);
 
   /** One certificate for each of up to {@code limit} users whose name holds the text. */
   CompletableFuture<List<Certificate>> searchUsers(String text, int limit);

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.chainmail.client.host.CoreThread;
@@ -12,6 +13,7 @@ import org.chainmail.client.host.LocalDevice;
 import org.chainmail.client.host.NettyHost;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.Setup;
+import org.chainmail.device.spare.KeptHeads;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
@@ -28,6 +30,7 @@ public final class DeviceBuilder {
   private InstantSource clock = InstantSource.system();
   private Duration oldestRevocations = Duration.ofHours(24);
   private boolean suspended;
+  private List<KeptHeads> heads = List.of();
 
   DeviceBuilder(Path home) {
     source = builder -> DeviceFolder.open(home, builder.passphrase);
@@ -35,6 +38,11 @@ public final class DeviceBuilder {
 
   DeviceBuilder(Credentials credentials, DeviceStore store) {
     source = _ -> new DeviceFolder.Opened(credentials, store);
+  }
+
+  DeviceBuilder startingFrom(List<KeptHeads> heads) {
+    this.heads = heads;
+    return this;
   }
 
   /** For a folder that is locked. */
@@ -119,6 +127,9 @@ public final class DeviceBuilder {
       core.core().listen(listener);
     }
     Device device = new LocalDevice(core, release);
+    if (!heads.isEmpty()) {
+      core.tell(it -> it.startFrom(heads));
+    }
     if (!suspended) {
       device.resume();
     }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.wire.channel.Greeting;
 
 /** The servers' configuration files. Paths are relative, so the folder can be copied to a host. */
 final class Configs {
@@ -65,7 +66,7 @@ final class Configs {
     advertise = %s
     relays = %s
     witnesses = %s
-    """
+    %s"""
         .formatted(
             place.port(),
             addresses(List.of(place)),
@@ -73,7 +74,22 @@ final class Configs {
                 layout.all(Server.Kind.NODE).stream()
                     .filter(node -> Groups.takesDevices(node.spec()))
                     .toList()),
-            addresses(layout.all(Server.Kind.WITNESS)));
+            addresses(layout.all(Server.Kind.WITNESS)),
+            browsers(place));
+  }
+
+  /** On one machine a browser needs no certificate, and a trial has no provider. */
+  private static String browsers(Layout.Place authority) {
+    if (!authority.host().equals(ClusterPlan.LOOPBACK)) {
+      return "";
+    }
+    return """
+    page_port = %1$d
+    page = "http://localhost:%1$d/"
+    via = "ws://{host}:{port}%2$s"
+    shared_pcs = "key"
+    """
+        .formatted(authority.peerPort(), Greeting.PATH);
   }
 
   private static String node(Layout.Place place) {

@@ -19,7 +19,9 @@ public enum Refusal {
   FORKED("the conversation is frozen, because its history was forked"),
   OUTBOX_FULL("too many sends are already waiting in this conversation"),
   OVER_BUDGET("you have lately stored more than one user's share of the relay's disks"),
-  BREAKS_RULES("the conversation's rules do not allow it");
+  BREAKS_RULES("the conversation's rules do not allow it"),
+  SIGNED_IN_ELSEWHERE(
+      "you have since written here from another shared PC. Lock and unlock this one");
 
   private final String explanation;
 

@@ -122,7 +122,7 @@ final class ActiveConversation
   @Override
   public void onVerified(List<StoredEntry> entries, Receipt receipt, long previousIndex) {
     for (StoredEntry stored : entries) {
-      if (stored.entry().header().device().equals(state.device())) {
+      if (stored.entry().sender().equals(state.self())) {
         outbox().onOwnEntry(stored, receipt);
       }
     }
@@ -148,6 +148,11 @@ final class ActiveConversation
   @Override
   public void onGrantersHead(byte[] signedHead) {
     device.findings().onGrantersHead(this, signedHead);
+  }
+
+  @Override
+  public Optional<KeyFinder.Borrowed> spareKey() {
+    return device.spareKeys().opened();
   }
 
   @Override
@@ -209,7 +214,7 @@ final class ActiveConversation
         state, device.steps(), waiters, backfill(), announcer, keys, device.relay());
   }
 
-  private Grants grants() {
+  Grants grants() {
     if (grants == null) {
       SendingServices sending = device.sending();
       grants = new Grants(state, gap, sending.signer(), sending.directory(), sending.wrapper());

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.chainmail.client.Arrival;
@@ -56,6 +57,9 @@ import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.RunWindow;
 import org.chainmail.device.sending.SendingServices;
+import org.chainmail.device.sending.Wakes;
+import org.chainmail.device.spare.KeptHeads;
+import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.syncing.LostErasures;
@@ -109,7 +113,9 @@ public final class DeviceCore {
   private final Readiness readiness;
   private final Services services;
   private final Supplier<ColleagueLookups> colleagues;
+  private final SpareKeys spareKeys;
   private @Nullable AuthorityConnection authority;
+  private @Nullable Wakes wakes;
   private @Nullable LostErasures lostErasures;
 
   public DeviceCore(Setup setup, Host host) {
@@ -153,7 +159,18 @@ public final class DeviceCore {
             revocations,
             revocationWatch,
             clock,
-            new KeyWrapper(steps, revocations, clock));
+            new KeyWrapper(steps, revocations, clock),
+            this::wake);
+    spareKeys =
+        new SpareKeys(
+            setup,
+            steps,
+            conversations,
+            readiness,
+            directory,
+            newDevices,
+            revocations,
+            this::askInStep);
     ConversationState.Shared shared =
         new ConversationState.Shared(
             self,
@@ -176,7 +193,8 @@ public final class DeviceCore {
             findings,
             () -> new Arrival(clock.now().hospitalMillis(), readiness.hasCaughtUp()),
             shared,
-            sending);
+            sending,
+            spareKeys);
     colleagues = Suppliers.memoize(this::newColleagues);
   }
 
@@ -211,6 +229,10 @@ public final class DeviceCore {
     listeners.load(steps.wallMillis());
     newDevices.tell();
     directory.onRevocations();
+    spareKeys.start();
+    if (Wakes.areDue(store)) {
+      wakes().resume();
+    }
     boolean copied = store.claimIfCopied();
     for (ConversationId id : store.withPendingSends()) {
       Outbox outbox = conversations.review(id).outbox();
@@ -241,7 +263,14 @@ public final class DeviceCore {
    * heads.
    */
   public void whenReadyToClose(Callback<Done> result) {
-    readiness.whenOthersAreServed(() -> heads().flush(result));
+    List<Consumer<Runnable>> errands =
+        relay.isOnline()
+            ? List.of(
+                readiness::whenOthersAreServed,
+                spareKeys::beforeClosing,
+                wakes == null ? Runnable::run : wakes::beforeClosing)
+            : List.of(readiness::whenOthersAreServed);
+    Countdown.forEach(errands, Consumer::accept, () -> heads().flush(result));
   }
 
   /** The device ends, and closes its store, once this step has committed. */
@@ -437,7 +466,36 @@ public final class DeviceCore {
 
   /** At the address that the relay gives, so it waits for the device's first connection. */
   public void askAuthority(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
-    readiness.whenClusterKnown(() -> authority().ask(request, steps.deferred(result)));
+    askInStep(request, steps.deferred(result));
+  }
+
+  private void askInStep(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
+    readiness.whenClusterKnown(() -> authority().ask(request, result));
+  }
+
+  public SpareKeys spareKeys() {
+    return spareKeys;
+  }
+
+  /** For a sign-in at a shared PC, after {@link #start}. */
+  public void startFrom(List<KeptHeads> heads) {
+    findings.startFrom(heads);
+  }
+
+  /** Has an empty Web Push sent to these users' phones. An urgent message does so by itself. */
+  public void wake(Collection<UserId> users) {
+    wakes().add(users);
+  }
+
+  /** Where urgent messages wake this device: a Web Push endpoint, or nothing. */
+  public void wakeThrough(String endpoint, Callback<Done> result) {
+    askAuthority(
+        AuthorityRequest.newBuilder().setPushEndpoint(endpoint), result.from(_ -> Done.DONE));
+  }
+
+  private Wakes wakes() {
+    wakes = wakes == null ? new Wakes(steps, store, this::askInStep) : wakes;
+    return wakes;
   }
 
   public Optional<byte[]> note(String name) {
@@ -527,7 +585,10 @@ public final class DeviceCore {
             named(frame.getRejected().getConversation()).outbox().onRejected(frame.getRejected());
         case HEADS -> onHeads(frame.getHeads(), frame.getRequest());
         case DIRECTORY -> {
-          directory.certified(frame.getDirectory());
+          if (directory.certified(frame.getDirectory()).stream()
+              .anyMatch(Certificate::isSpareKey)) {
+            spareKeys.refresh();
+          }
           revocationWatch.onPush(frame.getDirectory());
         }
         case RETRY -> onRetry(frame.getRetry().getSlot());
@@ -588,7 +649,7 @@ public final class DeviceCore {
     @Override
     public void onConnected() {
       requests.onConnected();
-      directory.onConnected(signer().certificate().subject());
+      directory.onConnected(signer().certificate().subject(), spareKeys::onListed);
       revocationWatch.onConnected();
       conversations.reviewAll();
       conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::repeat));

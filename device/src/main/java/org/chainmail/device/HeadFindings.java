@@ -2,6 +2,7 @@ package org.chainmail.device;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,14 +23,18 @@ import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.link.CallerRequests;
+import org.chainmail.device.spare.KeptHeads;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
+import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.SignedHead;
@@ -126,42 +131,65 @@ final class HeadFindings implements Chains {
     } catch (MalformedException e) {
       return;
     }
-    Receipt receipt = head.receipt();
-    if (!receipt.conversation().equals(state.id())
-        || !head.isAuthentic(verifier.trust())
-        || isRevoked(head.member().id())
-        || isRevoked(receipt.node().id())) {
+    if (head.receipt().conversation().equals(state.id()) && head.isAuthentic(verifier.trust())) {
+      onMembersHead(conversation, head.receipt(), head.member());
+    }
+  }
+
+  /** A sign-in is owed all that its user's other devices had verified, and nothing else will do. */
+  void startFrom(List<KeptHeads> kept) {
+    record Held(Receipt receipt, Certificate by) {}
+    kept.stream()
+        .flatMap(
+            heads -> heads.receipts().stream().map(receipt -> new Held(receipt, heads.device())))
+        .filter(held -> held.receipt.isAuthentic(verifier.trust()))
+        .sorted(
+            Comparator.comparingLong(
+                held -> -held.receipt.head().index())) // The first debt stands.
+        .forEach(
+            held ->
+                onMembersHead(
+                    conversations.review(held.receipt.conversation()), held.receipt, held.by));
+  }
+
+  private void onMembersHead(ActiveConversation conversation, Receipt receipt, Certificate member) {
+    ConversationState state = conversation.state;
+    if (isRevoked(member.id()) || isRevoked(receipt.node().id())) {
       return;
     }
     conversation.intake.owe(receipt, receipt.head().index());
     conversation.waiters.until(
         () -> {
+          if (isRevoked(member.id()) || isRevoked(receipt.node().id())) {
+            return true;
+          }
           if (state.view().head().index() < receipt.head().index()) {
             return state.view().standing().isForked();
           }
-          if (!Verifier.fits(state, receipt)) {
+          if (receipt.head().index() < state.view().origin().joined().size() - 1
+              || !Verifier.fits(state, receipt)) {
             verifier.seekEvidence(state, receipt);
-          } else if (head.member().subject().equals(state.user())) {
-            corroborate(state, head);
+          } else if (member.subject().equals(state.user())) {
+            corroborate(state, receipt.head(), member.subject());
           } else {
-            addSigner(state, head);
+            addSigner(state, receipt.head(), member.subject());
           }
           return true;
         });
   }
 
-  private boolean addSigner(ConversationState state, SignedHead head) {
+  private boolean addSigner(ConversationState state, Head head, UserId member) {
     View view = state.view();
-    boolean coversCheckpoint = head.head().index() >= view.origin().joined().size() - 1;
-    if (coversCheckpoint && view.access().isMember(head.member().subject())) {
-      state.put(view.with(view.origin().withSigner(head.member().subject())));
+    boolean coversCheckpoint = head.index() >= view.origin().joined().size() - 1;
+    if (coversCheckpoint && view.access().isMember(member)) {
+      state.put(view.with(view.origin().withSigner(member)));
       return true;
     }
     return false;
   }
 
-  private void corroborate(ConversationState state, SignedHead head) {
-    if (state.view().standing().provisional() && addSigner(state, head)) {
+  private void corroborate(ConversationState state, Head head, UserId member) {
+    if (state.view().standing().provisional() && addSigner(state, head, member)) {
       state.put(state.view().with(state.view().standing().withProvisional(false)));
       conversations.review(state.id());
     }
@@ -205,7 +233,10 @@ final class HeadFindings implements Chains {
 
   @Override
   public void corroborated(SignedHead head) {
-    corroborate(conversations.review(head.receipt().conversation()).state, head);
+    corroborate(
+        conversations.review(head.receipt().conversation()).state,
+        head.head(),
+        head.member().subject());
   }
 
   @Override

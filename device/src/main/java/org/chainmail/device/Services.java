@@ -23,4 +23,5 @@ record Services(
     HeadFindings findings,
     Supplier<Arrival> now,
     ConversationState.Shared shared,
-    SendingServices sending) {}
+    SendingServices sending,
+    SpareKeys spareKeys) {}

@@ -34,6 +34,8 @@ public enum Purpose {
   GREETING,
   SIGN_IN,
   SPARE_KEY,
+  KEPT_HEADS,
+  LOCKED,
   READ_MARK;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never handed out.

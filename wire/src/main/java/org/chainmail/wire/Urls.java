@@ -19,4 +19,9 @@ public final class Urls {
             || host.equals("[::1]")
             || ("." + host).endsWith(".localhost"));
   }
+
+  /** With the slash that people leave out, so that files resolve inside it. */
+  public static URI asFolder(URI url) {
+    return url.getPath().endsWith("/") ? url : url.resolve(url.getRawPath() + "/");
+  }
 }

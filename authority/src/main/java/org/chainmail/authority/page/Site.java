@@ -31,7 +31,7 @@ import org.chainmail.wire.identity.TrustAnchor;
 public final class Site {
   public static final String SUMS = "SHA256SUMS";
   public static final String INDEX = "index.html";
-  static final String SETTINGS = "site.json";
+  public static final String SETTINGS = "site.json";
   private static final String BUILT_FILES = "org/chainmail/web/site/";
 
   private final SortedMap<String, byte[]> files;
@@ -46,6 +46,11 @@ public final class Site {
 
   public static Site of(TrustAnchor anchor, SiteSettings settings) throws IOException {
     return new Site(builtFiles(), anchor, settings);
+  }
+
+  /** False in a build that was made without the tools for it. Its site holds only the settings. */
+  public static boolean isBuilt() {
+    return Site.class.getClassLoader().getResource(BUILT_FILES + INDEX) != null;
   }
 
   public Hash digest() {
@@ -87,7 +92,7 @@ public final class Site {
   private static Map<String, byte[]> builtFiles() throws IOException {
     URL index = Site.class.getClassLoader().getResource(BUILT_FILES + INDEX);
     if (index == null) {
-      throw new IOException("this build of Chainmail holds no page");
+      return Map.of();
     }
     try {
       if (index.openConnection() instanceof JarURLConnection inJar) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.protocol.Hash;
+import org.chainmail.wire.Urls;
 
 /** Compares what a web server gives with a digest. A server can still treat visitors unequally. */
 public final class SiteCheck {
@@ -25,7 +26,7 @@ public final class SiteCheck {
 
   public SiteCheck(HttpClient http, URI page) {
     this.http = http;
-    this.page = page.getPath().endsWith("/") ? page : page.resolve(page.getRawPath() + "/");
+    this.page = Urls.asFolder(page);
   }
 
   /** Empty if every file is as the digest says. */

@@ -84,6 +84,14 @@ class SiteTest {
     }
   }
 
+  @Test
+  void theSampleProxySetsTheSameHeaders() throws IOException {
+    String nginx = Files.readString(Path.of("../deploy/nginx.conf"));
+    PageServer.HEADERS.forEach(
+        (name, value) ->
+            assertThat(nginx).contains("add_header %s \"%s\";".formatted(name, value)));
+  }
+
   private List<String> differences(Hash digest) throws Exception {
     try (PageServer server = serve()) {
       return new SiteCheck(http, address(server)).differencesFrom(digest);

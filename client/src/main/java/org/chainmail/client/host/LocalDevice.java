@@ -21,10 +21,12 @@ import org.chainmail.client.Subscription;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
 import org.chainmail.client.crypto.Entropy;
+import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.heads.Heads;
 import org.chainmail.client.people.Colleagues;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.device.SpareKeys;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -158,6 +160,22 @@ public final class LocalDevice implements Device {
   @Override
   public CompletableFuture<Void> revoke(Hash device) {
     return thread.await((core, done) -> core.revoke(device, done));
+  }
+
+  @Override
+  public CompletableFuture<SpareKeys.Added> addSpareKey(
+      SpareKey key, String label, String invitation) {
+    return thread.ask((core, result) -> core.spareKeys().add(key, label, invitation, result));
+  }
+
+  @Override
+  public CompletableFuture<Void> recover(SpareKey key) {
+    return thread.await((core, done) -> core.spareKeys().recover(key, done));
+  }
+
+  @Override
+  public CompletableFuture<Void> wakeThrough(String endpoint) {
+    return thread.await((core, done) -> core.wakeThrough(endpoint, done));
   }
 
   @Override

@@ -164,4 +164,8 @@ public record Content(
   public String toString() {
     return "content of " + text.length() + " characters";
   }
+
+  public static boolean isUrgent(Payload payload) {
+    return payload.type().equals(TYPE) && in(payload).filter(Content::urgent).isPresent();
+  }
 }

@@ -8,15 +8,18 @@ import org.chainmail.wire.authority.DeviceRecord;
 /**
  * One of the user's unrevoked devices. A time is 0 if it is not known.
  *
- * @param lastUsedAtMillis to within an hour, by the relay's word
+ * @param lastUsedAtMillis to within an hour, by the relay's word. For a spare key, the last
+ *     sign-in.
  */
-public record OwnDevice(Hash id, String label, long enrolledAtMillis, long lastUsedAtMillis) {
+public record OwnDevice(
+    Hash id, String label, long enrolledAtMillis, long lastUsedAtMillis, boolean spareKey) {
   public static OwnDevice of(DeviceRecord record) {
     return new OwnDevice(
         Protos.hash(record.getId()),
         Legible.line(record.getLabel()),
         record.getEnrolledMs(),
-        record.getLastUsedMs());
+        record.getLastUsedMs(),
+        record.getSpareKey());
   }
 
   /** Enough of a device's id to tell it from the user's others. */

@@ -68,10 +68,15 @@ public final class DirectoryLookups {
     onRevoked = listener;
   }
 
-  public void onConnected(UserId self) {
+  public void onConnected(UserId self, Consumer<List<Certificate>> onOwnDevices) {
     lookUp(
         Set.of(self),
-        found -> found.ifPresent(own -> newDevices.onListed(own, revocations.since(0))));
+        found ->
+            found.ifPresent(
+                own -> {
+                  newDevices.onListed(own, revocations.since(0));
+                  onOwnDevices.accept(own);
+                }));
   }
 
   /** Acts on the revocations that have been learned since the last call. */

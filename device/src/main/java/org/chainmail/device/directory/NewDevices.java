@@ -1,5 +1,6 @@
 package org.chainmail.device.directory;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.wire.Protos;
 
 /** Gives the user a notice of each device that is enrolled in their name after this one. */
 public final class NewDevices {
@@ -23,6 +25,9 @@ public final class NewDevices {
   private static final String STILL_ENROLLED =
       "A new device (%s) was enrolled in your name, and can read all of your conversations. If it"
           + " is not yours, revoke it now and tell your security team.";
+  private static final String SPARE_KEY =
+      "A spare key (%s) was added in your name. Whoever has its phrase or passkey can read all of"
+          + " your conversations. If it is not yours, revoke it now and tell your security team.";
   private static final String ALREADY_REVOKED =
       "A device (%s) was enrolled in your name, and has since been revoked. If it was not yours,"
           + " tell your security team.";
@@ -31,6 +36,7 @@ public final class NewDevices {
   private final DeviceStore store;
   private final Steps steps;
   private final Consumer<Notice> listener;
+  private final Set<ByteString> expected = new HashSet<>(0);
   private final Set<String> told = new HashSet<>(0);
 
   /** The listener hears each undismissed notice once, whichever process of the device made it. */
@@ -64,15 +70,23 @@ public final class NewDevices {
   /** Any unrevoked device's certificate that has been checked. */
   void onSeen(Certificate device) {
     if (device.subject().equals(self.subject())) {
-      notice(device.id(), STILL_ENROLLED);
+      boolean ownWork =
+          device.isSpareKey() && expected.contains(Protos.bytes(device.claims().encryptionKey()));
+      notice(device.id(), ownWork ? "" : device.isSpareKey() ? SPARE_KEY : STILL_ENROLLED);
       tell();
     }
+  }
+
+  /** This device is about to add a spare key with this public key, which will be no news. */
+  public void expect(byte[] encryptionKey) {
+    expected.add(Protos.bytes(encryptionKey));
   }
 
   public void tell() {
     Notices.in(store).stream().filter(notice -> told.add(notice.id())).forEach(listener);
   }
 
+  /** With no wording, the device only becomes known. */
   private void notice(Hash device, String wording) {
     byte[] stored = store.note(NOTE);
     if (stored == null || device.equals(self.id())) {
@@ -82,6 +96,9 @@ public final class NewDevices {
     if (!known.contains(device)) {
       known.add(device);
       remember(known);
+      if (wording.isEmpty()) {
+        return;
+      }
       String text = wording.formatted(OwnDevice.fingerprint(device));
       Notices.add(
           store, new Notice(device.toString(), Notice.Kind.NEW_DEVICE, text, steps.wallMillis()));

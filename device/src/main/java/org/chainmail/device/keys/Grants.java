@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
@@ -34,6 +35,8 @@ public final class Grants {
   private static final int EPOCHS_FOR_NEWCOMERS = 4;
   private static final int WRAPS_PER_FRAME = 2048;
 
+  private record Gift(Certificate device, Consumer<Boolean> then) {}
+
   private final ConversationState state;
   private final Gap gap;
   private final Signer signer;
@@ -41,6 +44,7 @@ public final class Grants {
   private final KeyWrapper wrapper;
   private final Map<Certificate, List<Hash>> wishes = new LinkedHashMap<>();
   private final Set<UserId> newcomers = new HashSet<>();
+  private final List<Gift> gifts = new ArrayList<>(0);
   private final Task task;
   private int pending;
 
@@ -78,8 +82,14 @@ public final class Grants {
     task.soon();
   }
 
+  /** Gives a device the newest keys unasked. {@code then} hears whether the relay has them all. */
+  public void give(Certificate device, Consumer<Boolean> then) {
+    gifts.add(new Gift(device, then));
+    task.soon();
+  }
+
   public boolean isIdle() {
-    return pending == 0 && wishes.isEmpty() && newcomers.isEmpty();
+    return pending == 0 && wishes.isEmpty() && newcomers.isEmpty() && gifts.isEmpty();
   }
 
   /** The view or the connection has changed. */
@@ -92,6 +102,10 @@ public final class Grants {
     if (standing.isForked() || !state.view().isTrusted()) {
       wishes.clear();
       newcomers.clear();
+      takeGifts().forEach(gift -> gift.then.accept(false));
+    }
+    if (standing.owed() != null) {
+      takeGifts().forEach(gift -> gift.then.accept(false));
     }
     if (pending == 0 && !isIdle() && gap.mayAct() && !wrapper.awaitsTheTime()) {
       pending++;
@@ -105,21 +119,50 @@ public final class Grants {
     pending--;
     View view = state.view();
     List<Wrap> wraps = new ArrayList<>();
-    if (state.isMember()
-        && view.standing().owed() == null
-        && !view.standing().isForked()
-        && wrapper.mayWrap()) {
+    boolean mayGrant =
+        state.isMember()
+            && view.standing().owed() == null
+            && !view.standing().isForked()
+            && wrapper.mayWrap();
+    takeGifts().forEach(gift -> hand(gift, mayGrant ? newestKeys(view) : List.of()));
+    if (mayGrant) {
       byte[] head = signedHead(view);
       wrap(newestKeys(view), head, newDevices, wraps);
       wishes.forEach((device, epochs) -> wrap(epochs, head, List.of(device), wraps));
     }
     wishes.clear(); // Whoever is left out asks again.
     for (List<Wrap> some : Lists.partition(wraps, WRAPS_PER_FRAME)) {
-      pending++;
-      Grant.Builder grant =
-          Grant.newBuilder().setConversation(Protos.bytes(state.id())).addAllWraps(some);
-      state.ask(task, DeviceFrame.newBuilder().setGrant(grant), _ -> pending--);
+      send(some, _ -> {});
     }
+  }
+
+  private List<Gift> takeGifts() {
+    List<Gift> taken = List.copyOf(gifts);
+    gifts.clear();
+    return taken;
+  }
+
+  private void hand(Gift gift, List<Hash> epochs) {
+    List<Wrap> wraps = new ArrayList<>();
+    wrap(epochs, signedHead(state.view()), List.of(gift.device), wraps);
+    if (wraps.isEmpty()) {
+      gift.then.accept(false);
+    } else {
+      send(wraps, stored -> gift.then.accept(stored && wraps.size() == epochs.size()));
+    }
+  }
+
+  private void send(List<Wrap> wraps, Consumer<Boolean> then) {
+    pending++;
+    Grant.Builder grant =
+        Grant.newBuilder().setConversation(Protos.bytes(state.id())).addAllWraps(wraps);
+    state.ask(
+        task,
+        DeviceFrame.newBuilder().setGrant(grant),
+        reply -> {
+          pending--;
+          then.accept(reply.hasDone());
+        });
   }
 
   private void wrap(List<Hash> epochs, byte[] head, List<Certificate> devices, List<Wrap> wraps) {

@@ -42,6 +42,9 @@ public final class KeyFinder {
 
   private static final long SPREAD_MILLIS_EACH = 500;
 
+  /** A spare key that the user has opened, and the id of its certificate. */
+  public record Borrowed(Hash id, WrappingKey key) {}
+
   /** The rest of the device. */
   public interface Events {
     /** Another device wishes for a key. */
@@ -52,6 +55,8 @@ public final class KeyFinder {
 
     /** How many of the device's conversations have work under way. */
     int busyConversations();
+
+    Optional<Borrowed> spareKey();
   }
 
   private final ConversationState state;
@@ -188,6 +193,7 @@ public final class KeyFinder {
     Set<Hash> epochs = missing.isEmpty() ? Set.of(Hash.ZERO) : missing.keySet();
     FetchKeys.Builder fetch = FetchKeys.newBuilder().setConversation(Protos.bytes(state.id()));
     epochs.forEach(epoch -> fetch.addEpochs(Protos.bytes(epoch)));
+    events.spareKey().ifPresent(spare -> fetch.setSpareKey(Protos.bytes(spare.id())));
     Consumer<RelayFrame> onReply =
         reply -> {
           fetching = null;
@@ -225,6 +231,14 @@ public final class KeyFinder {
     state.tell(DeviceFrame.newBuilder().setWantKeys(want));
   }
 
+  private WrappingKey keyFor(Wrap wrap) {
+    return events
+        .spareKey()
+        .filter(spare -> Protos.bytes(spare.id()).equals(wrap.getDevice()))
+        .map(Borrowed::key)
+        .orElse(own);
+  }
+
   private boolean unwrapAny(List<Wrap> wraps, Set<Hash> missing) {
 
     boolean found = false;
@@ -232,7 +246,7 @@ public final class KeyFinder {
       Hash epoch = wrap.getEpoch().size() == Hash.BYTES ? Protos.hash(wrap.getEpoch()) : Hash.ZERO;
       Optional<WrappingKey.Unwrapped> contents =
           missing.contains(epoch)
-              ? own.unwrap(state.id(), epoch, wrap.getSealed().toByteArray())
+              ? keyFor(wrap).unwrap(state.id(), epoch, wrap.getSealed().toByteArray())
               : Optional.empty();
       if (contents.isPresent()) {
         found = true;

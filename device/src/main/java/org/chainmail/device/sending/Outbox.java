@@ -73,7 +73,8 @@ public final class Outbox {
     store = services.store();
     window = services.window();
     task = state.task(this::flush);
-    outcomes = new SendOutcomes(state, task, steps, store, services.listeners());
+    outcomes =
+        new SendOutcomes(state, task, steps, store, services.listeners(), services.onUrgent());
   }
 
   private Sealer sealer() {
@@ -256,6 +257,11 @@ public final class Outbox {
       if (state.view().standing().isForked()) {
         // A send that has left may be on the other branch, so it stays pending.
         outcomes.refuseAll(Refusal.FORKED, send -> !send.exposed());
+        rest();
+        return;
+      }
+      if (state.view().chain().nextSeq(state.self()).isEmpty()) {
+        outcomes.refuseAll(Refusal.SIGNED_IN_ELSEWHERE, _ -> true);
         rest();
         return;
       }

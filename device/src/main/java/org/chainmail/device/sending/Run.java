@@ -48,6 +48,7 @@ final class Run {
 
   private final Signer signer;
   private final ChainState sealedOn;
+  private final long firstSeq;
   private ChainState base;
   private ChainState after;
   private Access checkedAgainst;
@@ -56,13 +57,14 @@ final class Run {
   Run(ChainState chain, Signer signer) {
     this.signer = signer;
     sealedOn = chain;
+    firstSeq = chain.nextSeq(signer.certificate()).orElseThrow();
     base = sealedOn;
     after = sealedOn;
     checkedAgainst = sealedOn.access();
   }
 
   long firstSeq() {
-    return sealedOn.lastSeq(signer.certificate().id()) + 1;
+    return firstSeq;
   }
 
   long baseIndex() {

@@ -4,17 +4,20 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
@@ -29,6 +32,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +53,18 @@ final class SendOutcomes {
   private final Steps steps;
   private final Listeners listeners;
   private final DeviceStore store;
+  private final Consumer<Collection<UserId>> onUrgent;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
   private @Nullable SendId lastTrace;
 
   SendOutcomes(
-      ConversationState state, Task task, Steps steps, DeviceStore store, Listeners listeners) {
+      ConversationState state,
+      Task task,
+      Steps steps,
+      DeviceStore store,
+      Listeners listeners,
+      Consumer<Collection<UserId>> onUrgent) {
+    this.onUrgent = onUrgent;
     this.state = state;
     this.task = task;
     this.steps = steps;
@@ -219,6 +230,12 @@ final class SendOutcomes {
     }
     if (landed != null) {
       settle(landed, new Outcome.Saved(stored.index(), stored.hash(), receipt));
+      if (landed.intent() instanceof Outgoing.Post post && Content.isUrgent(post.payload())) {
+        onUrgent.accept(
+            state.view().access().members().keySet().stream()
+                .filter(user -> !user.equals(state.user()))
+                .toList());
+      }
     }
   }
 

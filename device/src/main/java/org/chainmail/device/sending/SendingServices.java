@@ -1,5 +1,7 @@
 package org.chainmail.device.sending;
 
+import java.util.Collection;
+import java.util.function.Consumer;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
@@ -11,6 +13,7 @@ import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.UserId;
 
 /**
  * What all of a device's outboxes have in common. An outbox hands each of its parts what that
@@ -28,4 +31,5 @@ public record SendingServices(
     Revocations revocations,
     RevocationWatch revocationWatch,
     AuthorityClock clock,
-    KeyWrapper wrapper) {}
+    KeyWrapper wrapper,
+    Consumer<Collection<UserId>> onUrgent) {}

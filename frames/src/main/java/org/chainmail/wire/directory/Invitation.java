@@ -25,6 +25,7 @@ import org.chainmail.wire.identity.TrustAnchor;
  */
 public record Invitation(Terms terms, Hash secret) {
   private static final String PREFIX = "chainmail-invite-";
+  private static final String IN_LINK = "#join=";
   private static final int TEXT_CHARS = 1800;
   private static final int CODE_CHARS = 43;
   private static final CharMatcher CODE =
@@ -76,6 +77,9 @@ public record Invitation(Terms terms, Hash secret) {
    */
   public static Invitation parse(String text) {
     String compact = CharMatcher.whitespace().removeFrom(text);
+    if (compact.contains(IN_LINK)) {
+      throw new MalformedException("that link is for a browser: ask for the invitation as text");
+    }
     if (!compact.startsWith(PREFIX) || compact.length() > TEXT_CHARS) {
       throw new MalformedException("that is not an invitation: one starts with " + PREFIX);
     }
@@ -99,7 +103,7 @@ public record Invitation(Terms terms, Hash secret) {
 
   /** A browser keeps what follows the # to itself, so no server logs it. */
   public String linkAt(String page) {
-    return page + "#join=" + code();
+    return page + IN_LINK + code();
   }
 
   /** The secret in a code, or empty if the text does not have a code's form. */

@@ -1,0 +1,64 @@
+package org.chainmail.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.function.Consumer;
+import org.chainmail.authority.page.Site;
+import org.chainmail.client.Device;
+import org.chainmail.client.FrontDoor;
+import org.chainmail.client.crypto.SpareKey;
+import org.chainmail.wire.Addresses;
+import org.chainmail.wire.Urls;
+import org.chainmail.wire.identity.TrustAnchor;
+
+/** What a hospital's page says of its authority. Like a browser, this trusts the page's host. */
+record HospitalPage(FrontDoor door, boolean sharedPcsNeedProvider) {
+  private static final int MOST_BYTES = 64 << 10;
+
+  static HospitalPage at(URI page) throws InterruptedException {
+    if (!Urls.isSecure(page)) {
+      throw new CommandFailure("The address of the hospital's page must start with https://.");
+    }
+    URI file = Urls.asFolder(page).resolve(Site.SETTINGS);
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpResponse<byte[]> response =
+          http.send(
+              HttpRequest.newBuilder(file).timeout(Duration.ofSeconds(30)).build(),
+              HttpResponse.BodyHandlers.limiting(
+                  HttpResponse.BodyHandlers.ofByteArray(), MOST_BYTES));
+      if (response.statusCode() != 200) {
+        throw new IOException("it answers " + response.statusCode());
+      }
+      JsonNode site = new ObjectMapper().readTree(response.body());
+      return new HospitalPage(
+          new FrontDoor(
+              TrustAnchor.decode(Base64.getUrlDecoder().decode(site.path("anchor").asText())),
+              site.path("authority")
+                  .valueStream()
+                  .map(it -> Addresses.parse(it.asText()))
+                  .toList()),
+          site.path("sharedPcs").asText().equals("provider"));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new CommandFailure("Cannot read %s: %s".formatted(file, Throwables.getRootCause(e)));
+    }
+  }
+
+  /** Gives an invitation. */
+  String signIn(Consumer<String> tell) {
+    return door.signIn(
+        address -> tell.accept("To sign in, open this in a browser on this machine:\n" + address));
+  }
+
+  Device openAtSharedPc(Consumer<String> tell) {
+    SpareKey key = SpareKeyCommands.askForPhrase();
+    return door.atSharedPc(key, sharedPcsNeedProvider ? signIn(tell) : "").open();
+  }
+}

@@ -1,0 +1,153 @@
+package org.chainmail.device;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.client.crypto.SpareKey;
+import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.NewDevices;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.Done;
+import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.link.AuthorityAsker;
+import org.chainmail.device.spare.HeadKeeper;
+import org.chainmail.device.spare.Stocking;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
+import org.chainmail.wire.directory.Enrolling;
+import org.jspecify.annotations.Nullable;
+
+/** A user's spare keys, from one of their devices: adding one, and reading history through one. */
+public final class SpareKeys {
+  /**
+   * A spare key that is now in the directory.
+   *
+   * @param waiting how many conversations this device could not give it yet. It keeps trying.
+   */
+  public record Added(Hash id, int waiting) {}
+
+  private final Setup setup;
+  private final Steps steps;
+  private final ActiveConversations conversations;
+  private final Readiness readiness;
+  private final DirectoryLookups directory;
+  private final NewDevices newDevices;
+  private final Revocations revocations;
+  private final AuthorityAsker authority;
+  private @Nullable Stocking stocking;
+  private @Nullable HeadKeeper headKeeper;
+  private KeyFinder.@Nullable Borrowed opened;
+
+  SpareKeys(
+      Setup setup,
+      Steps steps,
+      ActiveConversations conversations,
+      Readiness readiness,
+      DirectoryLookups directory,
+      NewDevices newDevices,
+      Revocations revocations,
+      AuthorityAsker authority) {
+    this.setup = setup;
+    this.steps = steps;
+    this.conversations = conversations;
+    this.readiness = readiness;
+    this.directory = directory;
+    this.newDevices = newDevices;
+    this.revocations = revocations;
+    this.authority = authority;
+  }
+
+  /**
+   * Has the key certified, and gives it this device's conversations. The secret is not kept.
+   *
+   * @param invitation from a sign-in or an operator. Empty will do in the device's first hour.
+   */
+  public void add(SpareKey key, String label, String invitation, Callback<Added> result) {
+    Callback<Added> caller = steps.deferred(result);
+    Enrolling enrolling = new Enrolling(Certificate.noSigningKey(), key.publicKey(), label);
+    newDevices.expect(key.publicKey());
+    readiness.whenCaughtUp(
+        () ->
+            authority.ask(
+                enrolling.redeem(invitation),
+                caller.after(
+                    reply -> stock(enrolling.accept(reply.getEnrolled(), setup.trust()), caller))));
+  }
+
+  private void stock(Certificate spare, Callback<Added> caller) {
+    stocking().add(spare, waiting -> caller.accept(new Added(spare.id(), waiting)));
+    refresh();
+  }
+
+  /** Takes from a spare key's wraps all that this device lacks, and then forgets the secret. */
+  public void recover(SpareKey key, Callback<Done> result) {
+    Callback<Done> caller = steps.deferred(result);
+    directory.lookUp(
+        Set.of(setup.signer().certificate().subject()),
+        found -> {
+          Optional<Certificate> spare =
+              found.orElse(List.of()).stream().filter(key::isKeyOf).findFirst();
+          if (spare.isEmpty()) {
+            caller.fail("that is not one of your spare keys, or it has been revoked");
+            return;
+          }
+          opened = new KeyFinder.Borrowed(spare.get().id(), key.wrappingKey());
+          setup.store().unfinished().forEach(id -> conversations.review(id).keys.fetchAgain());
+          readiness.whenCaughtUp(
+              () -> {
+                opened = null;
+                caller.accept(Done.DONE);
+              });
+        });
+  }
+
+  Optional<KeyFinder.Borrowed> opened() {
+    return Optional.ofNullable(opened);
+  }
+
+  void start() {
+    if (Stocking.isUnfinished(setup.store())) {
+      stocking().resume();
+    }
+  }
+
+  /** With all of the user's devices. Most users have no spare key, and then nothing is made. */
+  void onListed(List<Certificate> devices) {
+    List<Certificate> spareKeys = devices.stream().filter(Certificate::isSpareKey).toList();
+    if (headKeeper == null && !spareKeys.isEmpty()) {
+      headKeeper = new HeadKeeper(steps, setup.store(), setup.signer(), authority);
+    }
+    if (headKeeper != null) {
+      headKeeper.onSpareKeys(spareKeys);
+    }
+  }
+
+  void refresh() {
+    directory.lookUp(
+        Set.of(setup.signer().certificate().subject()), found -> found.ifPresent(this::onListed));
+  }
+
+  void beforeClosing(Runnable then) {
+    if (headKeeper == null) {
+      then.run();
+    } else {
+      headKeeper.beforeClosing(then);
+    }
+  }
+
+  private Stocking stocking() {
+    if (stocking == null) {
+      stocking =
+          new Stocking(
+              steps,
+              setup.store(),
+              setup.signer().certificate().subject(),
+              (id, device, then) -> conversations.review(id).grants().give(device, then),
+              revocations::isRevoked,
+              readiness::whenCaughtUp);
+    }
+    return stocking;
+  }
+}

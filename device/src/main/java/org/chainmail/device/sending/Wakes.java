@@ -1,0 +1,122 @@
+package org.chainmail.device.sending;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.link.AuthorityAsker;
+import org.chainmail.device.step.Backoff;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Wake;
+
+/**
+ * Has the authority wake the phones of those who have been sent something urgent. The relay is not
+ * asked, and so is not told. Who is still to be woken outlasts the process.
+ */
+public final class Wakes {
+  private static final String NOTE = "to-wake";
+  private static final long WORTH_WAKING_MILLIS = 3_600_000;
+
+  private record Due(long sinceMillis, Set<UserId> users) {}
+
+  private final Steps steps;
+  private final DeviceStore store;
+  private final AuthorityAsker authority;
+  private final Task task;
+  private final Backoff retries;
+  private final Set<UserId> addedWhileAsking = new HashSet<>();
+  private final List<Runnable> awaitingAnswer = new ArrayList<>();
+  private boolean asking;
+
+  public Wakes(Steps steps, DeviceStore store, AuthorityAsker authority) {
+    this.steps = steps;
+    this.store = store;
+    this.authority = authority;
+    task = steps.task(this::ask);
+    retries = new Backoff(task, 1000, 60_000);
+  }
+
+  public static boolean areDue(DeviceStore store) {
+    return !due(store).users.isEmpty();
+  }
+
+  public void add(Collection<UserId> users) {
+    Due due = due(store);
+    due.users.addAll(users);
+    addedWhileAsking.addAll(users);
+    save(new Due(steps.wallMillis(), due.users));
+    retries.reset();
+    task.soon();
+  }
+
+  public void resume() {
+    task.soon();
+  }
+
+  /** Once the authority has been asked about everyone, whatever it answered. */
+  public void beforeClosing(Runnable then) {
+    awaitingAnswer.add(then);
+    task.soon();
+  }
+
+  private void ask() {
+    if (asking) {
+      return;
+    }
+    Due due = due(store);
+    if (!due.users.isEmpty() && steps.wallMillis() - due.sinceMillis > WORTH_WAKING_MILLIS) {
+      due.users.clear();
+      save(due);
+    }
+    if (due.users.isEmpty() || !retries.isReady()) {
+      awaitingAnswer.forEach(Runnable::run);
+      awaitingAnswer.clear();
+      return;
+    }
+    asking = true;
+    addedWhileAsking.clear();
+    List<UserId> asked = due.users.stream().limit(Limits.MEMBERS).toList();
+    Wake.Builder wake = Wake.newBuilder().addAllUsers(Lists.transform(asked, UserId::name));
+    authority.ask(
+        AuthorityRequest.newBuilder().setWake(wake),
+        Callback.of(_ -> onWoken(asked), _ -> onFailed()));
+  }
+
+  private void onWoken(List<UserId> asked) {
+    Due due = due(store);
+    asked.stream().filter(user -> !addedWhileAsking.contains(user)).forEach(due.users::remove);
+    save(due);
+    asking = false;
+    task.soon();
+  }
+
+  private void onFailed() {
+    retries.fail();
+    asking = false;
+    task.soon();
+  }
+
+  private static Due due(DeviceStore store) {
+    byte[] note = store.note(NOTE);
+    return note == null
+        ? new Due(0, new LinkedHashSet<>())
+        : Decoder.whole(
+            note, NOTE, in -> new Due(in.u64(), new LinkedHashSet<>(in.list(UserId::read))));
+  }
+
+  private void save(Due due) {
+    store.putNote(
+        NOTE, new Encoder().u64(due.sinceMillis).list(due.users, UserId::write).toBytes());
+  }
+}

@@ -67,8 +67,8 @@ public final class Heads {
   /**
    * Takes another member's code. Pass the reply back until the exchange is finished: that takes two
    * codes, or three if the side that started is further ahead. Fails with a {@link
-   * MalformedException} for a code that is damaged, this device's own, or for a conversation that
-   * is not held.
+   * org.chainmail.protocol.MalformedException} for a code that is damaged, this device's own, or
+   * for a conversation that is not held.
    */
   public CompletableFuture<Compared> paste(String text) {
     return thread.ask((core, result) -> core.heads().paste(text, result));

@@ -1,0 +1,52 @@
+# Spare keys and sign-ins
+
+## The problem
+
+A new device got keys only from a colleague who was online. A ward PC as an ordinary device would cost, for each sign-in, a
+certificate in the directory, a wrap in every conversation, and at sign-out a revocation and a new epoch in every conversation:
+60,000 of each a shift, for good.
+
+## Reading with nobody online
+
+| Option | Why not |
+|---|---|
+| Each device uploads its keyring under a user key | Misses every epoch that opens after the phone is lost, which is when it is needed |
+| A user key that all of the user's devices hold, replaced at each revocation | When an operator revokes the only phone, nobody is left to make the next one. Senders would wrap to a stolen key, or to none |
+| A random key, boxed under each passkey or phrase on a server | One wrap for any number of passkeys, but a stored box to sign, replicate and roll back |
+| **The phrase or passkey is the key, certified as a device that cannot sign** | Taken. Senders, revocation, notices and the purge of wraps needed no change, nor did any stored conversation |
+
+The first plan was to replace the key whenever a device that had opened it was revoked. That gains nothing. Whatever saw the
+key also saw the phrase or the PRF output, and a device that was honest at the time kept neither. So devices never store it, and
+a revoked one holds only epoch keys, which are replaced.
+
+That left a thief who adds a spare key of their own before the phone is revoked. Revoking the keys that a phone had added would
+destroy the honest one just when it is needed. So adding one takes what enrolling takes, except in a device's first hour.
+
+## Signing at a shared PC
+
+| Option | Why not |
+|---|---|
+| A certificate with an id of its own for each sign-in | 40 bytes of state for each, for ever: 17 MB a year in a ward of 400 on daily shifts, by arithmetic. Pruning needs a clock or a new rule, and cut-offs would need a second kind |
+| The spare key signs, or certifies sign-ins | Puts a lasting signing key on the PC, and two PCs share seqs |
+| **A sign-in has its spare key's id, and a range of its seqs** | Taken. State grows by one device for each spare key. Seqs still only rise, so cut-offs, revocation and exactly-once hold as they were |
+
+The price is that an earlier sign-in cannot write where a later one has. That is also the only expiry that a chain without a
+clock can have. Unlocking takes a new range, so a forgotten store never reuses a seq.
+
+An id no longer names one certificate. Three caches were keyed by it (trust, the relay's packed entries and the witness's
+certificates), and would each have taken one sign-in for another.
+
+With a password alone, a sign-in could open an epoch under a key of its own and read what followed. So the authority seals the
+certificate to the spare key.
+
+## What is not met
+
+The aim was that no permanent key reaches a shared PC. No signing key does, and nothing is left there. But a PC that reads existing
+wraps unaided must hold what opens them, and that stays good until it is revoked. Keys for one period each would need a touch of the
+passkey for each period in advance, and a phrase would still give them all. Splitting the key with the authority would put it in the
+way of every wrap, and needs a decapsulation of our own. Neither was built.
+
+## Heads
+
+Read marks could have carried a user's heads, but the relay keeps those and can serve old ones. The authority has them instead. They are
+whole receipts, so that a conflict is evidence, and so only 128 are kept.

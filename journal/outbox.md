@@ -89,6 +89,6 @@ longer count.
 
 About 3 sends in 1.8 million stayed pending on healthy devices until they expired. We suspected the pacer, the
 link emulator and the relay in turn. A dump of each stuck outbox settled it: nothing had been sealed, and nothing
-stood in the way. When a slot became synced, the engine woke its conversations by streaming over a `HashMap` and
+stood in the way. When a shard became synced, the engine woke its conversations by streaming over a `HashMap` and
 calling `computeIfAbsent` for each key. That method resizes a full table even when the key is present, and the
 stream then skips the rest with no exception. It took exactly 13 (or 25, or 49) active conversations.

@@ -19,7 +19,7 @@ every node at once. The operations page had been followed only on one machine. N
   the node that had moved in. JRaft ignores a pre-vote from outside the follower's own configuration, and the two
   could not campaign, being below their floor. They now grant it if the map names the candidate. A pre-vote
   decides nothing, so safety is untouched.
-- **Continuing too early.** With every shard closed, a founding picked slot 0 "to wait". A closed slot never opens,
+- **Continuing too early.** With every shard closed, a founding picked shard 0 "to wait". A closed shard never opens,
   so that conversation stayed pending for good and made its title ambiguous. It now fails, and says why.
 - **An authority behind its mirrors** reported success for revocations that no node would take.
 - **The page** said to restore only damaged shards, with commands that rolled back every node. Copying single shard

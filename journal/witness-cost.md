@@ -18,7 +18,7 @@ that was last touched seconds ago.
 | 14% | Finding each member's devices, and putting the notice in each session's map |
 | 9% | Writing bulletins to sockets |
 | 6% | Decoding and encoding dockets |
-| 5% | Checking receipts. A slot is a shard, so one process checks a batch's signature, once |
+| 5% | Checking receipts. One process holds a shard, and so checks a batch's signature, once |
 | 6% | Compiler and collector |
 
 ## What changed

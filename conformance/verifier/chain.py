@@ -127,8 +127,8 @@ class Chain:
         match action:
             case Found(seats, _, revoked, restore):
                 if restore:
-                    slots = restore.notice.slot + restore.notice.successor_slot
-                    led = slots == restore.predecessor[:2] + state.conversation[:2]
+                    shards = restore.notice.shard + restore.notice.successor_shard
+                    led = shards == restore.predecessor[:2] + state.conversation[:2]
                     _fault_if(not led, "UNWARRANTED")
                 _fault_if(len(seats) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
                 self._check_carried(revoked, seats)

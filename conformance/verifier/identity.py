@@ -105,15 +105,15 @@ class RecordsPolicy:
 
 @dataclass(frozen=True)
 class RestoreNotice:
-    slot: bytes
-    successor_slot: bytes
+    shard: bytes
+    successor_shard: bytes
     attestation: Attestation
 
     @staticmethod
     def read(reader: Reader) -> "RestoreNotice":
         start = reader.offset
-        slot, successor_slot, _millis = reader.take(2), reader.take(2), reader.u64()
-        return RestoreNotice(slot, successor_slot, Attestation.finish("restore", reader, start))
+        shard, successor_shard, _millis = reader.take(2), reader.take(2), reader.u64()
+        return RestoreNotice(shard, successor_shard, Attestation.finish("restore", reader, start))
 
 
 def read_revocation_head(reader: Reader) -> Attestation:

@@ -239,9 +239,9 @@ public final class Authority implements AutoCloseable {
     return decree(decreer.listRoles(orders));
   }
 
-  public synchronized Decreed announceRestore(Map<Integer, Integer> successorSlots)
+  public synchronized Decreed announceRestore(Map<Integer, Integer> successorShards)
       throws IOException {
-    return decree(decreer.announceRestore(successorSlots, clock.millis()));
+    return decree(decreer.announceRestore(successorShards, clock.millis()));
   }
 
   /** The caller has checked the request's signature. Repeating it changes nothing. */

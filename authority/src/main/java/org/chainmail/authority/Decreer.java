@@ -194,12 +194,12 @@ final class Decreer {
         request, Math.max(nowMillis, last.map(Handover::atMillis).orElse(0L)), key);
   }
 
-  DirectoryChange.Builder announceRestore(Map<Integer, Integer> successorSlots, long nowMillis)
+  DirectoryChange.Builder announceRestore(Map<Integer, Integer> successorShards, long nowMillis)
       throws Refusal {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
-    for (Map.Entry<Integer, Integer> each : new TreeMap<>(successorSlots).entrySet()) {
+    for (Map.Entry<Integer, Integer> each : new TreeMap<>(successorShards).entrySet()) {
       if ((each.getKey() | each.getValue()) >>> 16 != 0
-          || successorSlots.containsKey(each.getValue())) {
+          || successorShards.containsKey(each.getValue())) {
         throw new Refusal(
             "shard %d cannot go on in shard %d".formatted(each.getKey(), each.getValue()));
       }

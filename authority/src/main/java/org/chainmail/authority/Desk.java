@@ -258,7 +258,7 @@ final class Desk {
     }
     return request.hasListRoles()
         ? authority.listRoles(request.getListRoles().getRolesList())
-        : authority.announceRestore(request.getAnnounceRestore().getSuccessorSlotsMap());
+        : authority.announceRestore(request.getAnnounceRestore().getSuccessorShardsMap());
   }
 
   private ByteString tls(Certificate server, ByteString publicKey) throws Refusal {

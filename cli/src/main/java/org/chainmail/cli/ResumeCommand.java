@@ -45,7 +45,7 @@ final class ResumeCommand extends ClusterCommands.Change {
       List<Integer> waiting = new ArrayList<>(shards(status, true));
       for (ByteString encoded : authority.decrees().getRestoreNoticesList()) {
         RestoreNotice notice = RestoreNotice.decode(encoded.toByteArray());
-        waiting.removeIf(slot -> slot == notice.slot() && open.contains(notice.successorSlot()));
+        waiting.removeIf(shard -> shard == notice.shard() && open.contains(notice.successorShard()));
       }
       if (waiting.isEmpty()) {
         tell("No closed shard waits for this.");
@@ -70,11 +70,11 @@ final class ResumeCommand extends ClusterCommands.Change {
   private void announce(AuthorityClient authority, List<Integer> closed, List<Integer> open)
       throws IOException {
     Map<Integer, Integer> successors = new TreeMap<>();
-    closed.forEach(slot -> successors.put(slot, open.get(successors.size() % open.size())));
+    closed.forEach(shard -> successors.put(shard, open.get(successors.size() % open.size())));
     authority.announceRestore(successors);
     successors.forEach(
-        (slot, next) ->
-            tell("The conversations of shard %d go on in shard %d.".formatted(slot, next)));
+        (shard, next) ->
+            tell("The conversations of shard %d go on in shard %d.".formatted(shard, next)));
   }
 
   private static List<Integer> shards(ClusterStatus status, boolean closed) {

@@ -72,9 +72,9 @@ final class StatusCommand extends DeviceAction {
       tell(
           "With over %d conversations, only forks and missing entries are looked for. 'chainmail status CONV' shows who has confirmed one."
               .formatted(MOST_CONFIRMED));
-      // An answer for each slot shows that the witness has said all that differs.
-      Set<Integer> slots = new HashSet<>();
-      asked = asked.stream().filter(id -> slots.add(id.slot())).toList();
+      // An answer for each shard shows that the witness has said all that differs.
+      Set<Integer> shards = new HashSet<>();
+      asked = asked.stream().filter(id -> shards.add(id.shard())).toList();
     }
     asked.stream().map(device.heads()::check).toList().forEach(CompletableFuture::join);
     device.heads().checkLagging().join();

@@ -30,7 +30,7 @@ class CrashIT {
       Typed sender = ward.as("alice", "send", chat, "-", "--json");
       List<String> written = new ArrayList<>();
 
-      int shard = ConversationId.parse(chat).slot();
+      int shard = ConversationId.parse(chat).shard();
       String leader = ward.status().get("shards").get(shard).get("leader").asText();
       sendDuring(() -> ward.kill(leader), sender, written);
       awaitLines(sender, written.size());

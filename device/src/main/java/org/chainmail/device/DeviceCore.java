@@ -591,8 +591,8 @@ public final class DeviceCore {
           }
           revocationWatch.onPush(frame.getDirectory());
         }
-        case RETRY -> onRetry(frame.getRetry().getSlot());
-        case RESYNC -> sync.onResync(frame.getResync().getSlotsList());
+        case RETRY -> onRetry(frame.getRetry().getShard());
+        case RESYNC -> sync.onResync(frame.getResync().getShardsList());
         case WELCOME -> sync.onClusterChanged();
         case KEYS_WANTED ->
             named(frame.getKeysWanted().getConversation()).onWanted(frame.getKeysWanted());
@@ -608,8 +608,8 @@ public final class DeviceCore {
     private void onHeads(Heads heads, int request) {
       heads.getHeadsList().forEach(this::onListed);
       sync.onHeads(heads, request);
-      if (sync.isSynced(heads.getSlot())) {
-        inShard(heads.getSlot())
+      if (sync.isSynced(heads.getShard())) {
+        inShard(heads.getShard())
             .forEach(
                 each -> {
                   each.keys.onSynced();
@@ -643,7 +643,7 @@ public final class DeviceCore {
     }
 
     private Stream<ActiveConversation> inShard(int shard) {
-      return conversations.stream().filter(each -> each.state.id().slot() == shard);
+      return conversations.stream().filter(each -> each.state.id().shard() == shard);
     }
 
     @Override

@@ -248,7 +248,7 @@ final class HeadFindings implements Chains {
   public void askRelayForProof(
       ConversationId id, long index, long through, Consumer<Optional<PrefixProof>> then) {
     requests.<PrefixProof>ask(
-        id.slot(),
+        id.shard(),
         EntryProof.request(id, index, through),
         RelayFrame.KindCase.PROOFS,
         reply -> EntryProof.first(id, reply).map(EntryProof::proof),

@@ -112,7 +112,7 @@ record Summaries(
     }
     if (outbox.filter(Outbox::isFrozen).isPresent()
         || conversation.gap.isRolledBack()
-        || nodes.isClosed(state.id().slot())) {
+        || nodes.isClosed(state.id().shard())) {
       waits.add(Status.Wait.SUCCESSOR);
     }
     return Collections.unmodifiableSet(waits);

@@ -36,7 +36,7 @@ final class TestWard {
   private static final long OPENED_AT_MILLIS = 1_800_000_000_000L;
   private static final RelayFrame WELCOME =
       RelayFrame.newBuilder()
-          .setWelcome(Welcome.newBuilder().setSlots(1).addAuthority("authority:1"))
+          .setWelcome(Welcome.newBuilder().setShards(1).addAuthority("authority:1"))
           .build();
 
   private final TestAuthority authority = new TestAuthority();

@@ -7,7 +7,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 
 /**
- * A short description of the heads of one user's conversations in one slot. A device and a leader
+ * A short description of the heads of one user's conversations in one shard. A device and a leader
  * each make one, and only the ranges on which they differ are listed. See {@code HeldHeads} in
  * relay.proto.
  */

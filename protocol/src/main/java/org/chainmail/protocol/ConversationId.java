@@ -4,17 +4,17 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Where a conversation lives, and the hash of its founding record. */
-public record ConversationId(int slot, Hash founding) {
+public record ConversationId(int shard, Hash founding) {
   public static final int BYTES = 2 + Hash.BYTES;
 
   public ConversationId {
-    if (slot >>> 16 != 0) {
-      throw new MalformedException("a slot is a number from 0 to 65535, not " + slot);
+    if (shard >>> 16 != 0) {
+      throw new MalformedException("a shard is a number from 0 to 65535, not " + shard);
     }
   }
 
-  public static ConversationId foundedBy(int slot, byte[] foundingBody) {
-    return new ConversationId(slot, Purpose.FOUNDING.hash(foundingBody));
+  public static ConversationId foundedBy(int shard, byte[] foundingBody) {
+    return new ConversationId(shard, Purpose.FOUNDING.hash(foundingBody));
   }
 
   public static ConversationId decode(byte[] bytes) {
@@ -34,7 +34,7 @@ public record ConversationId(int slot, Hash founding) {
   }
 
   public Encoder write(Encoder out) {
-    return out.u16(slot).hash(founding);
+    return out.u16(shard).hash(founding);
   }
 
   public byte[] encode() {
@@ -44,13 +44,13 @@ public record ConversationId(int slot, Hash founding) {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ConversationId that
-        && slot == that.slot
+        && shard == that.shard
         && founding.equals(that.founding);
   }
 
   @Override
   public int hashCode() {
-    return founding.hashCode() + slot;
+    return founding.hashCode() + shard;
   }
 
   @Override

@@ -1,15 +1,15 @@
 package org.chainmail.protocol;
 
 /**
- * The authority's word that a slot was restored from a backup, and that its conversations go on in
+ * The authority's word that a shard was restored from a backup, and that its conversations go on in
  * another. Without it, a relay could pass a fork off as a restore.
  */
-public record RestoreNotice(int slot, int successorSlot, long atMillis, byte[] signature) {
+public record RestoreNotice(int shard, int successorShard, long atMillis, byte[] signature) {
   public static RestoreNotice issue(
-      int slot, int successorSlot, long atMillis, SigningKey authority) {
-    Hash digest = new RestoreNotice(slot, successorSlot, atMillis, new byte[0]).digest();
+      int shard, int successorShard, long atMillis, SigningKey authority) {
+    Hash digest = new RestoreNotice(shard, successorShard, atMillis, new byte[0]).digest();
     return new RestoreNotice(
-        slot, successorSlot, atMillis, authority.sign(Purpose.RESTORE, digest));
+        shard, successorShard, atMillis, authority.sign(Purpose.RESTORE, digest));
   }
 
   public static RestoreNotice decode(byte[] bytes) {
@@ -31,7 +31,7 @@ public record RestoreNotice(int slot, int successorSlot, long atMillis, byte[] s
   }
 
   boolean leads(ConversationId from, ConversationId to) {
-    return from.slot() == slot && to.slot() == successorSlot;
+    return from.shard() == shard && to.shard() == successorShard;
   }
 
   private Hash digest() {
@@ -39,6 +39,6 @@ public record RestoreNotice(int slot, int successorSlot, long atMillis, byte[] s
   }
 
   private Encoder claims() {
-    return new Encoder().u16(slot).u16(successorSlot).u64(atMillis);
+    return new Encoder().u16(shard).u16(successorShard).u64(atMillis);
   }
 }

@@ -547,7 +547,7 @@ final class RuleCases {
         TestChain.awaiting(9, found),
         c -> c.control(DAVE, found));
     broken(
-        "a successor in another slot",
+        "a successor in another shard",
         Fault.UNWARRANTED,
         TestChain.awaiting(8, found),
         c -> c.control(ALICE, found));

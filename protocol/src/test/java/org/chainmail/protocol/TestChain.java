@@ -28,17 +28,17 @@ final class TestChain implements History {
     return ward(7);
   }
 
-  static TestChain ward(int slot) {
+  static TestChain ward(int shard) {
     Control found = founding(List.of(Cast.admin(ALICE), Cast.member(BOB), Cast.member(CAROL)));
-    return awaiting(slot, found).post(ALICE, found);
+    return awaiting(shard, found).post(ALICE, found);
   }
 
   static Control.Found founding(List<Control.Seat> seats) {
     return new Control.Found(seats, FIRST_EPOCH, new byte[] {1, 2, 3}, Optional.empty());
   }
 
-  static TestChain awaiting(int slot, Control found) {
-    return new TestChain(ConversationId.foundedBy(slot, found.encode()));
+  static TestChain awaiting(int shard, Control found) {
+    return new TestChain(ConversationId.foundedBy(shard, found.encode()));
   }
 
   ConversationId id() {

@@ -282,8 +282,8 @@ class RelayNodeTest {
   }
 
   @Test
-  void aSyncOfMoreSlotsThanAClusterCanHaveGetsOneAnswer() throws Exception {
-    Sync.Builder sync = Sync.newBuilder().addAllSlots(IntStream.range(0, 4097).boxed().toList());
+  void aSyncOfMoreShardsThanAClusterCanHaveGetsOneAnswer() throws Exception {
+    Sync.Builder sync = Sync.newBuilder().addAllShards(IntStream.range(0, 4097).boxed().toList());
     assertThat(alice.ask(frame().setSync(sync)).getFailure().getDetail()).contains("limit of 4096");
   }
 
@@ -348,7 +348,7 @@ class RelayNodeTest {
     bob.connection.channel().config().setAutoRead(false);
     postMoreThanASocketHolds();
     bob.connection.channel().config().setAutoRead(true);
-    assertThat(bob.next(RelayFrame::hasResync).getResync().getSlotsList()).isEmpty();
+    assertThat(bob.next(RelayFrame::hasResync).getResync().getShardsList()).isEmpty();
   }
 
   @Test

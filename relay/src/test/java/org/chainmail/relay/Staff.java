@@ -77,7 +77,7 @@ public final class Staff {
     directory.signHead(authority, 0);
   }
 
-  /** Entry 0 of a conversation in slot 0, by the first of its members, who are all admins. */
+  /** Entry 0 of a conversation in shard 0, by the first of its members, who are all admins. */
   public Entry founding(List<String> members) {
     byte[] unique = SigningKey.generate(Ed25519.fastest()).seed();
     var seats = members.stream().map(user -> new Control.Seat(new UserId(user), true)).toList();

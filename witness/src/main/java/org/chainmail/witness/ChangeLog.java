@@ -30,8 +30,8 @@ final class ChangeLog {
   /** At the peak, the last twenty minutes or so outlast a restart. */
   static final int STORED_PAGES = 1 << 14;
 
-  /** What to store under a slot, in place of the page that was there. */
-  record Page(int slot, byte[] bytes) {}
+  /** What to store under a shard, in place of the page that was there. */
+  record Page(int shard, byte[] bytes) {}
 
   private record Commit(long time, long offset, long[] keys) {}
 

@@ -41,7 +41,7 @@ final class ConversationStore implements AutoCloseable {
   private static final int ROSTER_PROOF = 'r'; // conversation, index -> proof
   private static final int REMOVAL = 'x'; // conversation, index counted down, digest -> proof
   private static final int DOUBTED_REMOVAL = 'y'; // The same, if its sender seems to lack the right
-  private static final int CHANGES = 't'; // slot -> page of the change log
+  private static final int CHANGES = 't'; // shard -> page of the change log
   private static final int FOLLOWER = 'f'; // user's digest, conversation -> nothing
 
   /** A smaller one soon costs less to decode again than for the collector to carry. */
@@ -65,7 +65,7 @@ final class ConversationStore implements AutoCloseable {
 
   /**
    * Most messages go to a conversation that has been quiet for minutes, so only a cache of nearly
-   * all of them spares the reads. A record's owner there is its slot.
+   * all of them spares the reads. A record's owner there is its shard.
    */
   private final RecordCache encoded = new RecordCache(Runtime.getRuntime().maxMemory() / 4);
 
@@ -100,7 +100,7 @@ final class ConversationStore implements AutoCloseable {
     if (held != null) {
       return held;
     }
-    byte[] stored = encoded.get(conversation.slot(), conversation.founding(), Integer.MAX_VALUE);
+    byte[] stored = encoded.get(conversation.shard(), conversation.founding(), Integer.MAX_VALUE);
     stored = stored != null ? stored : readFromDisk(conversation);
     return stored == null
         ? new HeldConversation(conversation)
@@ -110,7 +110,7 @@ final class ConversationStore implements AutoCloseable {
   private byte @Nullable [] readFromDisk(ConversationId conversation) {
     byte[] stored = database.get(RECORDS, conversationKey(conversation));
     if (stored != null) {
-      encoded.put(conversation.slot(), conversation.founding(), stored);
+      encoded.put(conversation.shard(), conversation.founding(), stored);
     }
     return stored;
   }
@@ -189,14 +189,14 @@ final class ConversationStore implements AutoCloseable {
     for (HeldConversation held : changed.values()) {
       byte[] bytes = held.encode(certificates);
       pending.put(RECORDS, conversationKey(held.conversation()), bytes);
-      encoded.put(held.conversation().slot(), held.conversation().founding(), bytes);
+      encoded.put(held.conversation().shard(), held.conversation().founding(), bytes);
       remember(held);
       changeLog.noteChange(held.conversation());
       held.seating().untold().forEach(user -> changeLog.noteRemoval(held.conversation(), user));
     }
     if (!changed.isEmpty()) {
       ChangeLog.Page page = changeLog.commit();
-      pending.put(RECORDS, new Encoder(5).u8(CHANGES).u32(page.slot()).toBytes(), page.bytes());
+      pending.put(RECORDS, new Encoder(5).u8(CHANGES).u32(page.shard()).toBytes(), page.bytes());
     }
     if (pending.count() > 0) {
       database.write(pending);

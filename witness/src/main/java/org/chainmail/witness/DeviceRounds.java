@@ -163,7 +163,7 @@ final class DeviceRounds {
   }
 
   int partitionOf(ConversationId conversation) {
-    return conversation.slot() % ownerLinks.size();
+    return conversation.shard() % ownerLinks.size();
   }
 
   void forward(ConversationId conversation, Errand errand) {

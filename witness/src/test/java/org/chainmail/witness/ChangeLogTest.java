@@ -63,7 +63,7 @@ class ChangeLogTest {
   private long change(ConversationId conversation) {
     log.noteChange(conversation);
     ChangeLog.Page page = log.commit();
-    disk.put(page.slot(), page.bytes());
+    disk.put(page.shard(), page.bytes());
     return log.bookmark();
   }
 

@@ -214,12 +214,12 @@ public final class ConversationState {
 
   /** Asks this conversation's shard. {@code then} follows the reply. */
   public void ask(Task then, DeviceFrame.Builder frame, Consumer<RelayFrame> onReply) {
-    shared.requests.ask(id.slot(), frame, then.after(onReply));
+    shared.requests.ask(id.shard(), frame, then.after(onReply));
   }
 
   public Requests.Request askInBackground(
       Task then, DeviceFrame.Builder frame, Consumer<RelayFrame> onReply) {
-    return shared.requests.askInBackground(id.slot(), frame, then.after(onReply));
+    return shared.requests.askInBackground(id.shard(), frame, then.after(onReply));
   }
 
   /** Sends once, and ignores the reply. */

@@ -102,7 +102,7 @@ public final class Gap {
 
   /** Whether the device has verified all that it has reason to think the relay has. */
   public boolean isCurrent() {
-    return listings.isSynced(state.id().slot()) && isLevel() && !state.view().standing().isForked();
+    return listings.isSynced(state.id().shard()) && isLevel() && !state.view().standing().isForked();
   }
 
   /** Whether the device may send and wrap keys on the strength of its view. */
@@ -112,7 +112,7 @@ public final class Gap {
 
   /** As {@link #mayAct}, but a device that has only changed nodes need not wait for its sync. */
   public boolean maySeal() {
-    return listings.isInStep(state.id().slot())
+    return listings.isInStep(state.id().shard())
         && isLevel()
         && !state.view().standing().isForked()
         && state.view().isTrusted();

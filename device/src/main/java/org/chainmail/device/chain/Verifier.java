@@ -124,7 +124,7 @@ public final class Verifier {
     if (judge(own, other, proof) instanceof Comparison.Unresolved) {
       ConversationId id = state.id();
       requests.ask(
-          id.slot(),
+          id.shard(),
           EntryProof.request(id, Math.min(ownIndex, otherIndex), Math.max(ownIndex, otherIndex)),
           reply -> judge(own, other, EntryProof.first(id, reply).map(EntryProof::proof)));
     }

@@ -48,7 +48,7 @@ public record Chunks(ConversationId id, Steps steps, CallerRequests requests) {
             .setData(ByteString.copyFrom(data))
             .setDraft(draft);
     requests.ask(
-        id.slot(),
+        id.shard(),
         DeviceFrame.newBuilder().setPutChunk(put),
         RelayFrame.KindCase.DONE,
         _ -> Optional.of(digest),
@@ -59,7 +59,7 @@ public record Chunks(ConversationId id, Steps steps, CallerRequests requests) {
     GetChunk.Builder get =
         GetChunk.newBuilder().setConversation(Protos.bytes(id)).setDigest(Protos.bytes(digest));
     requests.ask(
-        id.slot(),
+        id.shard(),
         DeviceFrame.newBuilder().setGetChunk(get),
         RelayFrame.KindCase.CHUNK,
         reply ->

@@ -54,7 +54,7 @@ public record SealedMarks(
     PutMark.Builder put =
         PutMark.newBuilder().setConversation(Protos.bytes(id)).setMark(Protos.bytes(box.get()));
     requests.ask(
-        id.slot(),
+        id.shard(),
         DeviceFrame.newBuilder().setPutMark(put),
         RelayFrame.KindCase.DONE,
         _ -> Optional.of(Done.DONE),
@@ -76,7 +76,7 @@ public record SealedMarks(
   private void get(ConversationId id, boolean own, Callback<List<Mark>> result) {
     GetMarks.Builder get = GetMarks.newBuilder().setConversation(Protos.bytes(id)).setOwn(own);
     requests.ask(
-        id.slot(),
+        id.shard(),
         DeviceFrame.newBuilder().setGetMarks(get),
         RelayFrame.KindCase.MARKS,
         reply -> Optional.of(open(states.apply(id), reply.getMarks().getMarksList())),

@@ -243,7 +243,7 @@ final class Reconciler {
   }
 
   private int partitionOf(ConversationId conversation) {
-    return conversation.slot() % partitions;
+    return conversation.shard() % partitions;
   }
 
   /** The conversations that the next post may report. */

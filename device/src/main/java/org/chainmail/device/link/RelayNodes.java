@@ -44,7 +44,7 @@ public final class RelayNodes {
   }
 
   public void learn(Welcome welcome) {
-    if (welcome.getSlots() < 1 || welcome.getSlots() > 1 << 16) {
+    if (welcome.getShards() < 1 || welcome.getShards() > 1 << 16) {
       throw new MalformedException("a cluster has 1 to 65536 shards");
     }
     if (welcome.getRelaysCount() > MOST_NODES) {
@@ -62,7 +62,7 @@ public final class RelayNodes {
 
   /** 0 until the device has connected once. */
   public int shards() {
-    return cluster.getSlots();
+    return cluster.getShards();
   }
 
   /** By the relay's word, which is enough: TLS shows whether it is the authority that answers. */
@@ -71,7 +71,7 @@ public final class RelayNodes {
   }
 
   public boolean isClosed(int shard) {
-    return cluster.getClosedSlotsList().contains(shard);
+    return cluster.getClosedShardsList().contains(shard);
   }
 
   public boolean hasOpenShard() {

@@ -40,7 +40,7 @@ public final class RunWindow {
 
   /** If not, the conversation is woken when its turn comes. */
   boolean admits(ConversationId id, long nowMillis) {
-    Places places = byShard.get(id.slot());
+    Places places = byShard.get(id.shard());
     if (places == null
         || places.heldUntilMillis.size() < RUNS
         || places.heldUntilMillis.containsKey(id)) {
@@ -52,16 +52,16 @@ public final class RunWindow {
   }
 
   void onSent(ConversationId id, long nowMillis) {
-    Places places = byShard.computeIfAbsent(id.slot(), _ -> new Places());
+    Places places = byShard.computeIfAbsent(id.shard(), _ -> new Places());
     places.heldUntilMillis.put(id, nowMillis + SENT_MILLIS);
   }
 
   /** The run has landed, or the shard will not take it. */
   void onEnded(ConversationId id, long nowMillis) {
-    Places places = byShard.get(id.slot());
+    Places places = byShard.get(id.shard());
     if (places != null) {
       places.heldUntilMillis.remove(id);
-      callNext(id.slot(), places, nowMillis);
+      callNext(id.shard(), places, nowMillis);
     }
   }
 

@@ -77,7 +77,7 @@ public final class LostErasures {
     page.forEach(stored -> lost.addEntries(Protos.bytes(stored.entry().encode())));
     underWay.add(id);
     requests.askInBackground(
-        id.slot(),
+        id.shard(),
         DeviceFrame.newBuilder().setShowReceipt(show),
         reply -> {
           underWay.remove(id);

@@ -131,7 +131,7 @@ public final class ShardSync implements Gap.Listings {
   }
 
   public void onHeads(Heads page, int request) {
-    int shard = page.getSlot();
+    int shard = page.getShard();
     Wanted wanted = unsynced.get(shard);
     if (wanted == null || request < wanted.request) {
       return;
@@ -175,7 +175,7 @@ public final class ShardSync implements Gap.Listings {
   private void ask(List<Integer> shards, ByteString from) {
     Sync.Builder sync = Sync.newBuilder().setLimit(PAGE_HEADS).setFrom(from);
     if (shards.size() < knownShards) {
-      sync.addAllSlots(shards);
+      sync.addAllShards(shards);
     }
     requests.tell(
         DeviceFrame.newBuilder().setSync(sync.addAllHeld(held(ImmutableSet.copyOf(shards)))));
@@ -183,8 +183,8 @@ public final class ShardSync implements Gap.Listings {
 
   private List<HeldHeads> held(Set<Integer> shards) {
     return heads.get().entrySet().stream()
-        .filter(head -> head.getValue() >= 0 && shards.contains(head.getKey().slot()))
-        .collect(Collectors.groupingBy(head -> head.getKey().slot()))
+        .filter(head -> head.getValue() >= 0 && shards.contains(head.getKey().shard()))
+        .collect(Collectors.groupingBy(head -> head.getKey().shard()))
         .entrySet()
         .stream()
         .map(shard -> describe(shard.getKey(), shard.getValue()))
@@ -194,6 +194,6 @@ public final class ShardSync implements Gap.Listings {
   private static HeldHeads describe(int shard, List<Map.Entry<ConversationId, Long>> heads) {
     HeadDigests digests = new HeadDigests(HeadDigests.rangesFor(heads.size()));
     heads.forEach(head -> digests.add(head.getKey(), head.getValue()));
-    return HeldHeads.newBuilder().setSlot(shard).addAllDigests(digests.digests()).build();
+    return HeldHeads.newBuilder().setShard(shard).addAllDigests(digests.digests()).build();
   }
 }

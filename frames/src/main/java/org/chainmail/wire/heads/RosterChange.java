@@ -30,7 +30,7 @@ public record RosterChange(Entry entry, Head head, Control.Members change) {
     Entry entry = Entry.decode(conversation, proven.getEntry().toByteArray());
     Control control = Control.of(entry);
     if (control instanceof Control.Found found
-        && conversation.equals(ConversationId.foundedBy(conversation.slot(), entry.body()))) {
+        && conversation.equals(ConversationId.foundedBy(conversation.shard(), entry.body()))) {
       return new RosterChange(
           entry, entry.headAfter(Head.NONE), new Control.Members(List.of(), found.members()));
     }

@@ -172,7 +172,7 @@ public final class BenchCommand implements Callable<Integer> {
     Assignment placing =
         Assignment.newBuilder()
             .setWorkers(size)
-            .setSlots(cluster.awaitReady().getShardsCount())
+            .setShards(cluster.awaitReady().getShardsCount())
             .setRehearsed(rehearsed)
             .setWitnessed(!cluster.witnesses().isEmpty())
             .build();

@@ -60,7 +60,7 @@ final class FaultOptions {
           .forEach(victim::addUsers);
       cluster.awaitSettled().getShardsList().stream()
           .filter(shard -> shard.getLeader().equals(node.name()))
-          .forEach(shard -> victim.addSlots(shard.getId()));
+          .forEach(shard -> victim.addShards(shard.getId()));
     }
   }
 

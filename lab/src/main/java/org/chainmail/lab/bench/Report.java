@@ -103,7 +103,7 @@ final class Report {
         .put("readers", results.tallies().stream().mapToInt(Tally::getReaders).sum())
         .put("conversations", population.conversations())
         .put("nodes", results.servers().nodes())
-        .put("shards", assignment.getSlots())
+        .put("shards", assignment.getShards())
         .put("witnesses", results.servers().witnesses())
         .put("workers", assignment.getWorkers())
         .put("measured_seconds", workload.measuredSeconds());

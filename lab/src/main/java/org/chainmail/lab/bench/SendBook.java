@@ -184,16 +184,16 @@ final class SendBook {
         if (saved == Latencies.INFINITE) {
           return Double.POSITIVE_INFINITY;
         }
-        starts.computeIfAbsent(own.getSlot(i), _ -> ImmutableLongArray.builder()).add(at);
-        ends.computeIfAbsent(own.getSlot(i), _ -> ImmutableLongArray.builder()).add(at + saved);
+        starts.computeIfAbsent(own.getShard(i), _ -> ImmutableLongArray.builder()).add(at);
+        ends.computeIfAbsent(own.getShard(i), _ -> ImmutableLongArray.builder()).add(at + saved);
       }
     }
     return starts.entrySet().stream()
         .mapToDouble(
-            slot ->
+            shard ->
                 longestGap(
-                    slot.getValue().build(),
-                    Objects.requireNonNull(ends.get(slot.getKey())).build().toArray()))
+                    shard.getValue().build(),
+                    Objects.requireNonNull(ends.get(shard.getKey())).build().toArray()))
         .max()
         .orElse(Double.NaN);
   }

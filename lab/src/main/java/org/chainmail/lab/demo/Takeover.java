@@ -22,7 +22,7 @@ final class Takeover implements AutoCloseable {
   /** The history is the ciphertext that any node's disk holds. */
   Takeover(LocalCluster cluster, ConversationId conversation, List<StoredEntry> history)
       throws IOException {
-    int slots = cluster.status().getShardsCount();
+    int shards = cluster.status().getShardsCount();
     cluster.nodes().forEach(Server::kill);
     Server victim = cluster.nodes().getFirst();
     Identity stolen = Identity.load(victim.identityDir());
@@ -32,7 +32,7 @@ final class Takeover implements AutoCloseable {
             victim.dataDir().resolve("directory"),
             List.of(cluster.authorityServer().address()),
             _ -> {});
-    relay = new LyingRelay(stolen, directory.directory(), slots);
+    relay = new LyingRelay(stolen, directory.directory(), shards);
     relay.show(
         Branch.empty(conversation).forcing(history.stream().map(StoredEntry::entry).toList()));
     relay.listen(Transport.address(victim.host(), victim.port()));

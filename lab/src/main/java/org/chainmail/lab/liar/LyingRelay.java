@@ -38,9 +38,9 @@ public final class LyingRelay implements AutoCloseable {
   private final Stage stage;
   private @Nullable WebSocketServer server;
 
-  public LyingRelay(Identity identity, Roster directory, int slots) {
+  public LyingRelay(Identity identity, Roster directory, int shards) {
     this.identity = identity;
-    this.stage = new Stage(identity, directory, slots);
+    this.stage = new Stage(identity, directory, shards);
   }
 
   /** Call it once. Returns the port, which is any free one if the address gives 0. */

@@ -61,7 +61,7 @@ final class Stage {
 
   private final Identity identity;
   private final Roster directory;
-  private final int slots;
+  private final int shards;
   private final Map<ConversationId, Audience> audiences = new HashMap<>();
   private final Map<ConversationId, Annex> annexes = new HashMap<>();
   private final Set<Viewer> viewers = new LinkedHashSet<>();
@@ -71,10 +71,10 @@ final class Stage {
   final Set<UserId> keptInTheDark = new HashSet<>();
   Predicate<Attempt> held = _ -> false;
 
-  Stage(Identity identity, Roster directory, int slots) {
+  Stage(Identity identity, Roster directory, int shards) {
     this.identity = identity;
     this.directory = directory;
-    this.slots = slots;
+    this.shards = shards;
   }
 
   Audience audience(ConversationId conversation) {
@@ -89,7 +89,7 @@ final class Stage {
     Viewer viewer = new Viewer(connection, device);
     audiences.keySet().forEach(each -> viewer.pushed.put(each, shownTo(viewer, each)));
     viewers.add(viewer);
-    send(viewer, RelayFrame.newBuilder().setWelcome(Welcome.newBuilder().setSlots(slots)).build());
+    send(viewer, RelayFrame.newBuilder().setWelcome(Welcome.newBuilder().setShards(shards)).build());
     return viewer;
   }
 
@@ -162,11 +162,11 @@ final class Stage {
         land(attempt);
       }
     } else if (frame.hasSync()) {
-      List<Integer> asked = frame.getSync().getSlotsList();
-      IntStream.range(0, slots)
-          .filter(slot -> asked.isEmpty() || asked.contains(slot))
+      List<Integer> asked = frame.getSync().getShardsList();
+      IntStream.range(0, shards)
+          .filter(shard -> asked.isEmpty() || asked.contains(shard))
           .forEach(
-              slot -> send(viewer, heads(viewer, slot).setRequest(frame.getRequest()).build()));
+              shard -> send(viewer, heads(viewer, shard).setRequest(frame.getRequest()).build()));
     } else {
       send(viewer, answer(viewer, frame).setRequest(frame.getRequest()).build());
     }
@@ -215,11 +215,11 @@ final class Stage {
     };
   }
 
-  private RelayFrame.Builder heads(Viewer viewer, int slot) {
-    Heads.Builder heads = Heads.newBuilder().setSlot(slot);
+  private RelayFrame.Builder heads(Viewer viewer, int shard) {
+    Heads.Builder heads = Heads.newBuilder().setShard(shard);
     for (ConversationId conversation : audiences.keySet()) {
       long head = shownTo(viewer, conversation).head();
-      if (conversation.slot() == slot && head >= 0) {
+      if (conversation.shard() == shard && head >= 0) {
         heads.addHeads(
             ConversationHead.newBuilder()
                 .setConversation(Protos.bytes(conversation))

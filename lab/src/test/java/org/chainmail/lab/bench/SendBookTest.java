@@ -18,7 +18,7 @@ class SendBookTest {
   private final Figures figures = new Figures();
   private int sends;
 
-  private void send(long atMicros, int savedMicros, Standing standing, int race, int slot) {
+  private void send(long atMicros, int savedMicros, Standing standing, int race, int shard) {
     workers.forEach(worker -> worker.addAddressedHere(sends));
     workers
         .get(sends % 2)
@@ -26,7 +26,7 @@ class SendBookTest {
         .addAtMicros(atMicros)
         .addRace(race)
         .addRaceStartMicros(T)
-        .addSlot(slot)
+        .addShard(shard)
         .addLink(0)
         .addSignatures(2)
         .getFatesBuilder()

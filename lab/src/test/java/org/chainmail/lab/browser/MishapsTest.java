@@ -28,7 +28,7 @@ class MishapsTest extends LyingRelayTest {
     Tab priya = browse(nurse).open("Ward 7");
     assertThat(priya.message("platelets")).isVisible();
     nurse.goOffline();
-    hospital.relay().tamper(nurse.device().user(), this::closingTheWardsSlot);
+    hospital.relay().tamper(nurse.device().user(), this::closingTheWardsShard);
     nurse.comeBack();
 
     assertThat(priya.find(".panel.caution")).containsText("may have lost some of it");
@@ -51,7 +51,7 @@ class MishapsTest extends LyingRelayTest {
             List.of(new Control.Seat(nurse.device().user(), true)),
             Optional.of(new Control.Predecessor(ward, head, Hash.ZERO)));
     awaitSaved(doctor.device().found(claim).join());
-    hospital.relay().tamper(nurse.device().user(), this::closingTheWardsSlot);
+    hospital.relay().tamper(nurse.device().user(), this::closingTheWardsShard);
     nurse.goOffline();
     nurse.comeBack();
     nurse.device().catchUp().join();
@@ -157,10 +157,10 @@ class MishapsTest extends LyingRelayTest {
     tomas.screenshot("went-anyway-reader");
   }
 
-  private RelayFrame closingTheWardsSlot(RelayFrame frame) {
+  private RelayFrame closingTheWardsShard(RelayFrame frame) {
     return frame.hasWelcome()
         ? frame.toBuilder()
-            .setWelcome(frame.getWelcome().toBuilder().addClosedSlots(ward.slot()))
+            .setWelcome(frame.getWelcome().toBuilder().addClosedShards(ward.shard()))
             .build()
         : frame;
   }

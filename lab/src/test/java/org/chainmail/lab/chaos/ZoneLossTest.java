@@ -56,7 +56,7 @@ class ZoneLossTest {
       CompletableFuture<String> id =
           ward.found(Scene.DOCTOR, "ward" + tries, DEVICES.stream().map(ward::user).toList());
       ward.await("a ward to be founded", id::isDone);
-      byShard.putIfAbsent(ConversationId.parse(id.join()).slot(), id.join());
+      byShard.putIfAbsent(ConversationId.parse(id.join()).shard(), id.join());
     }
     return byShard.values();
   }

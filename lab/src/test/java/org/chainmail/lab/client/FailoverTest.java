@@ -83,7 +83,7 @@ class FailoverTest {
 
   /** The 13th room is the one that makes a hash map grow. */
   @Test
-  void everySendQueuedOfflineLeavesOnceItsSlotIsSynced() {
+  void everySendQueuedOfflineLeavesOnceItsShardIsSynced() {
     Credentials ann = Hospital.withoutWitness(hospital.enrol("ann"));
     MemoryStore store = new MemoryStore();
     Device ben = hospital.device("ben");
@@ -91,7 +91,7 @@ class FailoverTest {
     try (Device earlier = hospital.open(ann, store)) {
       while (chats.size() < 13) {
         Conversation chat = found(ben, earlier);
-        if (chat.id().slot() == 0) {
+        if (chat.id().shard() == 0) {
           chats.add(chat);
         }
       }

@@ -32,11 +32,11 @@ final class MockChain implements Chain {
   private Frontier frontier = Frontier.EMPTY;
   private @Nullable Receipt receipt;
 
-  MockChain(int slot, int number, List<UserId> members, Signer founder) {
+  MockChain(int shard, int number, List<UserId> members, Signer founder) {
     List<Control.Seat> seats = members.stream().map(user -> new Control.Seat(user, true)).toList();
     Control found =
         new Control.Found(seats, new Hash(number, 0, 0, 1), new byte[64], Optional.empty());
-    id = ConversationId.foundedBy(slot, found.encode());
+    id = ConversationId.foundedBy(shard, found.encode());
     ChainState empty = ChainState.empty(id);
     Entry entry =
         Entry.unsigned(empty, founder.certificate(), 1, Kind.FOUND, Hash.ZERO, found.encode());

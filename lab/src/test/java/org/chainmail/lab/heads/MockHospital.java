@@ -91,11 +91,11 @@ final class MockHospital {
     MockChain chain = byNumber.computeIfAbsent(conversation, _ -> found(conversation, members));
     Statement statement = chain.append(new Hash(++messages, 0, 0, 0));
     unsigned
-        .computeIfAbsent(chain.id.slot(), _ -> new ArrayList<>())
+        .computeIfAbsent(chain.id.shard(), _ -> new ArrayList<>())
         .add(new Sent(chain, statement, members));
   }
 
-  /** Signs one batch of receipts for each slot, as its leader would, and delivers them. */
+  /** Signs one batch of receipts for each shard, as its leader would, and delivers them. */
   void deliver() {
     for (List<Sent> batch : unsigned.values()) {
       List<Receipt> receipts = Receipt.signAll(batch.stream().map(Sent::statement).toList(), node);

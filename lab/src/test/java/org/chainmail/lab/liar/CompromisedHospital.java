@@ -40,7 +40,7 @@ import org.chainmail.witness.WitnessConfig;
 public final class CompromisedHospital implements AutoCloseable {
   public static final Duration PATIENCE = Duration.ofSeconds(60);
   public static final Duration QUICK_ROUND = Duration.ofMillis(200);
-  private static final int SLOTS = 4;
+  private static final int SHARDS = 4;
 
   private final Path folder;
   private final Duration round;
@@ -64,7 +64,7 @@ public final class CompromisedHospital implements AutoCloseable {
     authority = Authority.create(folder.resolve("authority"));
     node = authority.newIdentity(Role.RELAY, "n1");
     authority.signHead();
-    relay = new LyingRelay(node, authority.directory(), SLOTS);
+    relay = new LyingRelay(node, authority.directory(), SHARDS);
     relayPort = relay.listen(Transport.address("127.0.0.1", 0));
     host = new DeviceHost(group, authority.anchor());
     for (int i = 0; i < witnessCount; i++) {

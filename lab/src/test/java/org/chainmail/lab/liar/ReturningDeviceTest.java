@@ -41,7 +41,7 @@ class ReturningDeviceTest extends Story {
     get(bob.heads().check(ward));
 
     try (Device carol = open(carolsKeys)) {
-      get(carol.heads().check(new ConversationId(ward.slot(), Hash.ZERO)));
+      get(carol.heads().check(new ConversationId(ward.shard(), Hash.ZERO)));
       get(carol.heads().checkLagging());
 
       assertThat(status(carol).state()).isEqualTo(Status.State.BEHIND);

@@ -56,7 +56,7 @@ class WithholdingTest extends Story {
   void nothingIsFoundedWhileEveryShardIsClosedForItCouldNeverBeSaved() {
     bob.suspend();
     await().atMost(PATIENCE).until(() -> !bob.isOnline());
-    Welcome closed = Welcome.newBuilder().setSlots(1).addClosedSlots(0).build();
+    Welcome closed = Welcome.newBuilder().setShards(1).addClosedShards(0).build();
     relay.tamper(
         bob.user(),
         frame -> frame.hasWelcome() ? frame.toBuilder().setWelcome(closed).build() : frame);

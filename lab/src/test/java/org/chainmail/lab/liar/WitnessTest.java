@@ -150,6 +150,6 @@ class WitnessTest extends Story {
   }
 
   private int owner() {
-    return ward.slot() % WITNESSES;
+    return ward.shard() % WITNESSES;
   }
 }

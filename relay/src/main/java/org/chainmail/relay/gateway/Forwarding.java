@@ -80,7 +80,7 @@ record Forwarding(
                 .setUnchecked(!likelyToLand)
                 .build(),
             isPatient());
-    // Appends and syncs wait for the Retry that the slot's next leader brings.
+    // Appends and syncs wait for the Retry that the shard's next leader brings.
     if (!left && traffic() == Traffic.OTHER_REQUESTS) {
       String detail = "shard " + shard.number() + " has no leader that this node can reach";
       fail(Failures.forNow(Failure.Reason.UNAVAILABLE, detail));

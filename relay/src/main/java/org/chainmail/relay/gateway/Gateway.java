@@ -58,7 +58,7 @@ public final class Gateway implements Gate {
   /** By device. Its sessions hold each one, and a session in debt is held by its timer. */
   private final LoadingCache<Hash, Allowance> allowances;
 
-  private volatile List<Integer> closedSlots = List.of();
+  private volatile List<Integer> closedShards = List.of();
   private volatile boolean serving;
   private volatile boolean draining;
 
@@ -166,8 +166,8 @@ public final class Gateway implements Gate {
     }
     List<Integer> closed =
         IntStream.range(0, cluster.shardCount()).filter(cluster::mayHaveLostData).boxed().toList();
-    if (!closed.equals(closedSlots)) {
-      closedSlots = closed;
+    if (!closed.equals(closedShards)) {
+      closedShards = closed;
       onMapChange();
     }
     // An election ends soon, and another node would wait for it too. Being cut off does not.
@@ -265,7 +265,7 @@ public final class Gateway implements Gate {
   }
 
   private RelayFrame welcome() {
-    Welcome.Builder welcome = Welcome.newBuilder().setSlots(cluster.shardCount());
+    Welcome.Builder welcome = Welcome.newBuilder().setShards(cluster.shardCount());
     for (Cluster.Member member :
         Iterables.filter(cluster.members(), Cluster.Member::takesDevices)) {
       welcome.addRelays(
@@ -274,7 +274,7 @@ public final class Gateway implements Gate {
               .setHost(member.host())
               .setPort(member.devicePort()));
     }
-    welcome.addAllClosedSlots(closedSlots);
+    welcome.addAllClosedShards(closedShards);
     mirror.authority().forEach(address -> welcome.addAuthority(address.toString()));
     return RelayFrame.newBuilder().setWelcome(welcome).build();
   }

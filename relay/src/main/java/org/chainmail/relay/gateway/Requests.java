@@ -90,15 +90,15 @@ final class Requests {
       case SYNC -> sync(session, frame);
       case FETCH_KEYS -> {
         requireOwnSpareKey(session.peer(), frame.getFetchKeys().getSpareKey());
-        forward(session, frame, screening.slotOf(frame));
+        forward(session, frame, screening.shardOf(frame));
       }
       case IMPORT_RUNS ->
           later(
               session,
               frame,
               CompletableFuture.supplyAsync(
-                  () -> screening.slotOf(frame.getImportRuns()), slowWork),
-              slot -> forward(session, frame, slot));
+                  () -> screening.shardOf(frame.getImportRuns()), slowWork),
+              shard -> forward(session, frame, shard));
       case CLUSTER_COMMAND ->
           later(
               session,
@@ -109,7 +109,7 @@ final class Requests {
                       session,
                       frame,
                       RelayFrame.newBuilder().setClusterReply(Protos.bytes(reply))));
-      default -> forward(session, frame, screening.slotOf(frame));
+      default -> forward(session, frame, screening.shardOf(frame));
     }
   }
 
@@ -126,32 +126,32 @@ final class Requests {
     Sync sync = frame.getSync();
     MalformedException.requireAtMost(
         sync.getFrom().size(), Hash.BYTES, "the size of a page's start");
-    int[] slots = slotsOf(sync).toArray();
+    int[] shards = shardsOf(sync).toArray();
     Map<Integer, HeldHeads> held = new HashMap<>();
     for (HeldHeads heads : sync.getHeldList()) {
       MalformedException.requireAtMost(
           heads.getDigestsCount(), HeadDigests.MOST_RANGES, "the number of digests");
-      held.put(heads.getSlot(), heads);
+      held.put(heads.getShard(), heads);
     }
-    session.charge(slots.length, 0);
-    for (int slot : slots) {
+    session.charge(shards.length, 0);
+    for (int shard : shards) {
       Sync.Builder part = Sync.newBuilder().setLimit(sync.getLimit()).setFrom(sync.getFrom());
-      Optional.ofNullable(held.get(slot)).ifPresent(part::addHeld);
-      forward(session, frame.toBuilder().setSync(part).build(), slot);
+      Optional.ofNullable(held.get(shard)).ifPresent(part::addHeld);
+      forward(session, frame.toBuilder().setSync(part).build(), shard);
     }
   }
 
-  private IntStream slotsOf(Sync sync) {
+  private IntStream shardsOf(Sync sync) {
     MalformedException.requireAtMost(
-        sync.getSlotsCount(), Cluster.MAX_SHARDS, "the number of slots");
-    return sync.getSlotsCount() == 0
+        sync.getShardsCount(), Cluster.MAX_SHARDS, "the number of shards");
+    return sync.getShardsCount() == 0
         ? IntStream.range(0, cluster.shardCount())
-        : sync.getSlotsList().stream().mapToInt(Integer::intValue).distinct();
+        : sync.getShardsList().stream().mapToInt(Integer::intValue).distinct();
   }
 
-  private void forward(Session session, DeviceFrame frame, int slot) {
-    if (slot < 0 || slot >= cluster.shardCount()) {
-      fail(session, frame, Failures.of(Failure.Reason.NOT_FOUND, "there is no slot " + slot));
+  private void forward(Session session, DeviceFrame frame, int shard) {
+    if (shard < 0 || shard >= cluster.shardCount()) {
+      fail(session, frame, Failures.of(Failure.Reason.NOT_FOUND, "there is no shard " + shard));
       return;
     }
     Outlook outlook = frame.hasAppend() ? session.offers().onRun(frame.getAppend()) : Outlook.CLEAR;
@@ -160,8 +160,8 @@ final class Requests {
     }
     Forwarding request =
         new Forwarding(
-            session, frame, subscriptions.apply(slot), screening, outlook.isLikelyToLand());
-    Turnstile<Session> turnstile = session.outlet().turnstiles().of(slot, request.traffic());
+            session, frame, subscriptions.apply(shard), screening, outlook.isLikelyToLand());
+    Turnstile<Session> turnstile = session.outlet().turnstiles().of(shard, request.traffic());
     // Others may be waiting behind the answer to an offer, and its deadline is short.
     if (outlook.isAnswer()) {
       turnstile.pass(request);

@@ -42,57 +42,57 @@ final class Screening {
   }
 
   /**
-   * Gives the slot that a device's request is for, or throws {@link MalformedException}. An append
+   * Gives the shard that a device's request is for, or throws {@link MalformedException}. An append
    * has yet to pass {@link #requireSound}.
    */
-  int slotOf(DeviceFrame frame) {
+  int shardOf(DeviceFrame frame) {
     return switch (frame.getKindCase()) {
-      case APPEND -> slot(frame.getAppend().getConversation());
-      case READ -> slot(frame.getRead().getConversation());
+      case APPEND -> shard(frame.getAppend().getConversation());
+      case READ -> shard(frame.getRead().getConversation());
       case FETCH_KEYS ->
-          slot(frame.getFetchKeys().getConversation(), frame.getFetchKeys().getEpochsList());
+          shard(frame.getFetchKeys().getConversation(), frame.getFetchKeys().getEpochsList());
       case WANT_KEYS ->
-          slot(frame.getWantKeys().getConversation(), frame.getWantKeys().getEpochsList());
+          shard(frame.getWantKeys().getConversation(), frame.getWantKeys().getEpochsList());
       case GRANT -> {
         frame.getGrant().getWrapsList().forEach(Screening::wrap);
-        yield slot(frame.getGrant().getConversation());
+        yield shard(frame.getGrant().getConversation());
       }
-      case FETCH_CHECKPOINT -> slot(frame.getFetchCheckpoint().getConversation());
+      case FETCH_CHECKPOINT -> shard(frame.getFetchCheckpoint().getConversation());
       case PROVE -> {
         requireAtMost(frame.getProve().getIndexesCount(), LISTED_HASHES, "the number of proofs");
-        yield slot(frame.getProve().getConversation());
+        yield shard(frame.getProve().getConversation());
       }
-      case FETCH_LINEAGE -> slot(frame.getFetchLineage().getConversation());
-      case FETCH_ROSTER -> slot(frame.getFetchRoster().getConversation());
+      case FETCH_LINEAGE -> shard(frame.getFetchLineage().getConversation());
+      case FETCH_ROSTER -> shard(frame.getFetchRoster().getConversation());
       case PUT_CHUNK -> {
         requireAtMost(frame.getPutChunk().getData().size(), Limits.CHUNK_BYTES, "a chunk's size");
-        yield slot(frame.getPutChunk().getConversation());
+        yield shard(frame.getPutChunk().getConversation());
       }
-      case GET_CHUNK -> slot(frame.getGetChunk().getConversation());
+      case GET_CHUNK -> shard(frame.getGetChunk().getConversation());
       case PUT_MARK -> {
         requireAtMost(frame.getPutMark().getMark().size(), Limits.MARK_BYTES, "a mark's size");
-        yield slot(frame.getPutMark().getConversation());
+        yield shard(frame.getPutMark().getConversation());
       }
-      case GET_MARKS -> slot(frame.getGetMarks().getConversation());
+      case GET_MARKS -> shard(frame.getGetMarks().getConversation());
       case SHOW_RECEIPT -> receipt(frame.getShowReceipt());
       case SYNC, LOOKUP, SEARCH, PING, IMPORT_RUNS, CLUSTER_COMMAND, KIND_NOT_SET ->
           throw new MalformedException("this release does not know the request");
     };
   }
 
-  /** Gives the one slot of an operator's bulk load. Checks signatures on all cores. */
-  int slotOf(Import load) {
-    Set<Integer> slots = new HashSet<>();
+  /** Gives the one shard of an operator's bulk load. Checks signatures on all cores. */
+  int shardOf(Import load) {
+    Set<Integer> shards = new HashSet<>();
     List<Supplier<Boolean>> checks = new ArrayList<>();
     for (Append run : load.getRunsList()) {
-      slots.add(slot(run.getConversation()));
+      shards.add(shard(run.getConversation()));
       checks.addAll(signatureChecks(run, entries(run)));
     }
-    if (slots.size() != 1) {
-      throw new MalformedException("an import holds runs of exactly one slot");
+    if (shards.size() != 1) {
+      throw new MalformedException("an import holds runs of exactly one shard");
     }
     requireSigned(checks.parallelStream().allMatch(Supplier::get));
-    return slots.iterator().next();
+    return shards.iterator().next();
   }
 
   void requireSound(Append run, Certificate device, boolean withSignatures) {
@@ -145,7 +145,7 @@ final class Screening {
     if (shown.hasLost()) {
       requireCovered(shown.getLost(), Protos.hashes(shown.getPathList()), receipt);
     }
-    return receipt.conversation().slot();
+    return receipt.conversation().shard();
   }
 
   private void requireCovered(Append lost, List<Hash> path, Receipt receipt) {
@@ -170,13 +170,13 @@ final class Screening {
     requireAtMost(wrap.getSealed().size(), WRAP_BYTES, "a wrap's size in bytes");
   }
 
-  private static int slot(ByteString conversation, List<ByteString> epochs) {
+  private static int shard(ByteString conversation, List<ByteString> epochs) {
     requireAtMost(epochs.size(), LISTED_HASHES, "the number of epochs");
     epochs.forEach(Protos::hash);
-    return slot(conversation);
+    return shard(conversation);
   }
 
-  private static int slot(ByteString conversation) {
-    return Protos.conversation(conversation).slot();
+  private static int shard(ByteString conversation) {
+    return Protos.conversation(conversation).shard();
   }
 }

@@ -169,8 +169,8 @@ final class Session implements FrameHandler {
     if (skipped && connection.isWritable()) {
       skipped = false;
       send(RelayFrame.newBuilder().setResync(Resync.getDefaultInstance()).build());
-      for (int slot = 0; slot < askedAtNanos.length; slot++) {
-        onLeaderBack(slot, true, NEVER + 1);
+      for (int shard = 0; shard < askedAtNanos.length; shard++) {
+        onLeaderBack(shard, true, NEVER + 1);
       }
     }
   }
@@ -183,23 +183,23 @@ final class Session implements FrameHandler {
     return offers;
   }
 
-  void noteAsked(int slot) {
-    if (slot >= askedAtNanos.length) {
+  void noteAsked(int shard) {
+    if (shard >= askedAtNanos.length) {
       int known = askedAtNanos.length;
-      askedAtNanos = Arrays.copyOf(askedAtNanos, slot + 1);
-      Arrays.fill(askedAtNanos, known, slot, NEVER);
+      askedAtNanos = Arrays.copyOf(askedAtNanos, shard + 1);
+      Arrays.fill(askedAtNanos, known, shard, NEVER);
     }
-    askedAtNanos[slot] = outlet.nanoTime();
+    askedAtNanos[shard] = outlet.nanoTime();
   }
 
-  /** Has the device repeat what it asked of a slot since a time, and sync if pushes were lost. */
-  void onLeaderBack(int slot, boolean nothingSkipped, long askedSinceNanos) {
+  /** Has the device repeat what it asked of a shard since a time, and sync if pushes were lost. */
+  void onLeaderBack(int shard, boolean nothingSkipped, long askedSinceNanos) {
     if (!nothingSkipped && peer.role() == Role.DEVICE) {
-      send(RelayFrame.newBuilder().setResync(Resync.newBuilder().addSlots(slot)).build());
+      send(RelayFrame.newBuilder().setResync(Resync.newBuilder().addShards(shard)).build());
     }
-    if (slot < askedAtNanos.length && askedAtNanos[slot] >= askedSinceNanos) {
-      askedAtNanos[slot] = NEVER;
-      send(RelayFrame.newBuilder().setRetry(Retry.newBuilder().setSlot(slot)).build());
+    if (shard < askedAtNanos.length && askedAtNanos[shard] >= askedSinceNanos) {
+      askedAtNanos[shard] = NEVER;
+      send(RelayFrame.newBuilder().setRetry(Retry.newBuilder().setShard(shard)).build());
     }
   }
 

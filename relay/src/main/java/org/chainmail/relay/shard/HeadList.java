@@ -22,8 +22,8 @@ final class HeadList {
 
   private HeadList() {}
 
-  /** The request holds the digests of this slot at most. */
-  static RelayFrame page(ChainStore store, UserId user, int slot, Sync request) {
+  /** The request holds the digests of this shard at most. */
+  static RelayFrame page(ChainStore store, UserId user, int shard, Sync request) {
     List<Long> held = request.getHeldCount() == 0 ? List.of() : request.getHeld(0).getDigestsList();
     int mostListed =
         request.getLimit() == 0
@@ -33,7 +33,7 @@ final class HeadList {
     Hash from = request.getFrom().isEmpty() ? Hash.ZERO : Protos.hash(request.getFrom());
     List<ChainStore.Membership> memberships = store.conversationsOf(user, from, mostRead + 1);
 
-    Heads.Builder page = Heads.newBuilder().setSlot(slot);
+    Heads.Builder page = Heads.newBuilder().setShard(shard);
     if (memberships.size() > mostRead) {
       page.setNext(Protos.bytes(memberships.removeLast().conversation().founding()));
     }

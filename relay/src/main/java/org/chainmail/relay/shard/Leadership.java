@@ -357,13 +357,13 @@ final class Leadership {
             yield Failures.forNow(Failure.Reason.UNAVAILABLE, "the shard is changing leader");
           }
         };
-    // A failure names no slot, and a sync waits for one answer from each.
+    // A failure names no shard, and a sync waits for one answer from each.
     caller.answer(frame.hasSync() ? retry() : Failures.answer(frame, failure));
     return null;
   }
 
   private RelayFrame retry() {
-    return RelayFrame.newBuilder().setRetry(Retry.newBuilder().setSlot(shard)).build();
+    return RelayFrame.newBuilder().setRetry(Retry.newBuilder().setShard(shard)).build();
   }
 
   private static Operation.Builder op() {

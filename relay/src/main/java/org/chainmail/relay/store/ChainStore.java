@@ -35,7 +35,7 @@ public final class ChainStore implements AutoCloseable {
   /** In a reader record: the user is still a member. */
   static final long UNBOUNDED = (1L << 62) - 1;
 
-  private final int slot;
+  private final int shard;
   private final Database database;
   private final ChainRecords records;
   private final DecodedChains decoded;
@@ -48,8 +48,8 @@ public final class ChainStore implements AutoCloseable {
   /** A conversation that a user belongs or belonged to, and the last index that they may read. */
   public record Membership(ConversationId conversation, long through) {}
 
-  public ChainStore(int slot, Path folder, Tuning tuning) throws IOException {
-    this.slot = slot;
+  public ChainStore(int shard, Path folder, Tuning tuning) throws IOException {
+    this.shard = shard;
     database = tuning.databases.open(folder.resolve(DATABASE));
     records = new ChainRecords(database, tuning.records);
     decoded = new DecodedChains(tuning.largeStateBytes);
@@ -208,7 +208,7 @@ public final class ChainStore implements AutoCloseable {
     database.scan(
         Table.READER,
         prefix,
-        Table.readerKey(user, new ConversationId(slot, from)),
+        Table.readerKey(user, new ConversationId(shard, from)),
         (key, value) -> {
           found.add(new Membership(conversationAt(key, prefix.length), number(value)));
           return found.size() < limit;
@@ -265,7 +265,7 @@ public final class ChainStore implements AutoCloseable {
   }
 
   ConversationId conversation(Hash founding) {
-    return new ConversationId(slot, founding);
+    return new ConversationId(shard, founding);
   }
 
   /** Writes the changes and the position at once, and only then shows the chains to readers. */
@@ -310,7 +310,7 @@ public final class ChainStore implements AutoCloseable {
   }
 
   private StorageException damage(String problem) {
-    return new StorageException(StorageException.Cause.DAMAGE, "shard " + slot + ": " + problem);
+    return new StorageException(StorageException.Cause.DAMAGE, "shard " + shard + ": " + problem);
   }
 
   @Override

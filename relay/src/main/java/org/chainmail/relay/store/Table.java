@@ -92,7 +92,7 @@ enum Table implements KeySpace {
     return new Encoder(1 + Hash.BYTES + 8).u8(letter);
   }
 
-  /** The slot is left out, since it is the shard's own. */
+  /** The id's shard is left out, since it is the database's own. */
   Encoder key(ConversationId conversation) {
     return key().hash(conversation.founding());
   }

@@ -190,11 +190,11 @@ public final class AuthorityClient implements AutoCloseable {
         .toList();
   }
 
-  /** Says that slots were restored from a backup, and in which slots their conversations go on. */
-  public void announceRestore(Map<Integer, Integer> successorSlots) throws IOException {
+  /** Says that shards were restored from a backup, and in which shards their conversations go on. */
+  public void announceRestore(Map<Integer, Integer> successorShards) throws IOException {
     ask(
         AuthorityRequest.newBuilder()
-            .setAnnounceRestore(AnnounceRestore.newBuilder().putAllSuccessorSlots(successorSlots)));
+            .setAnnounceRestore(AnnounceRestore.newBuilder().putAllSuccessorShards(successorShards)));
   }
 
   public void cancelInvitations(UserId user) throws IOException {

@@ -128,7 +128,7 @@ public final class Decrees {
     }
     for (ByteString encoded : decreed.getRestoreNoticesList()) {
       RestoreNotice notice = RestoreNotice.decode(encoded.toByteArray());
-      notices.put(notice.slot(), notice);
+      notices.put(notice.shard(), notice);
     }
     for (ByteString encoded : decreed.getRotasList()) {
       Rota rota = Rota.decode(encoded.toByteArray());

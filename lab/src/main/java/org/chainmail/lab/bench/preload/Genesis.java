@@ -141,7 +141,7 @@ public final class Genesis {
           new Control.Found(
                   seats, key.commitment(), sealEpoch(founder, title, List.of()), Optional.empty())
               .encode();
-      id = ConversationId.foundedBy(random.nextInt(assignment.getSlots()), foundingBody);
+      id = ConversationId.foundedBy(random.nextInt(assignment.getShards()), foundingBody);
       state = ChainState.empty(id);
     }
 

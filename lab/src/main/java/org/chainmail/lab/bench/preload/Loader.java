@@ -128,10 +128,10 @@ public final class Loader {
     int bytes;
   }
 
-  /** Gathers entries into one frame for each slot. */
+  /** Gathers entries into one frame for each shard. */
   private final class Packer implements Consumer<Genesis.Step> {
     private final ImportPipe pipe;
-    private final Map<Integer, Batch> bySlot = new HashMap<>();
+    private final Map<Integer, Batch> byShard = new HashMap<>();
     private final ArrayDeque<CompletableFuture<Import>> signing = new ArrayDeque<>();
 
     Packer(ImportPipe pipe) {
@@ -140,18 +140,18 @@ public final class Loader {
 
     @Override
     public void accept(Genesis.Step step) {
-      int slot = step.state().conversation().slot();
-      Batch batch = bySlot.computeIfAbsent(slot, _ -> new Batch());
+      int shard = step.state().conversation().shard();
+      Batch batch = byShard.computeIfAbsent(shard, _ -> new Batch());
       batch.steps.add(step);
       batch.bytes += ENTRY_OVERHEAD_BYTES + step.entry().bodyBytes() + wraps.bytesWith(step);
       if (batch.bytes >= FRAME_BYTES) {
-        bySlot.remove(slot);
+        byShard.remove(shard);
         submit(batch);
       }
     }
 
     void finish() {
-      bySlot.values().forEach(this::submit);
+      byShard.values().forEach(this::submit);
       signing.forEach(frame -> pipe.send(frame.join()));
       pipe.drain();
     }

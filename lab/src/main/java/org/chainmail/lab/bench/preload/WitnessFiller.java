@@ -104,14 +104,14 @@ public final class WitnessFiller {
     }
   }
 
-  /** Posts are not acknowledged, so it asks about the last conversation of each slot. */
+  /** Posts are not acknowledged, so it asks about the last conversation of each shard. */
   private Post postOf(List<SharedChain> chains, Signer signer) {
     List<Statement> heads =
         chains.stream().map(chain -> chain.seed().upToDate().chain().statement()).toList();
     List<Hash> digests = heads.stream().map(Statement::digest).toList();
     List<Receipt> receipts = Receipt.signAll(heads, library.node());
     Post.Builder post = Post.newBuilder();
-    Map<Integer, ByteString> lastOfSlot = new HashMap<>();
+    Map<Integer, ByteString> lastOfShard = new HashMap<>();
     for (int i = 0; i < chains.size(); i++) {
       SharedChain chain = chains.get(i);
       post.addReportsBuilder()
@@ -120,11 +120,11 @@ public final class WitnessFiller {
           .setReceipt(Protos.bytes(receipts.get(i).encode()))
           .addRosterBuilder()
           .setEntry(Protos.bytes(chain.seed().founding()));
-      lastOfSlot.put(chain.id().slot(), Protos.bytes(chain.id()));
+      lastOfShard.put(chain.id().shard(), Protos.bytes(chain.id()));
     }
     long nowMillis = System.currentTimeMillis();
-    return post.addAllAsks(lastOfSlot.values())
-        .addAllLags(lastOfSlot.values())
+    return post.addAllAsks(lastOfShard.values())
+        .addAllLags(lastOfShard.values())
         .setSignedAt(nowMillis)
         .setSignature(Protos.bytes(new Endorsement.Batch(digests, nowMillis).sign(signer)))
         .build();

@@ -36,10 +36,10 @@ final class Cohorts {
     return victimsOfUser[user];
   }
 
-  int victimsOfSlot(int slot) {
+  int victimsOfShard(int shard) {
     int bits = 0;
     for (int victim = 0; victim < victims.size(); victim++) {
-      bits |= victims.get(victim).getSlotsList().contains(slot) ? 1 << victim : 0;
+      bits |= victims.get(victim).getShardsList().contains(shard) ? 1 << victim : 0;
     }
     return bits;
   }

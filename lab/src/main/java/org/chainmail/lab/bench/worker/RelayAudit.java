@@ -95,7 +95,7 @@ final class RelayAudit {
 
   private List<SendLog.Saved> ask(HostAndPort node, Signer signer, List<SendLog.Saved> saved) {
     Map<ConversationId, Long> heads = new HashMap<>();
-    Set<Integer> slots = new HashSet<>();
+    Set<Integer> shards = new HashSet<>();
     CompletableFuture<Void> listed = new CompletableFuture<>();
     Consumer<RelayFrame> listener =
         frame -> {
@@ -106,8 +106,8 @@ final class RelayAudit {
                 .forEach(
                     head ->
                         heads.put(Protos.conversation(head.getConversation()), head.getIndex()));
-            slots.add(frame.getHeads().getSlot());
-            if (slots.size() == stage.run.assignment().getSlots()) {
+            shards.add(frame.getHeads().getShard());
+            if (shards.size() == stage.run.assignment().getShards()) {
               listed.complete(null);
             }
           }

@@ -110,20 +110,20 @@ final class SendLog {
     for (int i = 0; i < numbers.length; i++) {
       Event.Send send = sends.get(i);
       ConversationId conversation = conversations[i];
-      int slot = conversation == null ? 0 : conversation.slot();
+      int shard = conversation == null ? 0 : conversation.shard();
       outcomes
           .addNumber(send.number())
           .addAtMicros(send.atMicros())
           .addRace(send.race() + 1)
           .addRaceStartMicros(send.raceStartMicros())
-          .addSlot(slot)
+          .addShard(shard)
           .addLink(workload.links().indexOf(attendance.link(send.device())))
           .addSignatures(signatures[i])
           .getFatesBuilder()
           .addStanding(standing(i, stopMicros))
           .addSavedMicros(savedMicros[i])
           .addHit(
-              cohorts.victimsOfSlot(slot) | cohorts.victimsOfUser(attendance.owner(send.device())))
+              cohorts.victimsOfShard(shard) | cohorts.victimsOfUser(attendance.owner(send.device())))
           .addPlace(places[i]);
     }
   }

@@ -35,7 +35,7 @@ class GenesisTest {
               .setScale(1)
               .setHistoryCap(Integer.MAX_VALUE)
               .setHistoryChanges(12)
-              .setSlots(3)
+              .setShards(3)
               .setWorkers(1)
               .build());
   private final Population population = run.population();

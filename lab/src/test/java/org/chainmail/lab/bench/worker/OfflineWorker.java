@@ -44,7 +44,7 @@ final class OfflineWorker implements AutoCloseable {
         .setScale(1)
         .setRateFactor(1)
         .setHistoryCap(10)
-        .setSlots(1)
+        .setShards(1)
         .setWorkers(1);
   }
 

@@ -17,7 +17,7 @@ doing other work, so compare only rows with the same load. On a nearly idle mach
 | The same with C1 only | 57, then 70 | 0.73 s, then no gain |
 
 - **The cache is trained on a real cluster.** A run of `--help` would miss TLS, SQLite and the engine, which
-  are most of the 6,600 classes. `Rehearsal` starts a one-node cluster and runs the everyday commands. The
+  are most of the 6,600 classes. `ClassCacheTraining` starts a one-node cluster and runs the everyday commands. The
   cache suits one JDK and one copy of the jar, so it is made on the user's machine and not shipped. Java
   was seen to ignore it once the jar's date changed.
 - **Picocli stays out of the cache,** because its classes are in Java 5 format. Turning class linking off

@@ -38,10 +38,10 @@ import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.Redeem;
 import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.ChangeParts;
 import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.Invitation;
-import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.directory.Staff;
 import org.chainmail.wire.identity.Identity;
@@ -55,7 +55,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The hospital's identity key and its directory, on one folder that it holds until closed. Every
- * change is durable before its method returns, and a {@link Refusal} changes nothing. Thread-safe.
+ * change is durable before its method returns, and a {@link AuthorityRefusal} changes nothing.
+ * Thread-safe.
  */
 public final class Authority implements AutoCloseable {
   public static final String KEY_FILE = "authority-key";
@@ -173,9 +174,9 @@ public final class Authority implements AutoCloseable {
   }
 
   /** A TLS certificate for a server that the directory lists. */
-  public X509Certificate certifyTls(Certificate server, PublicKey key) throws Refusal {
+  public X509Certificate certifyTls(Certificate server, PublicKey key) throws AuthorityRefusal {
     if (!roster.certificates(server.subject()).contains(server)) {
-      throw new Refusal(server + " is revoked, or is not in the directory");
+      throw new AuthorityRefusal(server + " is revoked, or is not in the directory");
     }
     return issuer.certifyTls(ServerName.of(server), key, clock.instant());
   }
@@ -185,7 +186,7 @@ public final class Authority implements AutoCloseable {
    *
    * @param addresses where the device will look for the authority
    */
-  Optional<Invitation> approve(Order order, List<HostAndPort> addresses) throws Refusal {
+  Optional<Invitation> approve(Order order, List<HostAndPort> addresses) throws AuthorityRefusal {
     registrar.check(order);
     if (!order.hasInvitationMs() || order.getLeaves()) {
       return Optional.empty();
@@ -210,7 +211,7 @@ public final class Authority implements AutoCloseable {
     for (Registrar.Approved approved : orders) {
       registrar.check(approved.order());
       if (!users.add(approved.order().getUser())) {
-        throw new Refusal("there are two orders about " + approved.order().getUser());
+        throw new AuthorityRefusal("there are two orders about " + approved.order().getUser());
       }
     }
     long serial = log.end().offset();
@@ -311,16 +312,16 @@ public final class Authority implements AutoCloseable {
   synchronized Certificate addSpareKey(Redeem asked, Certificate device) throws IOException {
     if (!Arrays.equals(asked.getSigningKey().toByteArray(), Certificate.noSigningKey())
         || device.signIn().isPresent()) {
-      throw new Refusal("a user's own device may add a spare key, and nothing else");
+      throw new AuthorityRefusal("a user's own device may add a spare key, and nothing else");
     }
     if (!asked.getInvitation().isEmpty()) {
       if (!genuine(asked.getInvitation()).user().equals(device.subject())) {
-        throw new Refusal("that sign-in or invitation is someone else's");
+        throw new AuthorityRefusal("that sign-in or invitation is someone else's");
       }
       return redeem(asked);
     }
     if (clock.millis() - devices.of(device).getEnrolledMs() > NEW_DEVICE.toMillis()) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "this device was enrolled over an hour ago, so a spare key needs a sign-in or an invitation");
     }
     Vetting.checkDisplayName(device.subject(), asked.getLabel());
@@ -342,10 +343,10 @@ public final class Authority implements AutoCloseable {
   }
 
   /** Passes if the invitation could enrol a device for that user, or has just enrolled that key. */
-  synchronized void checkVouchesFor(String text, Certificate spare) throws Refusal {
+  synchronized void checkVouchesFor(String text, Certificate spare) throws AuthorityRefusal {
     Invitation invitation = genuine(text);
     if (!invitation.user().equals(spare.subject())) {
-      throw new Refusal("that passkey or phrase is not " + invitation.user() + "'s");
+      throw new AuthorityRefusal("that passkey or phrase is not " + invitation.user() + "'s");
     }
     if (!invitations.wasUsedFor(invitation, spare)
         || clock.millis() - devices.of(spare).getEnrolledMs() > SIGNED_IN.toMillis()) {
@@ -363,7 +364,7 @@ public final class Authority implements AutoCloseable {
             .filter(it -> !it.left())
             .orElseThrow(
                 () ->
-                    new Refusal(
+                    new AuthorityRefusal(
                         "you signed in as '" + login + "', who is not on Chainmail's staff list"));
     ByteString digest = Protos.bytes(account);
     Optional<ByteString> known = invitations.accountOf(login);
@@ -373,7 +374,7 @@ public final class Authority implements AutoCloseable {
               DirectoryChange.newBuilder()
                   .addAccounts(Account.newBuilder().setUser(login).setDigest(digest))));
     } else if (!known.get().equals(digest)) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "'"
               + login
               + "' has signed in before with another account. An operator must confirm that you are the same person");
@@ -382,7 +383,7 @@ public final class Authority implements AutoCloseable {
         member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, log.end().offset());
   }
 
-  private Invitation genuine(String textOrCode) throws Refusal {
+  private Invitation genuine(String textOrCode) throws AuthorityRefusal {
     Optional<Hash> secret = Invitation.secretOf(textOrCode);
     if (secret.isPresent()) {
       return invitations.withSecret(
@@ -426,7 +427,7 @@ public final class Authority implements AutoCloseable {
     List<Certificate> found =
         roster.certificates(subject).stream().filter(held -> held.id().equals(id)).toList();
     if (found.isEmpty() && !roster.isRevoked(id)) {
-      throw new Refusal(subject + " has no certificate " + id);
+      throw new AuthorityRefusal(subject + " has no certificate " + id);
     }
     for (Certificate certificate : found) {
       commit(
@@ -468,7 +469,7 @@ public final class Authority implements AutoCloseable {
       throws IOException, InterruptedException {
     DirectoryLog.Position from = positionOf(mirror);
     if (!holdsAllOf(mirror)) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "this copy of the directory holds changes that the authority lacks, as after a restore:"
               + " give the authority the longest copy");
     }
@@ -510,7 +511,7 @@ public final class Authority implements AutoCloseable {
     return Protos.bytes(roster.head().orElseThrow().encode());
   }
 
-  private List<Certificate> issue(List<Certificate.Claims> claims) throws Refusal {
+  private List<Certificate> issue(List<Certificate.Claims> claims) throws AuthorityRefusal {
     Vetting.check(claims);
     return claims.parallelStream().map(issuer::certify).toList();
   }
@@ -529,7 +530,7 @@ public final class Authority implements AutoCloseable {
         checkSpareKey(certificate, ofSubject);
       }
       if (ofSubject.size() > CERTIFICATES_PER_NAME) {
-        throw new Refusal(
+        throw new AuthorityRefusal(
             "%s would have over %d certificates: revoke some first"
                 .formatted(certificate.subject(), CERTIFICATES_PER_NAME));
       }
@@ -540,21 +541,22 @@ public final class Authority implements AutoCloseable {
   }
 
   /** A sign-in finds its user by the key, so nobody may claim one that has been seen. */
-  private void checkSpareKey(Certificate spare, Set<Certificate> ofSubject) throws Refusal {
+  private void checkSpareKey(Certificate spare, Set<Certificate> ofSubject)
+      throws AuthorityRefusal {
     if (spareKey(Protos.bytes(spare.claims().encryptionKey()))
         .filter(it -> !it.equals(spare))
         .isPresent()) {
-      throw new Refusal("that passkey or phrase has been used before: make a new one");
+      throw new AuthorityRefusal("that passkey or phrase has been used before: make a new one");
     }
     if (ofSubject.stream().filter(Certificate::isSpareKey).count() > SPARE_KEYS_PER_USER) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "one person may have " + SPARE_KEYS_PER_USER + " spare keys: revoke one first");
     }
   }
 
-  private void refuseIfRevoked(Certificate certificate) throws Refusal {
+  private void refuseIfRevoked(Certificate certificate) throws AuthorityRefusal {
     if (roster.isRevoked(certificate.id())) {
-      throw new Refusal(certificate + " is revoked: enrol it again with new keys");
+      throw new AuthorityRefusal(certificate + " is revoked: enrol it again with new keys");
     }
   }
 

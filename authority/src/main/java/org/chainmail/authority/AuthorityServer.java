@@ -22,7 +22,7 @@ import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.SiteSettings;
 import org.chainmail.wire.channel.Greeting;
-import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.identity.ServerName;
 import org.chainmail.wire.identity.TlsCredentials;
 import org.chainmail.wire.transport.Connection;
@@ -183,7 +183,7 @@ public final class AuthorityServer implements AutoCloseable {
       AuthorityReply.Builder reply;
       try {
         reply = desk.answer(request, connection, peer);
-      } catch (Refusal | MalformedException e) {
+      } catch (AuthorityRefusal | MalformedException e) {
         reply = AuthorityReply.newBuilder().setRefused(String.valueOf(e.getMessage()));
       } catch (IOException | RuntimeException e) {
         LOG.error("Could not serve {}", request.getKindCase(), e);

@@ -23,8 +23,8 @@ import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.NameKeeper;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Names;
-import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.directory.Roster;
 
 /** What an order about records, roles or a restore comes to. It changes nothing itself. */
@@ -45,7 +45,7 @@ final class Decreer {
     this.key = key;
   }
 
-  DirectoryChange.Builder nameKeeper(NameKeeper order) throws Refusal {
+  DirectoryChange.Builder nameKeeper(NameKeeper order) throws AuthorityRefusal {
     Optional<UserId> keeper =
         Optional.of(order.getUser()).filter(it -> !it.isEmpty()).map(UserId::new);
     if (keeper.isPresent()) {
@@ -66,7 +66,7 @@ final class Decreer {
     change.getDecreedBuilder().setRecordsPolicy(Protos.bytes(next.encode()));
   }
 
-  DirectoryChange.Builder listRoles(List<ListRole> orders) throws Refusal {
+  DirectoryChange.Builder listRoles(List<ListRole> orders) throws AuthorityRefusal {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
     Set<UserId> seen = new HashSet<>();
     long replacedBytes = 0;
@@ -77,7 +77,7 @@ final class Decreer {
           order.getPeopleList().stream().map(UserId::new).distinct().sorted().toList();
       check(order, role, people);
       if (!seen.add(role)) {
-        throw new Refusal("there are two orders about " + order.getName());
+        throw new AuthorityRefusal("there are two orders about " + order.getName());
       }
       int patience =
           order.getPatienceSeconds() != 0
@@ -97,25 +97,27 @@ final class Decreer {
             - replacedBytes
             + change.getDecreed().getSerializedSize()
         > MOST_ROTA_BYTES) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "the rotas of all roles may take 4 MiB, which is about 10,000 roles of 20 people");
     }
     return change;
   }
 
-  private void check(ListRole order, UserId role, List<UserId> people) throws Refusal {
+  private void check(ListRole order, UserId role, List<UserId> people) throws AuthorityRefusal {
     Vetting.checkDisplayName(role, order.getName());
     if (roster.staff().find(role.name()).isPresent()) {
-      throw new Refusal(role + " is someone's login, so give the role another name");
+      throw new AuthorityRefusal(role + " is someone's login, so give the role another name");
     }
     if (people.isEmpty() && roster.decrees().rota(role).isEmpty()) {
-      throw new Refusal("there is no role \"%s\" to end".formatted(order.getName()));
+      throw new AuthorityRefusal("there is no role \"%s\" to end".formatted(order.getName()));
     }
     if (people.size() > Rota.MOST_PEOPLE) {
-      throw new Refusal("\"%s\" lists over %d people".formatted(order.getName(), Rota.MOST_PEOPLE));
+      throw new AuthorityRefusal(
+          "\"%s\" lists over %d people".formatted(order.getName(), Rota.MOST_PEOPLE));
     }
     if (Integer.toUnsignedLong(order.getPatienceSeconds()) > LONGEST_PATIENCE_SECONDS) {
-      throw new Refusal("an urgent message can wait for a role's holder for 6 hours at most");
+      throw new AuthorityRefusal(
+          "an urgent message can wait for a role's holder for 6 hours at most");
     }
     for (UserId user : people) {
       requireOnStaff(user);
@@ -123,10 +125,10 @@ final class Decreer {
   }
 
   /** Names that differ only in case, accents or punctuation are one role's. */
-  private static UserId roleNamed(String name) throws Refusal {
+  private static UserId roleNamed(String name) throws AuthorityRefusal {
     String key = Names.key(name);
     if (key.isEmpty()) {
-      throw new Refusal("a role needs a name");
+      throw new AuthorityRefusal("a role needs a name");
     }
     String plain = CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('0', '9')).retainFrom(key);
     String digest = Hash.digest(key.getBytes(StandardCharsets.UTF_8)).toString().substring(0, 12);
@@ -164,15 +166,15 @@ final class Decreer {
   /**
    * A compare-and-swap, so that two people who take a role at once cannot both think they hold it.
    */
-  Handover handOver(Handover.Request request, long nowMillis) throws Refusal {
+  Handover handOver(Handover.Request request, long nowMillis) throws AuthorityRefusal {
     Rota rota =
         roster
             .decrees()
             .rota(request.role())
-            .orElseThrow(() -> new Refusal("there is no role " + request.role()));
+            .orElseThrow(() -> new AuthorityRefusal("there is no role " + request.role()));
     Optional<Handover> last = roster.decrees().newestHandover(rota.role());
     if (!last.map(Handover::head).orElse(Head.ZERO).equals(request.previous())) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "\"%s\" has just been handed over, so look again at who holds it".formatted(rota.name()));
     }
     for (UserId user :
@@ -180,27 +182,27 @@ final class Decreer {
             List.of(request.signer().subject(), request.holder()),
             request.backup().stream().toList())) {
       if (!rota.people().contains(user)) {
-        throw new Refusal("%s is not listed for \"%s\"".formatted(user, rota.name()));
+        throw new AuthorityRefusal("%s is not listed for \"%s\"".formatted(user, rota.name()));
       }
     }
     if (request.backup().equals(Optional.of(request.holder()))) {
-      throw new Refusal("the holder cannot also be the backup");
+      throw new AuthorityRefusal("the holder cannot also be the backup");
     }
     if (roster.devices(request.holder()).isEmpty()
         || request.backup().filter(it -> roster.devices(it).isEmpty()).isPresent()) {
-      throw new Refusal("the holder and the backup must each have a device");
+      throw new AuthorityRefusal("the holder and the backup must each have a device");
     }
     return Handover.issue(
         request, Math.max(nowMillis, last.map(Handover::atMillis).orElse(0L)), key);
   }
 
   DirectoryChange.Builder announceRestore(Map<Integer, Integer> successorShards, long nowMillis)
-      throws Refusal {
+      throws AuthorityRefusal {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
     for (Map.Entry<Integer, Integer> each : new TreeMap<>(successorShards).entrySet()) {
       if ((each.getKey() | each.getValue()) >>> 16 != 0
           || successorShards.containsKey(each.getValue())) {
-        throw new Refusal(
+        throw new AuthorityRefusal(
             "shard %d cannot go on in shard %d".formatted(each.getKey(), each.getValue()));
       }
       change
@@ -216,9 +218,10 @@ final class Decreer {
     change.addRevocations(Protos.bytes(Revocation.issue(replaced, subject, key).encode()));
   }
 
-  private void requireOnStaff(UserId user) throws Refusal {
+  private void requireOnStaff(UserId user) throws AuthorityRefusal {
     if (roster.staff().find(user.name()).filter(known -> !known.left()).isEmpty()) {
-      throw new Refusal(user + " is not on the staff. Check the login, or invite them first");
+      throw new AuthorityRefusal(
+          user + " is not on the staff. Check the login, or invite them first");
     }
   }
 }

@@ -30,7 +30,7 @@ import org.chainmail.wire.authority.Follow;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.identity.TlsKeys;
 import org.chainmail.wire.transport.Connection;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,7 @@ final class Desk {
       return enrolled(authority.addSpareKey(request.getRedeem(), peer));
     }
     if (!isAllowed(request, peer)) {
-      throw new Refusal("only an operator may ask that, and this is " + peer);
+      throw new AuthorityRefusal("only an operator may ask that, and this is " + peer);
     }
     return switch (request.getKindCase()) {
       case FOLLOW -> reply.setFeed(feed(request.getFollow(), connection, peer));
@@ -122,7 +122,7 @@ final class Desk {
           PUSH_ENDPOINT,
           WAKE,
           KIND_NOT_SET ->
-          throw new Refusal("this release takes no such request from " + peer);
+          throw new AuthorityRefusal("this release takes no such request from " + peer);
     };
   }
 
@@ -147,7 +147,7 @@ final class Desk {
 
   /** Waits for the mirrors to hold what has just been changed. */
   private AuthorityReply.Builder inForce(AuthorityReply.Builder reply)
-      throws Refusal, InterruptedException {
+      throws AuthorityRefusal, InterruptedException {
     followers.awaitAllReach(authority.directoryBytes());
     // Only now, so that a node cannot prevent a revocation by claiming to be ahead.
     refuseIfBehind("this is stored but NOT IN FORCE everywhere, so repeat it after the repair: ");
@@ -170,10 +170,10 @@ final class Desk {
   }
 
   /** Two directories that have both grown cannot be merged. */
-  private void refuseIfBehind(String preface) throws Refusal {
+  private void refuseIfBehind(String preface) throws AuthorityRefusal {
     Optional<String> why = whyBehind();
     if (why.isPresent()) {
-      throw new Refusal(preface + why.get());
+      throw new AuthorityRefusal(preface + why.get());
     }
   }
 
@@ -191,9 +191,9 @@ final class Desk {
     return authority.feed(follow, FOLLOW_PATIENCE);
   }
 
-  private void refuseDuringRepair() throws Refusal {
+  private void refuseDuringRepair() throws AuthorityRefusal {
     if (whyBehind().isPresent()) {
-      throw new Refusal("the authority is being repaired, so try again later");
+      throw new AuthorityRefusal("the authority is being repaired, so try again later");
     }
   }
 
@@ -206,7 +206,7 @@ final class Desk {
   private List<Certificate> certify(Certify certify, Certificate operator) throws IOException {
     refuseIfBehind("");
     if (certify.getApplicantsCount() > AuthorityClient.APPLICANTS_PER_REQUEST) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "one request certifies " + AuthorityClient.APPLICANTS_PER_REQUEST + " keys at most");
     }
     List<Certificate> issued =
@@ -225,7 +225,7 @@ final class Desk {
     if (asker.role() == Role.DEVICE
         && authority.directory().devices(subject).stream()
             .noneMatch(device -> Protos.bytes(device.id()).equals(revoke.getCertificate()))) {
-      throw new Refusal(subject + " has no such unrevoked device");
+      throw new AuthorityRefusal(subject + " has no such unrevoked device");
     }
     return switch (revoke.getWhatCase()) {
       case CERTIFICATE -> authority.revoke(subject, Protos.hash(revoke.getCertificate()));
@@ -234,7 +234,7 @@ final class Desk {
         authority.cancelInvitations(subject);
         yield List.of();
       }
-      case WHAT_NOT_SET -> throw new Refusal("the request does not say what to revoke");
+      case WHAT_NOT_SET -> throw new AuthorityRefusal("the request does not say what to revoke");
     };
   }
 
@@ -243,7 +243,7 @@ final class Desk {
     Handover.Request request = Handover.Request.decode(encoded.toByteArray());
     if (!request.signer().equals(device)
         || !request.isAuthentic(authority.anchor().newTrust(Ed25519.fastest()))) {
-      throw new Refusal("the handover is not signed by the device that brings it");
+      throw new AuthorityRefusal("the handover is not signed by the device that brings it");
     }
     return Signed.newBuilder()
         .addRecords(Protos.bytes(authority.handOver(request).encode()))
@@ -261,15 +261,15 @@ final class Desk {
         : authority.announceRestore(request.getAnnounceRestore().getSuccessorShardsMap());
   }
 
-  private ByteString tls(Certificate server, ByteString publicKey) throws Refusal {
+  private ByteString tls(Certificate server, ByteString publicKey) throws AuthorityRefusal {
     X509Certificate issued =
         authority.certifyTls(server, TlsKeys.publicKey(publicKey.toByteArray()));
     return Protos.bytes(TlsKeys.encode(issued));
   }
 
-  private void refuseIfRevoked(Certificate peer) throws Refusal {
+  private void refuseIfRevoked(Certificate peer) throws AuthorityRefusal {
     if (authority.directory().isRevoked(peer.id())) {
-      throw new Refusal(peer + " is revoked");
+      throw new AuthorityRefusal(peer + " is revoked");
     }
   }
 

@@ -19,7 +19,7 @@ import org.chainmail.wire.authority.KeepHeads;
 import org.chainmail.wire.authority.SharedPcSignIn;
 import org.chainmail.wire.authority.SignedIn;
 import org.chainmail.wire.authority.SiteSettings;
-import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.jspecify.annotations.Nullable;
 
 /** Answers devices, and guests that are about to be one. Its calls block. */
@@ -72,7 +72,7 @@ final class DeviceDesk implements AutoCloseable {
       case FINISH_SIGN_IN ->
           reply.setInvitation(provider.finish(request.getFinishSignIn()).toText());
       case SHARED_PC -> reply.setSignedIn(signIn(request.getSharedPc(), null));
-      default -> throw new Refusal("that needs a certificate");
+      default -> throw new AuthorityRefusal("that needs a certificate");
     };
   }
 

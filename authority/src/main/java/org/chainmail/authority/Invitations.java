@@ -23,8 +23,8 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Invite;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Invitation;
-import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.TrustAnchor;
 
@@ -57,9 +57,9 @@ final class Invitations {
       Instant now,
       Duration lifetime,
       long directoryOffset)
-      throws Refusal {
+      throws AuthorityRefusal {
     if (!lifetime.isPositive() || lifetime.compareTo(LONGEST_LIFETIME) > 0) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "an invitation must last some time, and " + LONGEST_LIFETIME.toDays() + " days at most");
     }
     Instant expiry = now.plus(lifetime).truncatedTo(ChronoUnit.MILLIS);
@@ -86,10 +86,11 @@ final class Invitations {
   }
 
   /** A code is only the secret, so the terms are those that the directory recorded. */
-  Invitation withSecret(Hash secret, Function<String, String> nameOf) throws Refusal {
+  Invitation withSecret(Hash secret, Function<String, String> nameOf) throws AuthorityRefusal {
     Invite invite = issued.get(Hash.digest(secret.bytes()));
     if (invite == null) {
-      throw new Refusal("this link is not one of this hospital's invitations. Ask for another");
+      throw new AuthorityRefusal(
+          "this link is not one of this hospital's invitations. Ask for another");
     }
     return new Invitation(
         new Invitation.Terms(
@@ -108,10 +109,10 @@ final class Invitations {
     return Optional.ofNullable(accounts.get(user));
   }
 
-  void checkGenuine(Invitation invitation) throws Refusal {
+  void checkGenuine(Invitation invitation) throws AuthorityRefusal {
     // HashCode compares in constant time.
     if (!secret(invitation.terms()).equals(HashCode.fromBytes(invitation.secret().bytes()))) {
-      throw new Refusal("this authority did not issue that invitation");
+      throw new AuthorityRefusal("this authority did not issue that invitation");
     }
   }
 
@@ -119,19 +120,20 @@ final class Invitations {
     return certificate.id().equals(certificateByInvitation.get(invitation.id()));
   }
 
-  void checkUsable(Invitation invitation, Instant now) throws Refusal {
+  void checkUsable(Invitation invitation, Instant now) throws AuthorityRefusal {
     Invitation.Terms terms = invitation.terms();
     if (certificateByInvitation.containsKey(invitation.id())) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "the invitation has been used. Ask for another, and if you did not use it, say so");
     }
     // One that was made by the very change that cancelled the earlier ones is listed as unused.
     if (terms.directoryOffset() < cancelledBeforeOffset.getOrDefault(terms.user().name(), 0L)
         && !unused.containsEntry(terms.user().name(), record(invitation))) {
-      throw new Refusal("the invitation was cancelled. Ask for another");
+      throw new AuthorityRefusal("the invitation was cancelled. Ask for another");
     }
     if (now.isAfter(terms.expiry())) {
-      throw new Refusal("the invitation expired at " + terms.expiry() + ". Ask for another");
+      throw new AuthorityRefusal(
+          "the invitation expired at " + terms.expiry() + ". Ask for another");
     }
   }
 

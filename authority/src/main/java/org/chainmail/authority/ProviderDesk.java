@@ -20,8 +20,8 @@ import org.chainmail.authority.provider.Provider;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.wire.Urls;
 import org.chainmail.wire.authority.ProviderSignIn;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Invitation;
-import org.chainmail.wire.directory.Refusal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +47,7 @@ final class ProviderDesk {
   }
 
   /** The address at which the user signs in. */
-  String start(ProviderSignIn asked) throws Refusal {
+  String start(ProviderSignIn asked) throws AuthorityRefusal {
     URI redirect = redirect(asked);
     String state = state(authority.nowMillis(), asked.getVerifier());
     return provider().start(redirect, asked.getVerifier(), state, state).toString();
@@ -61,10 +61,10 @@ final class ProviderDesk {
     if (!MessageDigest.isEqual(
             state.getBytes(UTF_8), state(started, asked.getVerifier()).getBytes(UTF_8))
         || asked.getCode().isBlank()) {
-      throw new Refusal("that sign-in was not started on this device. Sign in again");
+      throw new AuthorityRefusal("that sign-in was not started on this device. Sign in again");
     }
     if (authority.nowMillis() - started > TIME_TO_SIGN_IN.toMillis()) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "that sign-in took over " + TIME_TO_SIGN_IN.toMinutes() + " minutes. Sign in again");
     }
     Provider.Vouched vouched =
@@ -88,7 +88,7 @@ final class ProviderDesk {
   }
 
   /** The code may go only to the hospital's page, or to a program on the user's own machine. */
-  private URI redirect(ProviderSignIn asked) throws Refusal {
+  private URI redirect(ProviderSignIn asked) throws AuthorityRefusal {
     if (!VERIFIER.matcher(asked.getVerifier()).matches()) {
       throw new MalformedException("a verifier is 43 to 128 letters and digits");
     }
@@ -101,11 +101,13 @@ final class ProviderDesk {
     } catch (URISyntaxException e) {
       throw new MalformedException("the address to return to is not one");
     }
-    throw new Refusal("this page's address is not the 'page' in the authority's settings");
+    throw new AuthorityRefusal("this page's address is not the 'page' in the authority's settings");
   }
 
-  private Provider provider() throws Refusal {
+  private Provider provider() throws AuthorityRefusal {
     return provider.orElseThrow(
-        () -> new Refusal("this hospital has no sign-in service set up. Ask for an invitation"));
+        () ->
+            new AuthorityRefusal(
+                "this hospital has no sign-in service set up. Ask for an invitation"));
   }
 }

@@ -12,9 +12,9 @@ import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Invite;
 import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Names;
-import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.directory.Staff;
 import org.chainmail.wire.identity.ServerRole;
@@ -43,32 +43,32 @@ final class Registrar {
     this.key = key;
   }
 
-  void check(Order order) throws Refusal {
+  void check(Order order) throws AuthorityRefusal {
     UserId user = new UserId(order.getUser());
     Vetting.checkDisplayName(user, order.getName());
     Vetting.checkDisplayName(user, order.getDepartment());
     Staff.Member known = roster.staff().find(user.name()).orElse(null);
     if (known == null && user.isRole()) {
-      throw new Refusal("a login cannot start with @, which marks an on-call role");
+      throw new AuthorityRefusal("a login cannot start with @, which marks an on-call role");
     }
     if (known == null || order.getLeaves()) {
       return;
     }
     if (known.left() && !order.getReturning()) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           user
               + " was revoked as a leaver, and whoever gets that login can read their conversations."
               + " Give a new person another, or invite the same one with --returning");
     }
     if (!order.getRenamed() && !Names.same(known.name(), nameAfter(order))) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "%s is the login of \"%s\", whose conversations \"%s\" could then read. Give a new person another, or add --renamed if it is the same one"
               .formatted(user, known.name(), order.getName()));
     }
   }
 
   /** Before logins were checked, two people could each be given an invitation for the same one. */
-  void checkStillMeant(Invitation invitation) throws Refusal {
+  void checkStillMeant(Invitation invitation) throws AuthorityRefusal {
     Order order =
         Order.newBuilder()
             .setUser(invitation.user().name())
@@ -76,7 +76,7 @@ final class Registrar {
             .build();
     Optional<Staff.Member> known = roster.staff().find(order.getUser());
     if (known.filter(it -> !Names.same(it.name(), nameAfter(order))).isPresent()) {
-      throw new Refusal("the invitation's login now has another name. Ask for another");
+      throw new AuthorityRefusal("the invitation's login now has another name. Ask for another");
     }
   }
 

@@ -7,8 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Names;
-import org.chainmail.wire.directory.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** The on-call roles in a {@link Sheet} that has a row for each role and person. */
@@ -36,7 +36,7 @@ public final class RotaList {
           if (!written.isEmpty()) {
             names.add(written);
           } else if (names.isEmpty()) {
-            throw new Refusal("it names no role");
+            throw new AuthorityRefusal("it names no role");
           }
           roles
               .computeIfAbsent(

@@ -11,7 +11,7 @@ import org.chainmail.protocol.SignIn;
 import org.chainmail.protocol.crypto.Primitives;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.SharedPcSignIn;
-import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +34,13 @@ final class SharedPcDesk {
    *
    * @param peer null for a guest
    */
-  Certificate signIn(SharedPcSignIn asked, @Nullable Certificate peer) throws Refusal {
+  Certificate signIn(SharedPcSignIn asked, @Nullable Certificate peer) throws AuthorityRefusal {
     if (config.sharedPcs() == BrowserConfig.SharedPcs.OFF) {
-      throw new Refusal("this hospital allows no sign-in at shared PCs");
+      throw new AuthorityRefusal("this hospital allows no sign-in at shared PCs");
     }
     byte[] signingKey = asked.getSigningKey().toByteArray();
     if (!Ed25519.isValidKey(signingKey) || Arrays.equals(signingKey, Certificate.noSigningKey())) {
-      throw new Refusal("the signing key is not a sound public key");
+      throw new AuthorityRefusal("the signing key is not a sound public key");
     }
     long now = authority.nowMillis();
     Certificate spare = peer == null ? spareKeyOfGuest(asked) : peer.device();
@@ -66,20 +66,21 @@ final class SharedPcDesk {
             .orElseThrow());
   }
 
-  private Certificate spareKeyOfGuest(SharedPcSignIn asked) throws Refusal {
+  private Certificate spareKeyOfGuest(SharedPcSignIn asked) throws AuthorityRefusal {
     boolean vouchedFor = !asked.getInvitation().isEmpty();
     if (!vouchedFor && config.sharedPcs() != BrowserConfig.SharedPcs.KEY) {
-      throw new Refusal("sign in with the hospital's sign-in service first");
+      throw new AuthorityRefusal("sign in with the hospital's sign-in service first");
     }
     Certificate spare =
         authority
             .spareKey(asked.getSpareKey())
-            .orElseThrow(() -> new Refusal("that passkey or phrase is nobody's spare key here"));
+            .orElseThrow(
+                () -> new AuthorityRefusal("that passkey or phrase is nobody's spare key here"));
     if (vouchedFor) {
       authority.checkVouchesFor(asked.getInvitation(), spare);
     }
     if (authority.directory().isRevoked(spare.id())) {
-      throw new Refusal("that spare key has been revoked");
+      throw new AuthorityRefusal("that spare key has been revoked");
     }
     return spare;
   }

@@ -17,7 +17,7 @@ import org.apache.commons.csv.CSVRecord;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.TextFiles;
-import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.AuthorityRefusal;
 
 /**
  * A CSV file as a personnel department would save it: any usual separator, titles above the
@@ -36,7 +36,7 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
   record Row(long line, List<String> cells) {}
 
   interface RowReader {
-    void take(Row row) throws Refusal;
+    void take(Row row) throws AuthorityRefusal;
   }
 
   /** {@code ifHeadless} follows the file's name in the error if no row passes for the headings. */
@@ -79,10 +79,11 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
       empty = false;
       try {
         if (row.cells.stream().skip(headings.size()).anyMatch(cell -> !cell.isEmpty())) {
-          throw new Refusal("it has more cells than there are headings; is a quote missing?");
+          throw new AuthorityRefusal(
+              "it has more cells than there are headings; is a quote missing?");
         }
         reader.take(row);
-      } catch (Refusal e) {
+      } catch (AuthorityRefusal e) {
         mistakes.add("line " + row.line + ": " + e.getMessage());
       }
     }
@@ -92,11 +93,11 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
     }
   }
 
-  static UserId login(String typed) throws Refusal {
+  static UserId login(String typed) throws AuthorityRefusal {
     try {
       return UserId.typed(typed);
     } catch (MalformedException e) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "\"%s\" will not do, because %s"
               .formatted(Ascii.truncate(typed, 80, "..."), e.getMessage()));
     }

@@ -16,8 +16,8 @@ import org.chainmail.wire.authority.People;
 import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.Ruling;
 import org.chainmail.wire.authority.Rulings;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Invitation;
-import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.directory.Staff;
 import org.chainmail.wire.transport.Connection;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,7 @@ final class StaffDesk {
       }
       if (orders.getApply()) {
         if (draft.objection != null) {
-          throw new Refusal(draft.objection);
+          throw new AuthorityRefusal(draft.objection);
         }
         authority.carryOut(draft.approved);
         draft.approved.forEach(it -> LOG.info("{} {}", operator, describe(it)));
@@ -77,7 +77,7 @@ final class StaffDesk {
       Optional<Invitation> invitation = authority.approve(order, advertised.get());
       invitation.map(Invitation::toText).ifPresent(ruling::setInvitation);
       return new Judged(ruling.build(), Optional.of(authority.sign(order, invitation)));
-    } catch (Refusal | MalformedException e) {
+    } catch (AuthorityRefusal | MalformedException e) {
       return new Judged(
           ruling.setObjection(String.valueOf(e.getMessage())).build(), Optional.empty());
     }

@@ -11,8 +11,8 @@ import java.util.Optional;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Ruling;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Names;
-import org.chainmail.wire.directory.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,13 +70,14 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
           Person person = person(row, columns);
           Person earlier = people.putIfAbsent(person.user, person);
           if (earlier != null && !Names.same(earlier.displayName, person.displayName)) {
-            throw new Refusal(person.user + " is already the user name of " + earlier.displayName);
+            throw new AuthorityRefusal(
+                person.user + " is already the user name of " + earlier.displayName);
           }
         });
     return List.copyOf(people.values());
   }
 
-  private static Person person(Sheet.Row row, StaffColumns columns) throws Refusal {
+  private static Person person(Sheet.Row row, StaffColumns columns) throws AuthorityRefusal {
     UserId user = Sheet.login(StaffColumns.cell(row.cells(), columns.user()));
     String name = columns.nameIn(row.cells());
     String department = StaffColumns.cell(row.cells(), columns.department());

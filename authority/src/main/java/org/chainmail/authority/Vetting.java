@@ -8,7 +8,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.AuthorityRefusal;
 
 /** What the authority will not put its name to. */
 final class Vetting {
@@ -16,24 +16,26 @@ final class Vetting {
 
   private Vetting() {}
 
-  static void check(List<Certificate.Claims> applicants) throws Refusal {
+  static void check(List<Certificate.Claims> applicants) throws AuthorityRefusal {
     for (Certificate.Claims claims : applicants) {
       checkDisplayName(claims.subject(), claims.displayName());
     }
     Optional<Certificate.Claims> unsound =
         applicants.parallelStream().filter(claims -> !hasSoundKeys(claims)).findFirst();
     if (unsound.isPresent()) {
-      throw new Refusal("a key of " + unsound.get().subject() + " is not a sound public key");
+      throw new AuthorityRefusal(
+          "a key of " + unsound.get().subject() + " is not a sound public key");
     }
   }
 
   /** A display name is shown beside every message, so it may not reorder or hide other text. */
-  static void checkDisplayName(UserId user, String name) throws Refusal {
+  static void checkDisplayName(UserId user, String name) throws AuthorityRefusal {
     if (name.getBytes(StandardCharsets.UTF_8).length > DISPLAY_NAME_BYTES) {
-      throw new Refusal("the name of " + user + " is over " + DISPLAY_NAME_BYTES + " bytes");
+      throw new AuthorityRefusal(
+          "the name of " + user + " is over " + DISPLAY_NAME_BYTES + " bytes");
     }
     if (name.codePoints().anyMatch(Vetting::isControl)) {
-      throw new Refusal("the name of " + user + " holds a control character");
+      throw new AuthorityRefusal("the name of " + user + " holds a control character");
     }
   }
 

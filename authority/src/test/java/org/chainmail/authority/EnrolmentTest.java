@@ -22,11 +22,11 @@ import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Draft;
 import org.chainmail.wire.directory.Enrolling;
 import org.chainmail.wire.directory.Enrolment;
 import org.chainmail.wire.directory.Invitation;
-import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.identity.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -198,7 +198,7 @@ class EnrolmentTest {
               () -> own.revokeLeaver(new UserId("a")),
               () -> own.person(ALICE),
               own::people);
-      forbidden.forEach(call -> assertThatThrownBy(call).isInstanceOf(Refusal.class));
+      forbidden.forEach(call -> assertThatThrownBy(call).isInstanceOf(AuthorityRefusal.class));
     }
 
     try (AuthorityClient relay = connect(hospital.operator().newIdentity(Role.RELAY, "n1"))) {
@@ -220,7 +220,7 @@ class EnrolmentTest {
 
   private void assertRefused(Invitation invitation, String why) {
     assertThatThrownBy(() -> hospital.redeem(invitation, Keys.fresh()))
-        .isInstanceOf(Refusal.class)
+        .isInstanceOf(AuthorityRefusal.class)
         .hasMessageContaining(why);
   }
 }

@@ -18,8 +18,8 @@ import org.chainmail.protocol.crypto.Primitives;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.SharedPcSignIn;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Enrolling;
-import org.chainmail.wire.directory.Refusal;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,7 +67,7 @@ class SharedPcTest {
     assertThatThrownBy(() -> signIn(null, "")).hasMessageContaining("sign-in service first");
     String bobs = hospital.invite("bob").toText();
     assertThatThrownBy(() -> signIn(null, bobs)).hasMessageContaining("is not bob's");
-    assertThatThrownBy(() -> signIn(phone, "")).isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> signIn(phone, "")).isInstanceOf(AuthorityRefusal.class);
     Signer bob = hospital.device("bob");
     assertThatThrownBy(() -> addSpareKey(bob, secret, "")).hasMessageContaining("used before");
   }
@@ -81,7 +81,7 @@ class SharedPcTest {
     assertThat(signIn(signedIn, "").signIn().orElseThrow().expiresAtMillis())
         .isEqualTo(signedIn.certificate().signIn().orElseThrow().expiresAtMillis());
     assertThatThrownBy(() -> addSpareKey(signedIn, Keys.fresh().encryption(), ""))
-        .isInstanceOf(Refusal.class);
+        .isInstanceOf(AuthorityRefusal.class);
 
     hospital.operator().revoke(spare.subject(), spare.id());
     assertThatThrownBy(() -> signIn(signedIn, "")).hasMessageContaining("revoked");

@@ -64,8 +64,8 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
 
   @Override
   public String toString() {
-    Table nodes =
-        new Table("SERVER", "STATE", "ZONE", "JOB", "ADDRESS", "LEADS", "REPLICAS", "PID");
+    TextTable nodes =
+        new TextTable("SERVER", "STATE", "ZONE", "JOB", "ADDRESS", "LEADS", "REPLICAS", "PID");
     for (Node node : nodes()) {
       String name = node.spec.getName();
       nodes.add(
@@ -90,7 +90,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
                     "",
                     "",
                     pid(s)));
-    Table shards = new Table("SHARD", "LEADER", "REPLICAS", "NOTE");
+    TextTable shards = new TextTable("SHARD", "LEADER", "REPLICAS", "NOTE");
     for (ShardStatus shard : status.getShardsList()) {
       shards.add(
           shard.getId(),

@@ -163,13 +163,13 @@ abstract class DeviceAction extends Action {
   /** For a command that only looks. */
   final Conversation find(Device device, String name)
       throws InterruptedException, ExecutionException {
-    return new Names(this, device).toLookAt(name);
+    return new ConversationFinder(this, device).toLookAt(name);
   }
 
   /** For a command that writes to the conversation. */
   final Conversation findToWrite(Device device, String name)
       throws InterruptedException, ExecutionException {
-    return new Names(this, device).toWriteTo(name);
+    return new ConversationFinder(this, device).toWriteTo(name);
   }
 
   /** Reports an outcome, and gives the exit status for it. */

@@ -55,7 +55,8 @@ final class ListCommand extends AuthorityAction {
   }
 
   private void showPeople(List<PersonRecord> people) {
-    Table table = new Table("USER", "STATE", "DEVICES", "INVITATIONS", "DEPARTMENT", "NAME");
+    TextTable table =
+        new TextTable("USER", "STATE", "DEVICES", "INVITATIONS", "DEPARTMENT", "NAME");
     for (PersonRecord person : people) {
       int open = person.getInvitationsExpireMsCount();
       int held = person.getDevicesCount();

@@ -115,8 +115,8 @@ public final class Main {
         .setUsageHelpWidth(100)
         .setOut(out)
         .setErr(err)
-        .setParameterExceptionHandler((mistake, _) -> Failures.usage(mistake, err))
-        .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure, err));
+        .setParameterExceptionHandler((mistake, _) -> FailureReporter.usage(mistake, err))
+        .setExecutionExceptionHandler((failure, _, _) -> FailureReporter.report(failure, err));
     try {
       return line.execute(args);
     } finally {

@@ -93,7 +93,7 @@ final class PipeCommand extends DeviceAction {
       } catch (JsonProcessingException e) {
         emit(error(ref, notUnderstood(e)));
       } catch (IOException | ExecutionException | RuntimeException e) {
-        emit(error(ref, Failures.explain(e)));
+        emit(error(ref, FailureReporter.explain(e)));
       }
     }
     return window.tryAcquire(WINDOW, patience.toMillis(), TimeUnit.MILLISECONDS)
@@ -183,7 +183,7 @@ final class PipeCommand extends DeviceAction {
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure != null) {
-                    emit(error(request.ref, Failures.explain(failure)));
+                    emit(error(request.ref, FailureReporter.explain(failure)));
                   }
                   window.release();
                 },
@@ -224,7 +224,7 @@ final class PipeCommand extends DeviceAction {
                       .put("text", warning)));
       emit(error(request.ref, "TAMPER ALARM: the conversation is forked, and so frozen."));
     } catch (InterruptedException | ExecutionException | RuntimeException e) {
-      emit(error(request.ref, Failures.explain(e)));
+      emit(error(request.ref, FailureReporter.explain(e)));
     }
   }
 

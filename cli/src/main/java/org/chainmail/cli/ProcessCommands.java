@@ -120,7 +120,7 @@ final class ProcessCommands {
       ClusterPlan plan =
           shape.plan(FIRST_PORT).withHosts(hosts).withNodeSettings(String.join("\n", settings));
       LocalCluster cluster = LocalCluster.create(dir.path, plan);
-      Table table = new Table("SERVER", "ADDRESS", "CONFIGURATION");
+      TextTable table = new TextTable("SERVER", "ADDRESS", "CONFIGURATION");
       cluster.servers().forEach(server -> table.add(server, server.address(), server.config()));
       print(table, new JsonObject().put("dir", cluster.dir()).put("servers", cluster.servers()));
       return Exit.DONE;

@@ -62,7 +62,7 @@ final class ReadCommand extends DeviceAction {
         last == null ? Objects.requireNonNullElse(from, 0L) : startOfLast(conversation, last));
     printNew(playback, shown);
     if (printedMessage) {
-      new Names(this, device).onRead(conversation);
+      new ConversationFinder(this, device).onRead(conversation);
     }
     if (!caughtUp) {
       tell(noAnswer() + " These are the messages on this device, and there may be newer ones.");

@@ -45,7 +45,8 @@ final class ResumeCommand extends ClusterCommands.Change {
       List<Integer> waiting = new ArrayList<>(shards(status, true));
       for (ByteString encoded : authority.decrees().getRestoreNoticesList()) {
         RestoreNotice notice = RestoreNotice.decode(encoded.toByteArray());
-        waiting.removeIf(shard -> shard == notice.shard() && open.contains(notice.successorShard()));
+        waiting.removeIf(
+            shard -> shard == notice.shard() && open.contains(notice.successorShard()));
       }
       if (waiting.isEmpty()) {
         tell("No closed shard waits for this.");

@@ -103,7 +103,7 @@ final class RoleCommand extends AuthorityAction {
       Handover handover = Handover.decode(encoded.toByteArray());
       newest.put(handover.request().role(), handover);
     }
-    Table table = new Table("ROLE", "HOLDER", "BACKUP", "PATIENCE", "LISTED");
+    TextTable table = new TextTable("ROLE", "HOLDER", "BACKUP", "PATIENCE", "LISTED");
     for (ByteString encoded : decreed.getRotasList()) {
       Rota rota = Rota.decode(encoded.toByteArray());
       Duty duty = new Duty(rota, Optional.ofNullable(newest.get(rota.role())));

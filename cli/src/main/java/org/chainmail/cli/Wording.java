@@ -105,8 +105,8 @@ final class Wording {
         .orElse(state);
   }
 
-  static Table table(List<Summary> conversations) {
-    Table table = new Table("ID", "HEAD", "MEMBERS", "STATE", "TITLE");
+  static TextTable table(List<Summary> conversations) {
+    TextTable table = new TextTable("ID", "HEAD", "MEMBERS", "STATE", "TITLE");
     for (Summary summary : conversations) {
       table.add(
           shortId(summary.id()),

@@ -28,9 +28,9 @@ import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.ProviderSignIn;
 import org.chainmail.wire.directory.AuthorityCall;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.ProviderSignIns;
-import org.chainmail.wire.directory.Refusal;
 import org.chainmail.wire.transport.Transport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -144,7 +144,7 @@ class SignInIT {
     assertThatThrownBy(() -> finish(own)).hasMessageContaining("provider refused");
     assertThatThrownBy(
             () -> start(ProviderSignIns.begin("https://other.example/", new SecureRandom())))
-        .isInstanceOf(Refusal.class);
+        .isInstanceOf(AuthorityRefusal.class);
   }
 
   @Test

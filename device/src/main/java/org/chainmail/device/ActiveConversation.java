@@ -41,7 +41,7 @@ final class ActiveConversation
   final KeyFinder keys;
   final Intake intake;
   private final ActiveConversations all;
-  private final Services device;
+  private final DeviceServices device;
   private final Task catchUp;
   private final Announcer announcer;
   private @Nullable Outbox outbox;
@@ -53,7 +53,7 @@ final class ActiveConversation
   private boolean receiving;
   private boolean catchingUp;
 
-  ActiveConversation(ConversationId id, ActiveConversations all, Services device) {
+  ActiveConversation(ConversationId id, ActiveConversations all, DeviceServices device) {
     this.all = all;
     this.device = device;
     Setup setup = device.setup();

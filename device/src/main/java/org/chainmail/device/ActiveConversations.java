@@ -19,9 +19,9 @@ final class ActiveConversations {
   private final Queue<ActiveConversation> used = new ArrayDeque<>(4);
   private final Set<ConversationId> sending = new HashSet<>(2);
   private final DeviceStore store;
-  private final Supplier<Services> services;
+  private final Supplier<DeviceServices> services;
 
-  ActiveConversations(DeviceStore store, Supplier<Services> services) {
+  ActiveConversations(DeviceStore store, Supplier<DeviceServices> services) {
     this.store = store;
     this.services = services;
   }

@@ -48,7 +48,7 @@ import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.device.receiving.Arrivals;
+import org.chainmail.device.receiving.ArrivalTimes;
 import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Control;
@@ -65,12 +65,15 @@ public final class ConversationCore {
   private final ConversationId id;
   private final DeviceCore device;
   private final ActiveConversations conversations;
-  private final Services services;
+  private final DeviceServices services;
   private final Steps steps;
   private final DeviceStore store;
 
   ConversationCore(
-      ConversationId id, DeviceCore device, ActiveConversations conversations, Services services) {
+      ConversationId id,
+      DeviceCore device,
+      ActiveConversations conversations,
+      DeviceServices services) {
     this.id = id;
     this.device = device;
     this.conversations = conversations;
@@ -278,7 +281,7 @@ public final class ConversationCore {
   }
 
   public Optional<Long> metAtMillis() {
-    return new Arrivals(active().state).of(0).map(Arrival::atMillis);
+    return new ArrivalTimes(active().state).of(0).map(Arrival::atMillis);
   }
 
   public void before(long index, int count, Callback<List<Item>> result) {

@@ -111,7 +111,7 @@ public final class DeviceCore {
   private final ActiveConversations conversations;
   private final HeadFindings findings;
   private final Readiness readiness;
-  private final Services services;
+  private final DeviceServices services;
   private final Supplier<ColleagueLookups> colleagues;
   private final SpareKeys spareKeys;
   private @Nullable AuthorityConnection authority;
@@ -182,7 +182,7 @@ public final class DeviceCore {
             () -> revocations.news(clock.nowMillis()));
     Foreground foreground = new Foreground(steps, requests, conversations::reviewAll);
     services =
-        new Services(
+        new DeviceServices(
             setup,
             steps,
             listeners,
@@ -514,7 +514,7 @@ public final class DeviceCore {
     return new CallerRequests(steps, relay, requests);
   }
 
-  private Services services() {
+  private DeviceServices services() {
     return services;
   }
 

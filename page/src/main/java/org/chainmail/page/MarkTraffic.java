@@ -38,18 +38,18 @@ final class MarkTraffic {
   private final Map<ConversationId, Map<UserId, ReadMark>> fetched = new HashMap<>();
   private final Set<ConversationId> withUnread = new LinkedHashSet<>();
   private final Set<ConversationId> swept = new HashSet<>();
-  private final Pacer<ConversationId> stores;
-  private final Pacer<ConversationId> fetches;
-  private final Pacer<ConversationId> sweep;
-  private final Pacer<ConversationId> polls;
+  private final KeyedThrottle<ConversationId> stores;
+  private final KeyedThrottle<ConversationId> fetches;
+  private final KeyedThrottle<ConversationId> sweep;
+  private final KeyedThrottle<ConversationId> polls;
 
   MarkTraffic(Session session, Consumer<ConversationId> onChanged) {
     this.session = session;
     this.onChanged = onChanged;
-    stores = new Pacer<>(session::after, INTERVAL, this::store);
-    fetches = new Pacer<>(session::after, INTERVAL, this::fetch);
-    sweep = new Pacer<>(session::after, SWEEP_INTERVAL, this::takeIn);
-    polls = new Pacer<>(session::after, POLL_INTERVAL, this::poll);
+    stores = new KeyedThrottle<>(session::after, INTERVAL, this::store);
+    fetches = new KeyedThrottle<>(session::after, INTERVAL, this::fetch);
+    sweep = new KeyedThrottle<>(session::after, SWEEP_INTERVAL, this::takeIn);
+    polls = new KeyedThrottle<>(session::after, POLL_INTERVAL, this::poll);
   }
 
   void onReadHere(ConversationId id) {

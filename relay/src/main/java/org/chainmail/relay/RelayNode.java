@@ -11,7 +11,7 @@ import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.RaftCluster;
 import org.chainmail.protocol.Role;
 import org.chainmail.relay.gateway.Gateway;
-import org.chainmail.relay.shard.Services;
+import org.chainmail.relay.shard.ShardServices;
 import org.chainmail.relay.shard.Shards;
 import org.chainmail.relay.shard.ThreadScheduler;
 import org.chainmail.relay.space.Budgets;
@@ -75,7 +75,7 @@ public final class RelayNode implements AutoCloseable {
     parts.register(scheduler::close);
     Shards shards =
         new Shards(
-            new Services(
+            new ShardServices(
                 cluster,
                 scheduler,
                 identity.signer(),

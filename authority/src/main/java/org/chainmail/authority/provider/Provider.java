@@ -40,7 +40,7 @@ import java.time.Instant;
 import java.util.Objects;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
-import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +74,8 @@ public final class Provider {
   }
 
   /** Where to send the user, who must prove who they are even if the provider remembers them. */
-  public URI start(URI redirect, String verifier, String state, String nonce) throws Refusal {
+  public URI start(URI redirect, String verifier, String state, String nonce)
+      throws AuthorityRefusal {
     return new AuthenticationRequest.Builder(
             ResponseType.CODE, new Scope("openid", "profile", "email"), client, redirect)
         .endpointURI(discover().metadata.getAuthorizationEndpointURI())
@@ -89,7 +90,7 @@ public final class Provider {
 
   /** Whoever holds the browser can edit the address, so the time of the login is checked here. */
   public Vouched finish(URI redirect, String verifier, String nonce, String code, Instant started)
-      throws Refusal {
+      throws AuthorityRefusal {
     IDTokenClaimsSet claims;
     try {
       JWT token =
@@ -98,26 +99,26 @@ public final class Provider {
                   new AuthorizationCode(code), redirect, new CodeVerifier(verifier)));
       claims = discover().validator.validate(token, new Nonce(nonce));
     } catch (BadJOSEException | JOSEException e) {
-      throw new Refusal("the provider's token is not valid: " + e.getMessage());
+      throw new AuthorityRefusal("the provider's token is not valid: " + e.getMessage());
     }
     if (claims.getAuthenticationTime() == null
         || claims.getAuthenticationTime().toInstant().isBefore(started.minus(CLOCK_SLACK))) {
-      throw new Refusal("the provider did not ask who you are just now. Sign in again");
+      throw new AuthorityRefusal("the provider did not ask who you are just now. Sign in again");
     }
     String login = claims.getStringClaim(config.loginClaim());
     if (login == null) {
-      throw new Refusal("the provider's token has no '" + config.loginClaim() + "'");
+      throw new AuthorityRefusal("the provider's token has no '" + config.loginClaim() + "'");
     }
     if (config.loginClaim().equals("email")
         && !Objects.equals(claims.getBooleanClaim("email_verified"), true)) {
-      throw new Refusal("the provider has not verified that address");
+      throw new AuthorityRefusal("the provider has not verified that address");
     }
     Encoder account = new Encoder().blob(claims.getIssuer().getValue().getBytes(UTF_8));
     return new Vouched(
         login, Hash.digest(account.raw(claims.getSubject().getValue().getBytes(UTF_8)).toBytes()));
   }
 
-  private JWT exchange(AuthorizationCodeGrant grant) throws Refusal {
+  private JWT exchange(AuthorizationCodeGrant grant) throws AuthorityRefusal {
     URI endpoint = discover().metadata.getTokenEndpointURI();
     HTTPRequest request =
         config
@@ -139,7 +140,7 @@ public final class Provider {
       throw unreachable(e);
     }
     if (!response.indicatesSuccess()) {
-      throw new Refusal(
+      throw new AuthorityRefusal(
           "the provider refused the sign-in ("
               + response.toErrorResponse().getErrorObject().getCode()
               + "). Try again");
@@ -147,13 +148,13 @@ public final class Provider {
     JWT token =
         response instanceof OIDCTokenResponse oidc ? oidc.getOIDCTokens().getIDToken() : null;
     if (token == null) {
-      throw new Refusal("the provider gave no ID token");
+      throw new AuthorityRefusal("the provider gave no ID token");
     }
     return token;
   }
 
   /** On first use, so that the authority starts while the provider is down. */
-  private Discovered discover() throws Refusal {
+  private Discovered discover() throws AuthorityRefusal {
     Discovered known = discovered;
     if (known != null) {
       return known;
@@ -178,8 +179,9 @@ public final class Provider {
     return known;
   }
 
-  private Refusal unreachable(Exception cause) {
+  private AuthorityRefusal unreachable(Exception cause) {
     LOG.warn("Cannot use {}: {}", config, cause.toString());
-    return new Refusal("the hospital's sign-in service does not answer. Try again shortly");
+    return new AuthorityRefusal(
+        "the hospital's sign-in service does not answer. Try again shortly");
   }
 }

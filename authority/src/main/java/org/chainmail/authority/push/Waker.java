@@ -26,7 +26,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.directory.Refusal;
+import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Roster;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,15 +85,16 @@ public final class Waker implements AutoCloseable {
     } else if (services.allows(endpoint)) {
       endpoints.put(device.id(), endpoint);
     } else {
-      throw new Refusal("this hospital does not use that browser's push service");
+      throw new AuthorityRefusal("this hospital does not use that browser's push service");
     }
   }
 
   /** Returns at once. */
-  public void wake(UserId asker, List<String> users) throws Refusal {
+  public void wake(UserId asker, List<String> users) throws AuthorityRefusal {
     MalformedException.requireAtMost(users.size(), Limits.MEMBERS, "the number of people to wake");
     if (requests.get(asker).incrementAndGet() > REQUESTS_A_MINUTE) {
-      throw new Refusal("one person may wake others " + REQUESTS_A_MINUTE + " times a minute");
+      throw new AuthorityRefusal(
+          "one person may wake others " + REQUESTS_A_MINUTE + " times a minute");
     }
     for (String user : new LinkedHashSet<>(users)) {
       for (Certificate device : directory.devices(new UserId(user))) {

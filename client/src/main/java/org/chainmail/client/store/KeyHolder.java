@@ -24,13 +24,13 @@ final class KeyHolder {
 
   private record Handed(long row, byte[] capsule, byte[] box) {}
 
-  private final Database db;
+  private final SqliteConnection db;
   private final KeyPair keys;
   private final byte[] id;
   private boolean enlisted;
   private long lastRow;
 
-  KeyHolder(Database db) {
+  KeyHolder(SqliteConnection db) {
     this.db = db;
     try {
       keys = KeyPairGenerator.getInstance(CURVE).generateKeyPair();
@@ -41,7 +41,7 @@ final class KeyHolder {
   }
 
   /** In the transaction that replaces the key. */
-  static void handToAll(Database db, byte[] oldKey, byte[] newKey) {
+  static void handToAll(SqliteConnection db, byte[] oldKey, byte[] newKey) {
     createTables(db);
     for (byte[] id : db.all("SELECT id FROM holders", row -> row.getBytes(1))) {
       try {
@@ -60,7 +60,7 @@ final class KeyHolder {
     }
   }
 
-  private static void createTables(Database db) {
+  private static void createTables(SqliteConnection db) {
     db.run("CREATE TABLE IF NOT EXISTS holders (id BLOB PRIMARY KEY)");
     db.run(
         "CREATE TABLE IF NOT EXISTS handed (number INTEGER PRIMARY KEY AUTOINCREMENT, id BLOB, capsule BLOB, box BLOB)");

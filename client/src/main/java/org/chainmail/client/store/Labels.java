@@ -19,11 +19,14 @@ final class Labels {
   private static final String LABELLED =
       "SELECT views.id FROM views LEFT JOIN parts ON parts.id = views.id AND name = 'label' WHERE ";
 
-  private final Database db;
+  private final SqliteConnection db;
   private final Function<ConversationId, @Nullable View> views;
   private final Supplier<byte[]> secret;
 
-  Labels(Database db, Function<ConversationId, @Nullable View> views, Supplier<byte[]> secret) {
+  Labels(
+      SqliteConnection db,
+      Function<ConversationId, @Nullable View> views,
+      Supplier<byte[]> secret) {
     this.db = db;
     this.views = views;
     this.secret = secret;

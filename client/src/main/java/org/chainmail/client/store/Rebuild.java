@@ -24,7 +24,8 @@ import org.chainmail.wire.identity.PrivateFiles;
  * the verified chain, so it starts afresh as a new one would. Only its sends are worth saving.
  */
 public final class Rebuild {
-  private static final List<String> SUFFIXES = List.of("-wal", "-shm", "", Database.DAMAGE_MARK);
+  private static final List<String> SUFFIXES =
+      List.of("-wal", "-shm", "", SqliteConnection.DAMAGE_MARK);
   private static final DateTimeFormatter FOLDER =
       DateTimeFormatter.ofPattern("'damaged-'uuuuMMdd-HHmmss-SSS", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
@@ -40,8 +41,9 @@ public final class Rebuild {
     }
     // SQLite would fill a last page that is cut short with zeros. Its log mends one that it tore.
     boolean cutShort =
-        Files.size(file) % Database.PAGE_BYTES != 0 && beside(file, "-wal").toFile().length() == 0;
-    return cutShort || Files.exists(beside(file, Database.DAMAGE_MARK));
+        Files.size(file) % SqliteConnection.PAGE_BYTES != 0
+            && beside(file, "-wal").toFile().length() == 0;
+    return cutShort || Files.exists(beside(file, SqliteConnection.DAMAGE_MARK));
   }
 
   /** The caller keeps other processes from doing the same. */
@@ -91,8 +93,8 @@ public final class Rebuild {
         Map.of("> ? ORDER BY number", 0L, "< ? ORDER BY number DESC", Long.MAX_VALUE);
     starts.forEach(
         (direction, start) -> {
-          try (Database db = Database.forSalvage(damaged)) {
-            Database.Row<Found> read =
+          try (SqliteConnection db = SqliteConnection.forSalvage(damaged)) {
+            SqliteConnection.Row<Found> read =
                 row -> new Found(row.getLong(1), row.getBytes(2), row.getBytes(3));
             Optional<Found> next = db.first(select.formatted(direction), read, start);
             while (next.isPresent() && !sends.containsKey(next.get().number)) {

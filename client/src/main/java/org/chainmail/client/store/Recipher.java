@@ -21,7 +21,7 @@ public final class Recipher {
 
   /** All of it or none, and repeating it is harmless. Processes that have the store open go on. */
   public static void run(Path file, byte[] oldKey, byte[] newKey) throws IOException {
-    try (Database db = Schema.open(file)) {
+    try (SqliteConnection db = Schema.open(file)) {
       db.run("BEGIN IMMEDIATE");
       TABLES.forEach((table, name) -> recipher(db, table, name, oldKey, newKey));
       KeyHolder.handToAll(db, oldKey, newKey);
@@ -33,7 +33,7 @@ public final class Recipher {
   }
 
   private static void recipher(
-      Database db, String table, String name, byte[] oldKey, byte[] newKey) {
+      SqliteConnection db, String table, String name, byte[] oldKey, byte[] newKey) {
     String select =
         "SELECT rowid, %s, value FROM %s WHERE rowid > ? ORDER BY rowid LIMIT ?"
             .formatted(name, table);

@@ -39,11 +39,11 @@ final class Schema {
   private Schema() {}
 
   /** Creates the file, for its owner only, if there is none. */
-  static Database open(Path file) throws IOException {
+  static SqliteConnection open(Path file) throws IOException {
     if (!Files.exists(file)) {
       create(file);
     }
-    Database db = new Database(file);
+    SqliteConnection db = new SqliteConnection(file);
     try {
       long version = db.number("PRAGMA user_version");
       if (version == 0) {
@@ -65,7 +65,7 @@ final class Schema {
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Path draft = Files.createTempFile(folder, ".draft", null); // SQLite's own files copy its mode.
     try {
-      try (Database fresh = new Database(draft)) {
+      try (SqliteConnection fresh = new SqliteConnection(draft)) {
         fresh.run("BEGIN");
         STATEMENTS.forEach(fresh::run);
         fresh.run("COMMIT");

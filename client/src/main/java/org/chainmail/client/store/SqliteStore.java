@@ -35,7 +35,7 @@ public final class SqliteStore implements DeviceStore {
 
   private static final String LABEL_SECRET = "label secret";
 
-  private final Database db;
+  private final SqliteConnection db;
   private final DataKey key;
   private final ViewTable views;
   private final byte[] fileIdentity;

@@ -21,14 +21,14 @@ final class ViewTable {
   private static final String ROSTER = "roster";
   private static final String PARTICULARS = "particulars";
 
-  private final Database db;
+  private final SqliteConnection db;
   private final DataKey key;
   private final Map<ConversationId, View> cache = new LinkedHashMap<>(16, 0.75f, true);
   private long dataVersion;
   private boolean othersWrote;
   private long revisionSeen;
 
-  ViewTable(Database db, DataKey key) {
+  ViewTable(SqliteConnection db, DataKey key) {
     this.db = db;
     this.key = key;
     dataVersion = db.number("PRAGMA data_version");

@@ -17,7 +17,7 @@ class PlantedHolderTest {
     byte[] oldKey = Entropy.bytes(Aead.KEY_BYTES);
     new SqliteStore(file, oldKey).close();
 
-    try (Database share = Schema.open(file)) {
+    try (SqliteConnection share = Schema.open(file)) {
       KeyHolder planted = new KeyHolder(share);
       planted.enlist();
       Recipher.run(file, oldKey, Entropy.bytes(Aead.KEY_BYTES));
@@ -32,7 +32,7 @@ class PlantedHolderTest {
     byte[] first = Entropy.bytes(Aead.KEY_BYTES);
     byte[] second = Entropy.bytes(Aead.KEY_BYTES);
     byte[] third = Entropy.bytes(Aead.KEY_BYTES);
-    try (Database db = Schema.open(home.resolve("device.db"))) {
+    try (SqliteConnection db = Schema.open(home.resolve("device.db"))) {
       KeyHolder process = new KeyHolder(db);
       process.enlist();
       KeyHolder.handToAll(db, first, second);

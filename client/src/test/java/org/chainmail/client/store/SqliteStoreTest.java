@@ -68,7 +68,7 @@ class SqliteStoreTest {
 
   @Test
   void sqliteItselfSaysThatEveryCommitIsSynced(@TempDir Path home) throws IOException {
-    try (Database db = Schema.open(home.resolve("device.db"))) {
+    try (SqliteConnection db = Schema.open(home.resolve("device.db"))) {
       assertThat(db.first("PRAGMA journal_mode", row -> row.getString(1))).contains("wal");
       assertThat(db.number("PRAGMA synchronous")).as("FULL").isEqualTo(2);
       assertThat(db.number("PRAGMA fullfsync")).isOne();
@@ -167,7 +167,7 @@ class SqliteStoreTest {
       assertThatThrownBy(() -> store.view(ward))
           .hasMessageContainingAll("device.db", "another device");
     }
-    try (Database db = new Database(file)) {
+    try (SqliteConnection db = new SqliteConnection(file)) {
       db.run("PRAGMA user_version = 2");
     }
     assertThatThrownBy(this::open).hasMessageContainingAll("device.db", "format version 2");
@@ -180,7 +180,7 @@ class SqliteStoreTest {
 
   @Test
   void aFullDiskIsToldFromOtherFailures() throws IOException {
-    try (Database db = Schema.open(folder.resolve("device.db"))) {
+    try (SqliteConnection db = Schema.open(folder.resolve("device.db"))) {
       db.number("PRAGMA max_page_count = 1");
       assertThatThrownBy(() -> db.run("INSERT INTO notes VALUES ('big', ?)", new byte[100_000]))
           .isInstanceOfSatisfying(

@@ -26,11 +26,11 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
   private final Links links;
   private final Links.Receiver receiver;
   private final @Nullable String dialledNode;
-  private @Nullable Link link;
+  private @Nullable NodeLink link;
   private boolean greeted;
 
   LinkReader(Links links, Links.Receiver receiver, @Nullable String dialledNode) {
-    super(Link.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    super(NodeLink.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
     this.links = links;
     this.receiver = receiver;
     this.dialledNode = dialledNode;
@@ -73,9 +73,9 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
     return null;
   }
 
-  private void onFrame(Link from, ByteBuf frame) throws InvalidProtocolBufferException {
+  private void onFrame(NodeLink from, ByteBuf frame) throws InvalidProtocolBufferException {
     byte kind = frame.readByte();
-    if (kind == Link.HELLO && !greeted) {
+    if (kind == NodeLink.HELLO && !greeted) {
       onHello(from, frame.readByte());
       return;
     }
@@ -83,19 +83,19 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
       return;
     }
     switch (kind) {
-      case Link.PING -> from.onPing(frame.readBoolean());
-      case Link.MESSAGE -> receiver.onMessage(from.node(), frame.nioBuffer());
-      case Link.REQUEST ->
+      case NodeLink.PING -> from.onPing(frame.readBoolean());
+      case NodeLink.MESSAGE -> receiver.onMessage(from.node(), frame.nioBuffer());
+      case NodeLink.REQUEST ->
           onRequest(from, frame.readLong(), PeerRequest.parseFrom(frame.nioBuffer()));
-      case Link.REPLY -> from.onReply(frame.readLong(), PeerReply.parseFrom(frame.nioBuffer()));
+      case NodeLink.REPLY -> from.onReply(frame.readLong(), PeerReply.parseFrom(frame.nioBuffer()));
       default -> throw new MalformedException("unknown frame kind " + kind);
     }
   }
 
   /** The dialled end answers only if it keeps the connection, so a spare one is never used. */
-  private void onHello(Link from, byte version) {
+  private void onHello(NodeLink from, byte version) {
     greeted = true;
-    if (version != Link.VERSION) {
+    if (version != NodeLink.VERSION) {
       throw new MalformedException("unknown link version " + version);
     }
     if (!links.admits(from) || !links.prefers(from)) {
@@ -114,23 +114,23 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
     }
   }
 
-  private static void greet(Link to) {
-    to.send(Link.HELLO, new byte[] {Link.VERSION});
+  private static void greet(NodeLink to) {
+    to.send(NodeLink.HELLO, new byte[] {NodeLink.VERSION});
   }
 
-  private void onRequest(Link from, long callId, PeerRequest request) {
+  private void onRequest(NodeLink from, long callId, PeerRequest request) {
     CompletableFuture<PeerReply> answer;
     try {
       answer = receiver.onRequest(from.node(), request);
     } catch (RefusedException e) {
       answer = CompletableFuture.failedFuture(e);
     }
-    if (callId != Link.NO_REPLY) {
+    if (callId != NodeLink.NO_REPLY) {
       var _ =
           answer.whenComplete(
               (reply, failure) ->
                   from.send(
-                      Link.REPLY,
+                      NodeLink.REPLY,
                       callId,
                       failure == null
                           ? reply

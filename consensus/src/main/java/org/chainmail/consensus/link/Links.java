@@ -72,13 +72,13 @@ public final class Links implements AutoCloseable {
   private final Predicate<Hash> isRevoked;
   private final Receiver receiver;
   private final NetworkLoop loop;
-  private final Map<String, Link> up = new ConcurrentHashMap<>();
+  private final Map<String, NodeLink> up = new ConcurrentHashMap<>();
   private final AtomicLong unsentToSelf = new AtomicLong();
-  private final Map<Link, Integer> silentTicks = new HashMap<>();
+  private final Map<NodeLink, Integer> silentTicks = new HashMap<>();
   private final Map<String, Integer> ticksUnlinked = new HashMap<>();
   private final SilenceLimit silenceLimit = new SilenceLimit(System.nanoTime());
   private final Set<String> dialling = new HashSet<>();
-  private List<Link> beating = List.of();
+  private List<NodeLink> beating = List.of();
   private boolean beatDue;
   private volatile Map<String, InetSocketAddress> wanted = Map.of();
 
@@ -107,7 +107,7 @@ public final class Links implements AutoCloseable {
   }
 
   public boolean isSuspected(String node) {
-    Link link = up.get(node);
+    NodeLink link = up.get(node);
     return link != null && link.suspicion().isSuspected();
   }
 
@@ -117,9 +117,9 @@ public final class Links implements AutoCloseable {
   }
 
   public void send(String node, byte[] message) {
-    Link link = up.get(node);
+    NodeLink link = up.get(node);
     if (link != null) {
-      link.send(Link.MESSAGE, message);
+      link.send(NodeLink.MESSAGE, message);
     } else if (node.equals(self)) {
       unsentToSelf.addAndGet(message.length);
       execute(
@@ -136,7 +136,7 @@ public final class Links implements AutoCloseable {
   }
 
   public void sendSoon(String node, byte[] message) {
-    Link link = up.get(node);
+    NodeLink link = up.get(node);
     if (link != null && loop.isBusy()) {
       link.sendSoon(message);
     } else {
@@ -148,15 +148,15 @@ public final class Links implements AutoCloseable {
     if (node.equals(self)) {
       return unsentToSelf.get();
     }
-    Link link = up.get(node);
+    NodeLink link = up.get(node);
     return link == null ? 0 : link.unsentBytes();
   }
 
   /** Sends a request that needs no reply. */
   public void tell(String node, PeerRequest request) {
-    Link link = up.get(node);
+    NodeLink link = up.get(node);
     if (link != null) {
-      link.send(Link.REQUEST, Link.NO_REPLY, request);
+      link.send(NodeLink.REQUEST, NodeLink.NO_REPLY, request);
     }
   }
 
@@ -165,7 +165,7 @@ public final class Links implements AutoCloseable {
    * request, so it was made after this call. There is no timeout but the link's.
    */
   public CompletableFuture<PeerReply> call(String node, PeerRequest request) {
-    Link link = up.get(node);
+    NodeLink link = up.get(node);
     return link == null
         ? CompletableFuture.failedFuture(RefusedException.noLink(node))
         : link.call(request);
@@ -177,7 +177,7 @@ public final class Links implements AutoCloseable {
    */
   public CompletableFuture<Map<String, PeerReply>> callAll(
       Collection<String> nodes, PeerRequest request) {
-    List<Link> chosen = nodes.stream().map(up::get).filter(Objects::nonNull).toList();
+    List<NodeLink> chosen = nodes.stream().map(up::get).filter(Objects::nonNull).toList();
     Map<String, PeerReply> replies = new ConcurrentHashMap<>();
     CompletableFuture<?>[] calls =
         chosen.stream()
@@ -208,29 +208,29 @@ public final class Links implements AutoCloseable {
     Transport.shutDown(loop);
   }
 
-  Link newLink(Channel channel, ServerName peer, boolean dialled) {
+  NodeLink newLink(Channel channel, ServerName peer, boolean dialled) {
     Lobby.admit(channel);
-    return new Link(loop, channel, peer, dialled);
+    return new NodeLink(loop, channel, peer, dialled);
   }
 
-  boolean admits(Link link) {
+  boolean admits(NodeLink link) {
     return !link.node().equals(self) && !isRevoked.test(link.certificate());
   }
 
   /** When both nodes dial at once, both keep the connection made by the lower name. */
-  boolean prefers(Link link) {
-    Link current = up.get(link.node());
+  boolean prefers(NodeLink link) {
+    NodeLink current = up.get(link.node());
     return current == null
         || current.dialled() == link.dialled()
         || link.dialled() == dialsFirst(link.node());
   }
 
-  boolean isCurrent(Link link) {
+  boolean isCurrent(NodeLink link) {
     return silentTicks.containsKey(link);
   }
 
-  void onUp(Link link) {
-    Link replaced = up.get(link.node());
+  void onUp(NodeLink link) {
+    NodeLink replaced = up.get(link.node());
     if (replaced != null) {
       drop(replaced, "it connected again");
     }
@@ -241,12 +241,12 @@ public final class Links implements AutoCloseable {
     receiver.onLinkUp(link.node());
   }
 
-  void onHeard(Link link) {
+  void onHeard(NodeLink link) {
     silentTicks.replace(link, 0);
     link.suspicion().onHeard();
   }
 
-  void drop(Link link, String reason) {
+  void drop(NodeLink link, String reason) {
     boolean wasUp = up.remove(link.node(), link);
     silentTicks.remove(link);
     link.close();
@@ -261,7 +261,7 @@ public final class Links implements AutoCloseable {
     var _ =
         loop.schedule(() -> execute(this::tick), SilenceLimit.TICK_MILLIS, TimeUnit.MILLISECONDS);
     int allowedTicks = silenceLimit.onTick(System.nanoTime());
-    for (Link link : List.copyOf(up.values())) {
+    for (NodeLink link : List.copyOf(up.values())) {
       if (silentTicks.merge(link, 1, Integer::sum) > allowedTicks) {
         drop(link, "it fell silent");
       } else if (!admits(link)) {
@@ -271,7 +271,7 @@ public final class Links implements AutoCloseable {
       }
     }
     wanted.forEach(this::dialIfDue);
-    beating = up.values().stream().filter(Link::needsBeats).toList();
+    beating = up.values().stream().filter(NodeLink::needsBeats).toList();
     if (!beatDue) {
       scheduleBeat();
     }
@@ -289,7 +289,7 @@ public final class Links implements AutoCloseable {
     long beats =
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastNanos) / Suspicion.BEAT_MILLIS;
     scheduleBeat();
-    for (Link link : beating) {
+    for (NodeLink link : beating) {
       if (link.onBeat((int) beats - 1) && isCurrent(link)) {
         log.info("Link to {} has fallen quiet", link.node());
         receiver.onSuspected(link.node());

@@ -102,7 +102,9 @@ public final class Gap {
 
   /** Whether the device has verified all that it has reason to think the relay has. */
   public boolean isCurrent() {
-    return listings.isSynced(state.id().shard()) && isLevel() && !state.view().standing().isForked();
+    return listings.isSynced(state.id().shard())
+        && isLevel()
+        && !state.view().standing().isForked();
   }
 
   /** Whether the device may send and wrap keys on the strength of its view. */

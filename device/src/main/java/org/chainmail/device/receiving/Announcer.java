@@ -84,7 +84,7 @@ public final class Announcer {
       skipped = events.newBacklog(checkpoint);
       told = checkpoint;
       if (state.view().shown() < checkpoint) {
-        Arrivals arrivals = new Arrivals(state);
+        ArrivalTimes arrivals = new ArrivalTimes(state);
         arrivals.add(0, checkpoint, arrivalNow());
         arrivals.save();
       }

@@ -27,14 +27,14 @@ public final class ItemReader {
   private final long orderedErasure;
   private final Arrival now;
   private final Crossings crossings;
-  private final Arrivals arrivals;
+  private final ArrivalTimes arrivals;
 
   ItemReader(ConversationState state, long orderedErasure, Arrival now) {
     this.state = state;
     this.orderedErasure = orderedErasure;
     this.now = now;
     crossings = new Crossings(state);
-    arrivals = new Arrivals(state);
+    arrivals = new ArrivalTimes(state);
   }
 
   /** Keeps the times of arrival of the entries that were given here before they were shown. */

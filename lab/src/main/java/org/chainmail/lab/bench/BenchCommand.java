@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.lab.bench.control.Assignment;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.wire.transport.Transport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -84,7 +84,7 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
     Console console = new Console(spec.commandLine().getErr());
-    Run unplaced = workload.run();
+    RunPlan unplaced = workload.run();
     Thread hook = new Thread(() -> abandon(console));
     Runtime.getRuntime().addShutdownHook(hook);
     try {
@@ -117,7 +117,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private int runOnGiven(Path folder, Run unplaced, Console console)
+  private int runOnGiven(Path folder, RunPlan unplaced, Console console)
       throws IOException, InterruptedException {
     LocalCluster given = LocalCluster.open(folder);
     try {
@@ -127,7 +127,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private int runOnFresh(Run unplaced, Console console) throws IOException, InterruptedException {
+  private int runOnFresh(RunPlan unplaced, Console console)
+      throws IOException, InterruptedException {
     LocalCluster cluster = own.create(unplaced.population().devices());
     fresh = cluster;
     try {
@@ -164,7 +165,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private int runOn(LocalCluster cluster, Run unplaced, Console console)
+  private int runOn(LocalCluster cluster, RunPlan unplaced, Console console)
       throws IOException, InterruptedException {
     long connections = unplaced.population().devices() * (cluster.witnesses().isEmpty() ? 1L : 2L);
     int size = workers > 0 ? workers : Capacity.processesFor(connections);
@@ -176,7 +177,7 @@ public final class BenchCommand implements Callable<Integer> {
             .setRehearsed(rehearsed)
             .setWitnessed(!cluster.witnesses().isEmpty())
             .build();
-    Run run = place(unplaced, placing, cluster);
+    RunPlan run = place(unplaced, placing, cluster);
     HostAndPort address = listen != null ? listen : HostAndPort.fromParts(LOOPBACK, 0);
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     // The servers on this machine need their half of it.
@@ -215,12 +216,12 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Run place(Run run, Assignment placing, LocalCluster cluster) {
+  private RunPlan place(RunPlan run, Assignment placing, LocalCluster cluster) {
     Assignment.Builder assignment = run.assignment().toBuilder().mergeFrom(placing);
-    int[] preferred = Seating.preferredNodes(run, cluster);
-    assignment.addAllWorkerOfUser(Seating.workerOfEachUser(preferred, placing.getWorkers()));
+    int[] preferred = WorkerShares.preferredNodes(run, cluster);
+    assignment.addAllWorkerOfUser(WorkerShares.workerOfEachUser(preferred, placing.getWorkers()));
     faults.markHit(cluster, preferred, assignment);
-    return new Run(assignment.build(), run.population());
+    return new RunPlan(assignment.build(), run.population());
   }
 
   private void publish(JsonNode report) throws IOException {

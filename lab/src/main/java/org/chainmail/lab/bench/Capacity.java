@@ -3,7 +3,7 @@ package org.chainmail.lab.bench;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.lab.workload.Workload;
 
@@ -39,7 +39,7 @@ final class Capacity {
   }
 
   /** About four times what a worker holds at the end of a run, and room for a while of garbage. */
-  static long workerHeapBytes(Run run) {
+  static long workerHeapBytes(RunPlan run) {
     Population population = run.population();
     int workers = run.assignment().getWorkers();
     double sends = 0;

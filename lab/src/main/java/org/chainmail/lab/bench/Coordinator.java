@@ -19,7 +19,7 @@ import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Order;
 import org.chainmail.lab.bench.control.Outcomes;
 import org.chainmail.lab.bench.control.Progress;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.bench.preload.Cast;
 import org.chainmail.lab.workload.Workload;
@@ -35,14 +35,14 @@ final class Coordinator {
   private static final int CERTIFICATES_AT_ONCE = 10_000;
   private static final Duration HEAD_START = Duration.ofSeconds(1);
 
-  private final Run run;
+  private final RunPlan run;
   private final LocalCluster cluster;
   private final Crew crew;
   private final Console console;
   private long zeroNanos;
   private Duds dudsTold = Duds.getDefaultInstance();
 
-  Coordinator(Run run, LocalCluster cluster, Crew crew, Console console) {
+  Coordinator(RunPlan run, LocalCluster cluster, Crew crew, Console console) {
     this.run = run;
     this.cluster = cluster;
     this.crew = crew;

@@ -3,7 +3,7 @@ package org.chainmail.lab.bench;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import org.chainmail.lab.bench.control.Assignment;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.wire.Protos;
 
 /**
@@ -20,13 +20,13 @@ final class Rehearsal {
 
   private Rehearsal() {}
 
-  static boolean suits(Run run) {
+  static boolean suits(RunPlan run) {
     return run.workload().endMicros() >= WORTHWHILE_MICROS;
   }
 
   /** At scale 1 for each worker, if the run is large enough for that. */
-  static Run before(Run run, int workers) throws IOException {
-    return Run.of(
+  static RunPlan before(RunPlan run, int workers) throws IOException {
+    return RunPlan.of(
         Assignment.newBuilder()
             .setWorkload(
                 Protos.bytes(

@@ -3,13 +3,13 @@ package org.chainmail.lab.bench;
 import java.util.Arrays;
 import java.util.List;
 import org.chainmail.lab.bench.control.Figures;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.bench.control.Violation;
 
 /** All that a run measured. */
 record Results(
-    Run run,
+    RunPlan run,
     Figures figures,
     SendBook book,
     SendBook.Totals totals,

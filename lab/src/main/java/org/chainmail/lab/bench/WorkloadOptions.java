@@ -7,7 +7,7 @@ import java.util.List;
 import org.chainmail.lab.bench.control.Assignment;
 import org.chainmail.lab.bench.control.BenchException;
 import org.chainmail.lab.bench.control.Hostility;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.lab.workload.Workload;
 import org.chainmail.wire.Protos;
@@ -82,11 +82,11 @@ final class WorkloadOptions {
   @Nullable String hostileKind;
 
   /** Its assignment lacks what depends on the cluster and the workers. */
-  Run run() throws IOException {
-    Run run = Run.of(assignment().build());
+  RunPlan run() throws IOException {
+    RunPlan run = RunPlan.of(assignment().build());
     return hostile == 0
         ? run
-        : new Run(
+        : new RunPlan(
             run.assignment().toBuilder().setHostility(hostility(run.population())).build(),
             run.population());
   }

@@ -49,7 +49,7 @@ public final class ChaosCommand implements Callable<Integer> {
   private final Queue<Integer> idlePorts = new ConcurrentLinkedQueue<>();
 
   @Spec private CommandSpec spec;
-  @Mixin private WorkloadOptions workloadOptions;
+  @Mixin private TrafficOptions workloadOptions;
 
   @Option(names = "--seed", paramLabel = "N", description = "The first run's. Default: 1.")
   private long firstSeed = 1;
@@ -69,7 +69,7 @@ public final class ChaosCommand implements Callable<Integer> {
       paramLabel = "KIND",
       description =
           "Draw only from some of: ${COMPLETION-CANDIDATES}. Default: all but the last two.")
-  private List<Fault> faults = Fault.USUAL;
+  private List<FaultKind> faults = FaultKind.USUAL;
 
   @Option(names = "--out", paramLabel = "DIR", description = "Default: a temporary folder.")
   private @Nullable Path out;

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.chainmail.cluster.Server;
-import org.chainmail.lab.chaos.devices.Fleet;
+import org.chainmail.lab.chaos.devices.CrashableDevices;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -43,7 +43,7 @@ final class FailoverCommand extends StallBenchmark {
       throws IOException, InterruptedException {
     rig.awaitSettled();
     // Devices stay wherever the last loss drove them. Reopened, they spread over all nodes again.
-    Fleet fleet = rig.ward().fleet();
+    CrashableDevices fleet = rig.ward().fleet();
     for (String device : fleet.devices()) {
       fleet.close(device);
       fleet.open(device);

@@ -19,7 +19,8 @@ import org.chainmail.lab.workload.Workload;
  * @param length faults begin until this has passed
  * @param faults the kinds to draw from
  */
-record FaultRun(long seed, Duration length, Workload workload, List<Fault> faults, Launch launch) {
+record FaultRun(
+    long seed, Duration length, Workload workload, List<FaultKind> faults, Launch launch) {
 
   /**
    * Runs in an empty folder, and leaves the record and every process's log there.
@@ -29,17 +30,17 @@ record FaultRun(long seed, Duration length, Workload workload, List<Fault> fault
   Judgement run(Path folder, int firstPort) throws IOException, InterruptedException {
     SplittableRandom random = new SplittableRandom(seed);
     Shape shape = Shape.draw(random, firstPort);
-    List<Fault> menu = new ArrayList<>(faults);
+    List<FaultKind> menu = new ArrayList<>(faults);
     // Clocks that can jump slow every start, so only some runs have them.
     if (random.nextInt(3) != 0 && menu.size() > 1) {
-      menu.remove(Fault.CLOCK_SKEW);
+      menu.remove(FaultKind.CLOCK_SKEW);
     }
-    boolean skews = menu.contains(Fault.CLOCK_SKEW);
+    boolean skews = menu.contains(FaultKind.CLOCK_SKEW);
     try (Rig rig = new Rig(folder, shape, launch, skews ? Set.copyOf(Nemesis.SKEWED) : Set.of())) {
       try (Load load = new Load(rig.ward(), workload.withSeed(seed), false)) {
         load.start();
         if (skews) {
-          new Nemesis(rig, random.nextLong()).strike(Fault.CLOCK_SKEW);
+          new Nemesis(rig, random.nextLong()).strike(FaultKind.CLOCK_SKEW);
         }
         strikeRepeatedly(rig, menu, random);
       } catch (ClusterException e) {
@@ -53,7 +54,7 @@ record FaultRun(long seed, Duration length, Workload workload, List<Fault> fault
   }
 
   /** The last fault is left for the caller to heal, after the workload has stopped. */
-  private void strikeRepeatedly(Rig rig, List<Fault> menu, SplittableRandom random)
+  private void strikeRepeatedly(Rig rig, List<FaultKind> menu, SplittableRandom random)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {

@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import org.chainmail.lab.chaos.devices.Fleet;
+import org.chainmail.lab.chaos.devices.CrashableDevices;
 import org.chainmail.lab.chaos.devices.Order;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Population;
@@ -30,7 +30,7 @@ final class Load implements AutoCloseable {
   private static final Duration ENROLMENT_RETRY = Duration.ofMillis(500);
 
   private final Ward ward;
-  private final Fleet fleet;
+  private final CrashableDevices fleet;
   private final Population population;
   private final boolean plainSendsOnly;
   private final Map<Integer, CompletableFuture<String>> conversations = new HashMap<>();

@@ -10,7 +10,7 @@ import java.util.Random;
 import org.chainmail.cluster.Server;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.consensus.admin.ClusterCommand;
-import org.chainmail.lab.chaos.devices.Fleet;
+import org.chainmail.lab.chaos.devices.CrashableDevices;
 import org.chainmail.lab.chaos.faults.Disks;
 
 /** Carries out one fault, with its victims and timings drawn from a seed. The caller heals it. */
@@ -33,7 +33,7 @@ final class Nemesis {
     this.random = new Random(seed);
   }
 
-  void strike(Fault fault) throws IOException, InterruptedException {
+  void strike(FaultKind fault) throws IOException, InterruptedException {
     rig.note(fault.name());
     switch (fault) {
       case KILL -> rig.kill(List.of(anyLeader()));
@@ -250,7 +250,7 @@ final class Nemesis {
   }
 
   private void restoreDevice() throws IOException, InterruptedException {
-    Fleet fleet = rig.ward().fleet();
+    CrashableDevices fleet = rig.ward().fleet();
     String host = any(fleet.hosts());
     List<String> devices =
         fleet.devicesOn(host).stream().filter(_ -> random.nextInt(3) == 0).toList();

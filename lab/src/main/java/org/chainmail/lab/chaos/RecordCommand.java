@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 final class RecordCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
-  @Mixin private WorkloadOptions workloadOptions;
+  @Mixin private TrafficOptions workloadOptions;
 
   @Option(names = "--dir", required = true, description = "The cluster's folder, or a copy of it.")
   private Path dir;

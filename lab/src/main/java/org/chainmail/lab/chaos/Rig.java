@@ -24,16 +24,18 @@ import org.chainmail.lab.chaos.devices.Recording;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.chaos.faults.ClockSkew;
 import org.chainmail.lab.chaos.faults.Disks;
-import org.chainmail.lab.chaos.faults.Network;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.chaos.faults.ProxyNetwork;
 import org.chainmail.lab.checker.Judgement;
+import org.chainmail.lab.checker.Observation;
 
 /**
  * A cluster and a ward on this machine, wired so that anything can be made to fail. Whatever is
  * done through it goes on record, and so does any server that dies without being asked to.
  */
 final class Rig implements AutoCloseable {
-  /** The processes that run devices. Each is a party on the {@link Network}, as each node is. */
+  /**
+   * The processes that run devices. Each is a party on the {@link ProxyNetwork}, as each node is.
+   */
   static final List<String> HOSTS = List.of("host0", "host1");
 
   /** Starts fast and stays small, so that many runs fit side by side. */
@@ -48,7 +50,7 @@ final class Rig implements AutoCloseable {
   private final Path folder;
   private final Shape shape;
   private final Launch launch;
-  private final Network network = new Network();
+  private final ProxyNetwork network = new ProxyNetwork();
   private final ClockSkew clocks;
   private final Map<String, Duration> skews = new HashMap<>();
   private final LocalCluster cluster;
@@ -57,7 +59,7 @@ final class Rig implements AutoCloseable {
   private final Queue<Server> spares;
   private final Set<Server> downOnPurpose = new LinkedHashSet<>();
   private final Set<Server> frozen = new LinkedHashSet<>();
-  private final List<Event.CutOff> openCuts = new ArrayList<>();
+  private final List<Observation.CutOff> openCuts = new ArrayList<>();
   private final Ward ward;
 
   /** Starts everything. Only the named processes get a clock that can be skewed, as it is slow. */
@@ -105,7 +107,7 @@ final class Rig implements AutoCloseable {
     return ward;
   }
 
-  Network network() {
+  ProxyNetwork network() {
     return network;
   }
 
@@ -262,12 +264,12 @@ final class Rig implements AutoCloseable {
 
   /** States that these nodes cannot reach a majority, from now until anything is next healed. */
   void declareCutOff(List<Server> nodes) {
-    openCuts.add(new Event.CutOff(Recording.now(), Long.MAX_VALUE, names(nodes)));
+    openCuts.add(new Observation.CutOff(Recording.now(), Long.MAX_VALUE, names(nodes)));
   }
 
   void healNetwork() {
-    for (Event.CutOff cut : openCuts) {
-      ward.recording().add(new Event.CutOff(cut.at(), Recording.now(), cut.nodes()));
+    for (Observation.CutOff cut : openCuts) {
+      ward.recording().add(new Observation.CutOff(cut.at(), Recording.now(), cut.nodes()));
     }
     openCuts.clear();
     network.heal();
@@ -278,7 +280,8 @@ final class Rig implements AutoCloseable {
     long jumpMillis = offset.minus(skews.getOrDefault(process, Duration.ZERO)).toMillis();
     skews.put(process, offset);
     ward.recording()
-        .add(new Event.ClockSet(Recording.now(), ward.fleet().devicesOn(process), jumpMillis));
+        .add(
+            new Observation.ClockSet(Recording.now(), ward.fleet().devicesOn(process), jumpMillis));
     clocks.set(process, offset);
   }
 
@@ -312,7 +315,7 @@ final class Rig implements AutoCloseable {
     reviveCrashed();
     stopServers();
     for (Path file : Disks.filesHolding(cluster.dir(), Texts.MARKER)) {
-      ward.recording().add(new Event.Leak(Recording.now(), file.toString()));
+      ward.recording().add(new Observation.Leak(Recording.now(), file.toString()));
     }
     return ward.judge();
   }

@@ -44,7 +44,7 @@ abstract class StallBenchmark implements Callable<Integer> {
   private final List<Step> steps = new ArrayList<>();
 
   @Spec private CommandSpec spec;
-  @Mixin private WorkloadOptions workloadOptions;
+  @Mixin private TrafficOptions workloadOptions;
 
   @Option(names = "--json", description = "Print one JSON object for each step.")
   private boolean json;

@@ -24,13 +24,13 @@ import org.chainmail.cluster.Launch;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.lab.chaos.devices.Auditor;
-import org.chainmail.lab.chaos.devices.Fleet;
+import org.chainmail.lab.chaos.devices.CrashableDevices;
 import org.chainmail.lab.chaos.devices.Order;
 import org.chainmail.lab.chaos.devices.Recording;
 import org.chainmail.lab.chaos.devices.Texts;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.EventIndex;
 import org.chainmail.lab.checker.Judgement;
-import org.chainmail.lab.checker.Ledger;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.checker.Promise;
 import org.chainmail.protocol.ConversationId;
 
@@ -45,17 +45,18 @@ final class Ward implements AutoCloseable {
 
   private final String userSuffix = "-" + Long.toString(Recording.now(), Character.MAX_RADIX);
   private final Recording recording;
-  private final Fleet fleet;
+  private final CrashableDevices fleet;
   private final Auditor auditor;
 
   private final Map<String, CompletableFuture<String>> idOfTitle = new ConcurrentHashMap<>();
   private final Set<ConversationId> receipted = ConcurrentHashMap.newKeySet();
-  private final Map<String, CompletableFuture<Event.Saved>> awaited = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Observation.Saved>> awaited =
+      new ConcurrentHashMap<>();
 
   /** Starts past any number that a workload gives. */
   private final AtomicLong nextSendNumber = new AtomicLong(1L << Integer.SIZE);
 
-  /** See {@link Fleet} for the hosts, and how they reach relays. */
+  /** See {@link CrashableDevices} for the hosts, and how they reach relays. */
   Ward(
       Path folder,
       LocalCluster cluster,
@@ -66,14 +67,15 @@ final class Ward implements AutoCloseable {
     recording = new Recording(Files.createDirectories(folder).resolve(RECORD_FILE));
     recording.listen(this::onEvent);
     auditor = new Auditor(cluster, user("auditor"), recording);
-    fleet = new Fleet(folder.resolve("devices"), cluster, hosts, relaysOfHost, recording);
+    fleet =
+        new CrashableDevices(folder.resolve("devices"), cluster, hosts, relaysOfHost, recording);
   }
 
   Recording recording() {
     return recording;
   }
 
-  Fleet fleet() {
+  CrashableDevices fleet() {
     return fleet;
   }
 
@@ -91,9 +93,9 @@ final class Ward implements AutoCloseable {
   }
 
   /** Sends one message apart from any workload. The result completes if it is ever saved. */
-  CompletableFuture<Event.Saved> send(String device, String conversation, int length) {
+  CompletableFuture<Observation.Saved> send(String device, String conversation, int length) {
     long number = nextSendNumber.getAndIncrement();
-    CompletableFuture<Event.Saved> saved = new CompletableFuture<>();
+    CompletableFuture<Observation.Saved> saved = new CompletableFuture<>();
     awaited.put(Texts.name(number), saved);
     fleet.tell(new Order.Send(device, conversation, number, length, Order.Manner.PLAIN));
     return saved;
@@ -121,7 +123,7 @@ final class Ward implements AutoCloseable {
   void takeFinalReads() {
     fleet.close();
     if (Waiting.until(PATIENCE, this::audit)) {
-      recording.add(new Event.Ended(Recording.now()));
+      recording.add(new Observation.Ended(Recording.now()));
     }
   }
 
@@ -137,12 +139,12 @@ final class Ward implements AutoCloseable {
     }
   }
 
-  private void onEvent(Event event) {
-    if (event instanceof Event.Heard heard) {
+  private void onEvent(Observation event) {
+    if (event instanceof Observation.Heard heard) {
       receipted.add(ConversationId.parse(heard.id()));
-    } else if (event instanceof Event.Founded founded) {
+    } else if (event instanceof Observation.Founded founded) {
       idOf(founded.title()).complete(founded.id());
-    } else if (event instanceof Event.Saved saved) {
+    } else if (event instanceof Observation.Saved saved) {
       Optional.ofNullable(awaited.remove(saved.send())).ifPresent(waiter -> waiter.complete(saved));
     }
   }
@@ -170,16 +172,16 @@ final class Ward implements AutoCloseable {
 
   /** Whether every device has said, since the last order to any, that it has nothing to decide. */
   private boolean isIdle() {
-    Collection<Event.Undecided> answers = recording.ledger().undecided();
+    Collection<Observation.Undecided> answers = recording.ledger().undecided();
     long orders = fleet.orders(); // Read second, as what precedes an answer may cause an order.
     return answers.stream().filter(a -> a.orders() == orders && a.ids().isEmpty()).count()
         == fleet.devices().size();
   }
 
   private boolean isSettled() {
-    List<Event> ifEndedNow = recording.events();
-    ifEndedNow.add(new Event.Ended(Recording.now()));
-    return Promise.SETTLES.violations(new Ledger(ifEndedNow)).isEmpty();
+    List<Observation> ifEndedNow = recording.events();
+    ifEndedNow.add(new Observation.Ended(Recording.now()));
+    return Promise.SETTLES.violations(new EventIndex(ifEndedNow)).isEmpty();
   }
 
   private boolean audit() {
@@ -187,14 +189,15 @@ final class Ward implements AutoCloseable {
   }
 
   private void readBack() {
-    Ledger ledger = recording.ledger();
-    ListMultimap<String, Event.Sending> pending =
-        Multimaps.index(ledger.pending(), Event.Sending::device);
-    ListMultimap<String, Event.Changing> changes =
-        Multimaps.index(ledger.all(Event.Changing.class).iterator(), Event.Changing::device);
+    EventIndex ledger = recording.ledger();
+    ListMultimap<String, Observation.Sending> pending =
+        Multimaps.index(ledger.pending(), Observation.Sending::device);
+    ListMultimap<String, Observation.Changing> changes =
+        Multimaps.index(
+            ledger.all(Observation.Changing.class).iterator(), Observation.Changing::device);
     for (String device : fleet.devices()) {
-      List<String> sends = pending.get(device).stream().map(Event.Sending::send).toList();
-      List<String> ids = changes.get(device).stream().map(Event.Changing::id).toList();
+      List<String> sends = pending.get(device).stream().map(Observation.Sending::send).toList();
+      List<String> ids = changes.get(device).stream().map(Observation.Changing::id).toList();
       fleet.tell(new Order.ReadBack(device, sends, ids, fleet.orders()));
     }
   }
@@ -202,7 +205,7 @@ final class Ward implements AutoCloseable {
   private void sendClosingMessages() {
     Map<String, String> anyMemberDevice = new HashMap<>();
     recording.ledger().finalViews().forEach(v -> anyMemberDevice.put(v.conversation(), v.device()));
-    List<CompletableFuture<Event.Saved>> saves = new ArrayList<>();
+    List<CompletableFuture<Observation.Saved>> saves = new ArrayList<>();
     for (ConversationId id : conversations()) {
       String device = anyMemberDevice.get(Texts.prefix(id));
       if (device != null) {

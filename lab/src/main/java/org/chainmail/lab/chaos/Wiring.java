@@ -10,16 +10,16 @@ import java.util.List;
 import java.util.Map;
 import org.chainmail.cluster.Server;
 import org.chainmail.lab.chaos.devices.Order;
-import org.chainmail.lab.chaos.faults.Network;
+import org.chainmail.lab.chaos.faults.ProxyNetwork;
 import org.chainmail.wire.transport.Transport;
 
-/** Sends all that nodes say to each other and to devices through a {@link Network}. */
+/** Sends all that nodes say to each other and to devices through a {@link ProxyNetwork}. */
 final class Wiring {
-  private final Network network;
+  private final ProxyNetwork network;
   private final Table<String, String, Order.Open.Relay> relays = HashBasedTable.create();
 
   /** The nodes must not have started yet. */
-  Wiring(Network network, List<Server> nodes, List<String> hosts) throws IOException {
+  Wiring(ProxyNetwork network, List<Server> nodes, List<String> hosts) throws IOException {
     this.network = network;
     for (Server node : nodes) {
       Map<String, String> peers = new HashMap<>();

@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.chainmail.lab.checker.Event.Claim;
-import org.chainmail.lab.checker.Event.CutOff;
-import org.chainmail.lab.checker.Event.Opened;
-import org.chainmail.lab.checker.Event.Read;
-import org.chainmail.lab.checker.Event.Receipted;
-import org.chainmail.lab.checker.Event.Restored;
-import org.chainmail.lab.checker.Event.Shown;
-import org.chainmail.lab.checker.Ledger.View;
+import org.chainmail.lab.checker.EventIndex.View;
+import org.chainmail.lab.checker.Observation.Claim;
+import org.chainmail.lab.checker.Observation.CutOff;
+import org.chainmail.lab.checker.Observation.Opened;
+import org.chainmail.lab.checker.Observation.Read;
+import org.chainmail.lab.checker.Observation.Receipted;
+import org.chainmail.lab.checker.Observation.Restored;
+import org.chainmail.lab.checker.Observation.Shown;
 
 /** The rules on chains: all agree, none shrinks, and only a majority extends one. */
 final class HistoryRules {
@@ -28,7 +28,7 @@ final class HistoryRules {
 
   private HistoryRules() {}
 
-  static Stream<String> savedStays(Ledger ledger) {
+  static Stream<String> savedStays(EventIndex ledger) {
     // Without the final reads, an entry that the record lacks may only be out of reach.
     boolean complete = ledger.isComplete();
     Set<Position> reported = new HashSet<>();
@@ -41,15 +41,15 @@ final class HistoryRules {
         .map(claim -> "the relay ends with " + finalHash(ledger, claim) + " in place of " + claim);
   }
 
-  private static String finalHash(Ledger ledger, Claim claim) {
+  private static String finalHash(EventIndex ledger, Claim claim) {
     return ledger
         .chain(claim.conversation())
         .at(claim.index())
-        .map(Event.Held::hash)
+        .map(Observation.Held::hash)
         .orElse("nothing");
   }
 
-  static Stream<String> oneHistory(Ledger ledger) {
+  static Stream<String> oneHistory(EventIndex ledger) {
     Map<Position, Claim> first = new HashMap<>();
     Map<Position, String> conflicts = new LinkedHashMap<>();
     for (Claim claim : ledger.all(Claim.class).toList()) {
@@ -62,10 +62,10 @@ final class HistoryRules {
   }
 
   /** Holds across crashes, since a view is durable. Only a restored folder may start lower. */
-  static Stream<String> onlyExtends(Ledger ledger) {
+  static Stream<String> onlyExtends(EventIndex ledger) {
     Stream.Builder<String> violations = Stream.builder();
     Map<View, Claim> furthest = new HashMap<>();
-    for (Event event : ledger.events()) {
+    for (Observation event : ledger.events()) {
       switch (event) {
         case Restored restored ->
             furthest.keySet().removeIf(view -> view.device().equals(restored.device()));
@@ -90,16 +90,16 @@ final class HistoryRules {
     return violations.build();
   }
 
-  static Stream<String> noGaps(Ledger ledger) {
+  static Stream<String> noGaps(EventIndex ledger) {
     SetMultimap<View, Long> locked = HashMultimap.create();
     ledger
-        .all(Event.Locked.class)
+        .all(Observation.Locked.class)
         .forEach(each -> locked.put(new View(each.device(), each.conversation()), each.index()));
     Stream.Builder<String> violations = Stream.builder();
     forEachLiveStep(
         ledger,
         (before, next) -> {
-          Chain chain = ledger.chain(next.conversation());
+          FinalChain chain = ledger.chain(next.conversation());
           String user = ledger.userOf(next.device());
           chain.messagesBetween(before.index(), next.index()).stream()
               .filter(skipped -> chain.isMember(user, skipped))
@@ -111,9 +111,9 @@ final class HistoryRules {
   }
 
   /** Visits each two messages that arrived in a row in one view, with no restart between them. */
-  private static void forEachLiveStep(Ledger ledger, BiConsumer<Shown, Shown> step) {
+  private static void forEachLiveStep(EventIndex ledger, BiConsumer<Shown, Shown> step) {
     Map<View, Shown> last = new HashMap<>();
-    for (Event event : ledger.events()) {
+    for (Observation event : ledger.events()) {
       if (event instanceof Opened opened) {
         last.keySet().removeIf(view -> view.device().equals(opened.device()));
       } else if (event instanceof Shown shown && shown.live()) {
@@ -129,7 +129,7 @@ final class HistoryRules {
    * A node that is cut off may still repeat what a majority saved earlier. It may not vouch for a
    * send that began after the cut.
    */
-  static Stream<String> noMinority(Ledger ledger) {
+  static Stream<String> noMinority(EventIndex ledger) {
     return ledger
         .all(CutOff.class)
         .flatMap(
@@ -145,7 +145,7 @@ final class HistoryRules {
             });
   }
 
-  private static Map<String, Long> firstIndexSentAfter(Ledger ledger, long at) {
+  private static Map<String, Long> firstIndexSentAfter(EventIndex ledger, long at) {
     Map<String, Long> first = new HashMap<>();
     ledger.sends().stream()
         .filter(sending -> sending.at() > at)

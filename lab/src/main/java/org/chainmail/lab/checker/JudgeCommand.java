@@ -26,7 +26,7 @@ public final class JudgeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Judgement judgement = Judgement.of(new Ledger(RecordFile.read(file)));
+    Judgement judgement = Judgement.of(new EventIndex(RecordFile.read(file)));
     String text = json ? new ObjectMapper().writeValueAsString(judgement) : judgement.report();
     spec.commandLine().getOut().println(text);
     return judgement.passed() ? 0 : 1;

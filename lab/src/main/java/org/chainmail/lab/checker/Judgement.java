@@ -27,7 +27,7 @@ public record Judgement(
     @Nullable Stall longestStall) {
   private static final int EXAMPLES = 3;
 
-  public static Judgement of(Ledger ledger) {
+  public static Judgement of(EventIndex ledger) {
     Map<Promise, List<String>> violations = new EnumMap<>(Promise.class);
     List<Promise> judged = Stream.of(Promise.values()).filter(it -> it.appliesTo(ledger)).toList();
     for (Promise promise : judged) {
@@ -40,11 +40,11 @@ public record Judgement(
         judged,
         violations,
         ledger.sends().size(),
-        ledger.all(Event.Saved.class).map(Event.Saved::send).distinct().count(),
-        ledger.all(Event.Refused.class).map(Event.Refused::send).distinct().count(),
-        ledger.all(Event.Shown.class).filter(Event.Shown::live).count(),
-        ledger.all(Event.Receipted.class).count(),
-        ledger.all(Event.Fault.class).count(),
+        ledger.all(Observation.Saved.class).map(Observation.Saved::send).distinct().count(),
+        ledger.all(Observation.Refused.class).map(Observation.Refused::send).distinct().count(),
+        ledger.all(Observation.Shown.class).filter(Observation.Shown::live).count(),
+        ledger.all(Observation.Receipted.class).count(),
+        ledger.all(Observation.Fault.class).count(),
         Stall.longest(Stall.of(ledger)).orElse(null));
   }
 

@@ -7,9 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.chainmail.lab.checker.Event.Alarm;
-import org.chainmail.lab.checker.Event.Shown;
-import org.chainmail.lab.checker.Ledger.View;
+import org.chainmail.lab.checker.EventIndex.View;
+import org.chainmail.lab.checker.Observation.Alarm;
+import org.chainmail.lab.checker.Observation.Shown;
 
 /** The rules on alarms: every lie raises one, and nothing else does. */
 final class LieRules {
@@ -17,21 +17,24 @@ final class LieRules {
 
   private LieRules() {}
 
-  static Stream<String> noFalseAlarm(Ledger ledger) {
+  static Stream<String> noFalseAlarm(EventIndex ledger) {
     Set<String> liedTo =
-        ledger.all(Event.LiedTo.class).map(Event.LiedTo::device).collect(Collectors.toSet());
+        ledger
+            .all(Observation.LiedTo.class)
+            .map(Observation.LiedTo::device)
+            .collect(Collectors.toSet());
     return ledger
         .all(Alarm.class)
         .filter(alarm -> isFork(alarm) || !liedTo.contains(alarm.device()))
-        .map(Event::toString);
+        .map(Observation::toString);
   }
 
-  static Stream<String> liesExposed(Ledger ledger) {
+  static Stream<String> liesExposed(EventIndex ledger) {
     Set<View> alarmed = viewsOf(ledger.all(Alarm.class));
     Set<View> frozen = viewsOf(ledger.all(Alarm.class).filter(LieRules::isFork));
     return Streams.concat(
         ledger
-            .all(Event.Tampered.class)
+            .all(Observation.Tampered.class)
             .filter(lie -> !alarmed.contains(new View(lie.device(), lie.conversation())))
             .map(lie -> "no alarm after " + lie),
         onBranches(ledger).stream()
@@ -40,7 +43,7 @@ final class LieRules {
   }
 
   /** The views that show a message where another view shows a different one. */
-  private static Set<View> onBranches(Ledger ledger) {
+  private static Set<View> onBranches(EventIndex ledger) {
     SetMultimap<Position, String> hashes = LinkedHashMultimap.create();
     ledger.all(Shown.class).forEach(shown -> hashes.put(positionOf(shown), shown.hash()));
     return ledger

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.chainmail.lab.checker.Event.Cancelling;
-import org.chainmail.lab.checker.Event.Healed;
-import org.chainmail.lab.checker.Event.Refused;
-import org.chainmail.lab.checker.Event.Sending;
-import org.chainmail.lab.checker.Event.Shown;
-import org.chainmail.lab.checker.Ledger.View;
+import org.chainmail.lab.checker.EventIndex.View;
+import org.chainmail.lab.checker.Observation.Cancelling;
+import org.chainmail.lab.checker.Observation.Healed;
+import org.chainmail.lab.checker.Observation.Refused;
+import org.chainmail.lab.checker.Observation.Sending;
+import org.chainmail.lab.checker.Observation.Shown;
 
 /** The rules that a system which does nothing would break, though it breaks no other. */
 final class LivenessRules {
@@ -32,11 +32,11 @@ final class LivenessRules {
 
   private LivenessRules() {}
 
-  static Stream<String> settles(Ledger ledger) {
+  static Stream<String> settles(EventIndex ledger) {
     if (!ledger.isComplete()) {
       return Stream.of("the record stops before its final reads");
     }
-    if (ledger.all(Event.Saved.class).findAny().isEmpty()) {
+    if (ledger.all(Observation.Saved.class).findAny().isEmpty()) {
       return Stream.of("nothing was ever saved");
     }
     return Streams.concat(
@@ -50,14 +50,16 @@ final class LivenessRules {
         ledger.all(Healed.class).flatMap(_ -> unannounced(ledger)));
   }
 
-  private static Stream<String> overdue(Ledger ledger, Healed healed) {
+  private static Stream<String> overdue(EventIndex ledger, Healed healed) {
     Stream<Undertaking> sends =
         ledger
-            .all(Event.Queued.class)
+            .all(Observation.Queued.class)
             .flatMap(queued -> ledger.send(queued.send()).stream())
             .map(sending -> new Undertaking(sending.device(), sending.send(), sending.at()));
     Stream<Undertaking> changes =
-        ledger.all(Event.Changing.class).map(it -> new Undertaking(it.device(), it.id(), it.at()));
+        ledger
+            .all(Observation.Changing.class)
+            .map(it -> new Undertaking(it.device(), it.id(), it.at()));
     return Stream.concat(sends, changes)
         .filter(it -> !ledger.isRevoked(it.device) && !ledger.isForgotten(it.device, it.at))
         .filter(
@@ -68,14 +70,16 @@ final class LivenessRules {
   }
 
   /** A crash can lose a listener's call, so this is only for devices that had none. */
-  private static Stream<String> unannounced(Ledger ledger) {
+  private static Stream<String> unannounced(EventIndex ledger) {
     Map<String, Long> openings =
-        ledger.all(Event.Opened.class).collect(groupingBy(Event.Opened::device, counting()));
+        ledger
+            .all(Observation.Opened.class)
+            .collect(groupingBy(Observation.Opened::device, counting()));
     SetMultimap<View, Long> heard = HashMultimap.create();
-    for (Event event : ledger.events()) {
+    for (Observation event : ledger.events()) {
       if (event instanceof Shown it && it.live()) {
         heard.put(new View(it.device(), it.conversation()), it.index());
-      } else if (event instanceof Event.Locked it) {
+      } else if (event instanceof Observation.Locked it) {
         heard.put(new View(it.device(), it.conversation()), it.index());
       }
     }
@@ -83,7 +87,7 @@ final class LivenessRules {
         .filter(view -> openings.getOrDefault(view.device(), 0L) == 1)
         .flatMap(
             view -> {
-              Chain chain = ledger.chain(view.conversation());
+              FinalChain chain = ledger.chain(view.conversation());
               return chain.messagesSinceAdmission(ledger.userOf(view.device())).stream()
                   .filter(index -> !heard.containsEntry(view, index))
                   .limit(1)
@@ -91,7 +95,7 @@ final class LivenessRules {
             });
   }
 
-  private static Stream<String> needlessRefusals(Ledger ledger) {
+  private static Stream<String> needlessRefusals(EventIndex ledger) {
     Set<String> cancelled = ledger.all(Cancelling.class).map(Cancelling::send).collect(toSet());
     return ledger
         .all(Refused.class)
@@ -106,7 +110,7 @@ final class LivenessRules {
 
   /** Whether the record bears out the reason that the device gave. */
   private static boolean hasCause(
-      Ledger ledger, Set<String> cancelled, Sending sending, Refused refused) {
+      EventIndex ledger, Set<String> cancelled, Sending sending, Refused refused) {
     return switch (refused.reason()) {
       case "CANCELLED" -> cancelled.contains(sending.send());
       case "EXPIRED" -> hasExpired(ledger, sending, refused.at());
@@ -123,10 +127,10 @@ final class LivenessRules {
   }
 
   /** A send ages by its device's wall clock, the only one that outlasts a restart. */
-  private static boolean hasExpired(Ledger ledger, Sending sending, long at) {
+  private static boolean hasExpired(EventIndex ledger, Sending sending, long at) {
     long gainedMillis =
         ledger
-            .all(Event.ClockSet.class)
+            .all(Observation.ClockSet.class)
             .filter(set -> set.devices().contains(sending.device()))
             .filter(set -> sending.at() - CLOCK_LAG.toMillis() <= set.at() && set.at() <= at)
             .mapToLong(set -> Math.max(0, set.jumpMillis()))
@@ -135,7 +139,7 @@ final class LivenessRules {
   }
 
   /** The device's earlier sends there that were undecided. A restore may undo any decision. */
-  private static Stream<Sending> inFlightAhead(Ledger ledger, Sending sending) {
+  private static Stream<Sending> inFlightAhead(EventIndex ledger, Sending sending) {
     boolean restored = ledger.wasRestored(sending.device());
     return ledger.sends().stream()
         .takeWhile(earlier -> !earlier.equals(sending))
@@ -143,7 +147,7 @@ final class LivenessRules {
         .filter(earlier -> restored || !ledger.wasDecidedBefore(earlier.send(), sending.at()));
   }
 
-  private static Stream<String> incompleteViews(Ledger ledger) {
+  private static Stream<String> incompleteViews(EventIndex ledger) {
     Map<View, Set<Long>> stored =
         ledger
             .all(Shown.class)

@@ -19,7 +19,7 @@ public enum Promise {
   CONFIDENTIAL("Only members can read", Promise::confidential),
   NO_FALSE_ALARM("Nobody accuses an honest relay", LieRules::noFalseAlarm),
   LIES_EXPOSED("A broken link or a fork raises an alarm", LieRules::liesExposed),
-  STAYS_UP("No process fails by itself", ledger -> each(ledger, Event.Trouble.class)),
+  STAYS_UP("No process fails by itself", ledger -> each(ledger, Observation.Trouble.class)),
   SETTLES("After healing, every send ends and every member has it all", LivenessRules::settles);
 
   private final String wording;
@@ -35,43 +35,43 @@ public enum Promise {
   }
 
   /** A fork can only be detected, and so leaves few promises standing. */
-  boolean appliesTo(Ledger ledger) {
-    boolean forked = ledger.all(Event.Forked.class).findAny().isPresent();
+  boolean appliesTo(EventIndex ledger) {
+    boolean forked = ledger.all(Observation.Forked.class).findAny().isPresent();
     return switch (this) {
       case ONLY_EXTENDS, UNALTERED, STAYS_UP -> true;
-      case LIES_EXPOSED -> forked || ledger.all(Event.LiedTo.class).findAny().isPresent();
+      case LIES_EXPOSED -> forked || ledger.all(Observation.LiedTo.class).findAny().isPresent();
       default -> !forked;
     };
   }
 
   /** Describes each way in which the record breaks this promise. */
-  public List<String> violations(Ledger ledger) {
+  public List<String> violations(EventIndex ledger) {
     return rule.violations(ledger).toList();
   }
 
-  private static Stream<String> confidential(Ledger ledger) {
+  private static Stream<String> confidential(EventIndex ledger) {
     Stream<String> outsiders =
         ledger
-            .all(Event.Shown.class)
+            .all(Observation.Shown.class)
             .filter(shown -> !mayRead(ledger, shown))
             .map(shown -> "shown to a non-member: " + shown);
     return Streams.concat(
-        outsiders, each(ledger, Event.Leak.class), each(ledger, Event.KeyLeak.class));
+        outsiders, each(ledger, Observation.Leak.class), each(ledger, Observation.KeyLeak.class));
   }
 
-  private static boolean mayRead(Ledger ledger, Event.Shown shown) {
-    Chain chain = ledger.chain(shown.conversation());
+  private static boolean mayRead(EventIndex ledger, Observation.Shown shown) {
+    FinalChain chain = ledger.chain(shown.conversation());
     String user = ledger.userOf(shown.device());
     // An entry that the relay has lost is for another rule.
     return chain.mayRead(user, shown.index()) || shown.index() > chain.headIndex();
   }
 
-  private static Stream<String> each(Ledger ledger, Class<? extends Event> type) {
-    return ledger.all(type).map(Event::toString);
+  private static Stream<String> each(EventIndex ledger, Class<? extends Observation> type) {
+    return ledger.all(type).map(Observation::toString);
   }
 
   @Immutable
   private interface Rule {
-    Stream<String> violations(Ledger ledger);
+    Stream<String> violations(EventIndex ledger);
   }
 }

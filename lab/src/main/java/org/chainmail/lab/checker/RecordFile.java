@@ -18,18 +18,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A record's format: one {@link Event} a line, as JSON, with each device's events in order. */
+/**
+ * A record's format: one {@link Observation} a line, as JSON, with each device's events in order.
+ */
 public final class RecordFile {
   private static final ObjectMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .registerSubtypes(Event.class.getDeclaredClasses())
+          .registerSubtypes(Observation.class.getDeclaredClasses())
           .addModule(new SimpleModule().addDeserializer(String.class, new SharedStrings()))
           .build();
 
   private RecordFile() {}
 
-  public static String format(Event event) {
+  public static String format(Observation event) {
     try {
       return JSON.writeValueAsString(event);
     } catch (JsonProcessingException e) {
@@ -37,15 +39,15 @@ public final class RecordFile {
     }
   }
 
-  public static Event parse(String line) throws JsonProcessingException {
-    return JSON.readValue(line, Event.class);
+  public static Observation parse(String line) throws JsonProcessingException {
+    return JSON.readValue(line, Observation.class);
   }
 
   /**
    * Reads a whole record. A line that does not parse is an error: skipping it could hide a loss.
    */
-  public static List<Event> read(Path file) throws IOException {
-    List<Event> events = new ArrayList<>();
+  public static List<Observation> read(Path file) throws IOException {
+    List<Observation> events = new ArrayList<>();
     try (BufferedReader lines = Files.newBufferedReader(file)) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         events.add(parse(line));

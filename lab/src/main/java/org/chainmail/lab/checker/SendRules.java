@@ -8,20 +8,20 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.chainmail.lab.checker.Event.Claim;
-import org.chainmail.lab.checker.Event.Refused;
-import org.chainmail.lab.checker.Event.Saved;
-import org.chainmail.lab.checker.Event.Sending;
-import org.chainmail.lab.checker.Event.Shown;
-import org.chainmail.lab.checker.Ledger.View;
+import org.chainmail.lab.checker.EventIndex.View;
+import org.chainmail.lab.checker.Observation.Claim;
+import org.chainmail.lab.checker.Observation.Refused;
+import org.chainmail.lab.checker.Observation.Saved;
+import org.chainmail.lab.checker.Observation.Sending;
+import org.chainmail.lab.checker.Observation.Shown;
 
 /** The rules that compare what was sent with what landed. */
 final class SendRules {
   private SendRules() {}
 
-  static Stream<String> exactlyOnce(Ledger ledger) {
+  static Stream<String> exactlyOnce(EventIndex ledger) {
     Map<String, String> violations = new LinkedHashMap<>();
-    for (Event event : ledger.events()) {
+    for (Observation event : ledger.events()) {
       switch (event) {
         case Saved saved -> landsAgain(ledger, saved.send(), saved, violations);
         case Shown shown -> landsAgain(ledger, shown.send(), shown, violations);
@@ -36,14 +36,14 @@ final class SendRules {
   }
 
   private static void landsAgain(
-      Ledger ledger, String send, Claim claim, Map<String, String> violations) {
+      EventIndex ledger, String send, Claim claim, Map<String, String> violations) {
     ledger
         .landing(send)
         .filter(f -> f.index() != claim.index() || !f.conversation().equals(claim.conversation()))
         .ifPresent(first -> violations.putIfAbsent(send, first + " and again " + claim));
   }
 
-  static Stream<String> senderOrder(Ledger ledger) {
+  static Stream<String> senderOrder(EventIndex ledger) {
     Stream.Builder<String> violations = Stream.builder();
     Map<View, Claim> last = new HashMap<>();
     for (Sending sending : ledger.sends()) {
@@ -65,28 +65,28 @@ final class SendRules {
     return violations.build();
   }
 
-  static Stream<String> unaltered(Ledger ledger) {
+  static Stream<String> unaltered(EventIndex ledger) {
     return ledger
         .all(Shown.class)
         .filter(shown -> ledger.send(shown.send()).filter(s -> matches(ledger, s, shown)).isEmpty())
         .map(shown -> "nobody sent this: " + shown);
   }
 
-  private static boolean matches(Ledger ledger, Sending sending, Shown shown) {
+  private static boolean matches(EventIndex ledger, Sending sending, Shown shown) {
     return sending.digest().equals(shown.digest())
         && sending.conversation().equals(shown.conversation())
         && ledger.userOf(sending.device()).equals(shown.sender());
   }
 
-  static Stream<String> crossed(Ledger ledger) {
+  static Stream<String> crossed(EventIndex ledger) {
     Map<String, NavigableMap<Long, String>> authors = new HashMap<>();
     ledger
         .all(Shown.class)
         .forEach(s -> authorsIn(authors, s.conversation()).put(s.index(), s.sender()));
     Map<String, String> violations = new LinkedHashMap<>();
     Map<View, Long> heldFrom = new HashMap<>();
-    for (Event event : ledger.events()) {
-      if (event instanceof Event.Holds holds) {
+    for (Observation event : ledger.events()) {
+      if (event instanceof Observation.Holds holds) {
         heldFrom.put(new View(holds.device(), holds.conversation()), holds.from());
       } else if (event instanceof Shown shown) {
         // A device cannot mark a message for crossing one that it has never had.

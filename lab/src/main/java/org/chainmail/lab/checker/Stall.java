@@ -7,10 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.chainmail.lab.checker.Event.Connected;
-import org.chainmail.lab.checker.Event.Opened;
-import org.chainmail.lab.checker.Event.Saved;
-import org.chainmail.lab.checker.Event.Sending;
+import org.chainmail.lab.checker.Observation.Connected;
+import org.chainmail.lab.checker.Observation.Opened;
+import org.chainmail.lab.checker.Observation.Saved;
+import org.chainmail.lab.checker.Observation.Sending;
 
 /**
  * How long one send took to be saved.
@@ -22,11 +22,11 @@ public record Stall(String send, String device, String node, long began, long mi
   public static final String OFFLINE = "none";
 
   /** One for each saved send, unless its own device restarted in the meantime. */
-  public static List<Stall> of(Ledger ledger) {
+  public static List<Stall> of(EventIndex ledger) {
     List<Stall> stalls = new ArrayList<>();
     Map<String, String> nodeOfDevice = new HashMap<>();
     Map<String, Stall> waiting = new HashMap<>();
-    for (Event event : ledger.events()) {
+    for (Observation event : ledger.events()) {
       switch (event) {
         case Connected connected -> nodeOfDevice.put(connected.device(), connected.node());
         case Opened opened -> waiting.values().removeIf(s -> s.device.equals(opened.device()));

@@ -6,14 +6,14 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.chainmail.protocol.Hash;
 import org.chainmail.relay.contention.Contention;
-import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.relay.contention.Tail;
 
 /** The plain rule: a loser is told the newest head, at once or after a random, doubling wait. */
 final class Relink implements Contention {
   private static final long FIRST_WAIT_NANOS = 20_000_000;
 
-  private record Waiting(Run run, long dueNanos) {}
+  private record Waiting(ProposedRun run, long dueNanos) {}
 
   private final int doublings;
   private final RandomGenerator random;
@@ -26,7 +26,7 @@ final class Relink implements Contention {
   }
 
   @Override
-  public void onRun(Tail tail, Run run, long nowNanos) {
+  public void onRun(Tail tail, ProposedRun run, long nowNanos) {
     waiting.remove(run.device());
     if (tail.attempt(run) != Tail.Attempt.LOST) {
       losses.remove(run.device());

@@ -35,12 +35,12 @@ import org.jspecify.annotations.Nullable;
 public final class LyingRelay implements AutoCloseable {
   private final EventLoopGroup group = Transport.newGroup("liar", 1);
   private final Identity identity;
-  private final Stage stage;
+  private final BranchServer stage;
   private @Nullable WebSocketServer server;
 
   public LyingRelay(Identity identity, Roster directory, int shards) {
     this.identity = identity;
-    this.stage = new Stage(identity, directory, shards);
+    this.stage = new BranchServer(identity, directory, shards);
   }
 
   /** Call it once. Returns the port, which is any free one if the address gives 0. */
@@ -102,7 +102,7 @@ public final class LyingRelay implements AutoCloseable {
 
   /** Shows everyone the whole trunk again, whatever they were shown before. */
   public void reunite(ConversationId conversation) {
-    change(conversation, Audience::reunite);
+    change(conversation, BranchViewers::reunite);
   }
 
   /** Tells the user of no conversation at all. */
@@ -137,7 +137,7 @@ public final class LyingRelay implements AutoCloseable {
     Transport.shutDown(group);
   }
 
-  private void change(ConversationId conversation, Consumer<Audience> change) {
+  private void change(ConversationId conversation, Consumer<BranchViewers> change) {
     run(
         () -> {
           change.accept(stage.audience(conversation));
@@ -154,7 +154,7 @@ public final class LyingRelay implements AutoCloseable {
   }
 
   private FrameHandler admit(Connection connection, Certificate device) {
-    Stage.Viewer viewer = stage.admit(connection, device);
+    BranchServer.Viewer viewer = stage.admit(connection, device);
     return new FrameHandler() {
       @Override
       public void onFrame(ByteBuf frame) throws IOException {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.chainmail.lab.chaos.devices.Auditor;
-import org.chainmail.lab.sim.servers.Site;
+import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.SimulatedThread;
 import org.chainmail.protocol.Certificate;
@@ -34,14 +34,14 @@ final class ChainAudit implements FrameHandler {
   private static final int REQUEST = 1;
   private static final int PAGE = 1024;
 
-  private final Site site;
+  private final SimulatedServers site;
   private final Queue<ConversationId> unread;
   private final Map<ConversationId, List<Entry>> chains = new LinkedHashMap<>();
   private @Nullable Connection connection;
   private Head head = Head.NONE;
 
   /** The reader's user must belong to every conversation. */
-  ChainAudit(Site site, Certificate reader, Collection<ConversationId> conversations) {
+  ChainAudit(SimulatedServers site, Certificate reader, Collection<ConversationId> conversations) {
     this.site = site;
     unread = new ArrayDeque<>(conversations);
     SimulatedThread thread =

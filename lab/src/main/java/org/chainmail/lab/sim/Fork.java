@@ -2,10 +2,10 @@ package org.chainmail.lab.sim;
 
 import com.google.common.net.HostAndPort;
 import java.util.List;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
-import org.chainmail.lab.sim.servers.Site;
+import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.Network;
 
@@ -13,14 +13,14 @@ import org.chainmail.lab.sim.world.Network;
 final class Fork {
   private static final String TWIN = "twin";
 
-  private final Site site;
+  private final SimulatedServers site;
   private final List<SimulatedDevice> apart;
 
-  Fork(Site site, Staff staff, Dice dice) {
+  Fork(SimulatedServers site, SimulatedStaff staff, Dice dice) {
     this.site = site;
     apart = staff.devices().stream().filter(_ -> dice.nextBoolean()).toList();
     List<String> names = apart.stream().map(SimulatedDevice::name).toList();
-    site.world().record(new Event.Forked(site.world().millis(), names));
+    site.world().record(new Observation.Forked(site.world().millis(), names));
     site.relay().twin(TWIN).nodes().forEach(SimulatedNode::start);
     apart.forEach(device -> device.reroute(_ -> Network.addressOf(TWIN)));
   }

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.store.View;
 import org.chainmail.lab.chaos.devices.Texts;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.liar.Lies;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.Dice;
@@ -55,12 +55,12 @@ final class Liar {
           Failure.Reason.BUSY);
 
   private final World world;
-  private final Staff staff;
+  private final SimulatedStaff staff;
   private final Dice dice;
   private final Set<SimulatedDevice> victims = new LinkedHashSet<>();
   private boolean ended;
 
-  Liar(World world, Staff staff) {
+  Liar(World world, SimulatedStaff staff) {
     this.world = world;
     this.staff = staff;
     dice = world.dice().split();
@@ -85,7 +85,7 @@ final class Liar {
     Telling telling = new Telling(victim, lie, dice.split());
     if (victims.add(victim)) {
       world.recordFault("%s to %s for %d ms".formatted(lie, victim.name(), lasts.toMillis()));
-      world.record(new Event.LiedTo(world.millis(), victim.name()));
+      world.record(new Observation.LiedTo(world.millis(), victim.name()));
       victim.setLie(telling::rewrite);
       world.after(lasts, () -> release(victim));
     }
@@ -151,7 +151,8 @@ final class Liar {
       if (isNext && frame.getRequest() == 0) {
         victim.onceDurable(
             () ->
-                world.record(new Event.Tampered(world.millis(), victim.name(), Texts.prefix(id))));
+                world.record(
+                    new Observation.Tampered(world.millis(), victim.name(), Texts.prefix(id))));
       }
     }
 

@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.servers.SimulatedNode;
-import org.chainmail.lab.sim.servers.Site;
+import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Program;
@@ -19,7 +19,7 @@ import org.chainmail.lab.sim.world.World;
  * of all would seldom let any one go far.
  */
 final class Mishaps {
-  private final Site site;
+  private final SimulatedServers site;
   private final List<? extends Program> devices;
   private final World world;
   private final Dice dice;
@@ -29,7 +29,7 @@ final class Mishaps {
   private boolean healed;
 
   /** The list of devices may grow. */
-  Mishaps(Site site, List<? extends Program> devices) {
+  Mishaps(SimulatedServers site, List<? extends Program> devices) {
     this.site = site;
     this.devices = devices;
     world = site.world();
@@ -116,7 +116,7 @@ final class Mishaps {
     site.relay().nodes().forEach(peer -> cut(node, peer.machine(), true, lasts));
     undoAfter(
         lasts.minusMillis(1),
-        () -> world.record(new Event.CutOff(from, world.millis(), List.of(node.name()))));
+        () -> world.record(new Observation.CutOff(from, world.millis(), List.of(node.name()))));
   }
 
   private void slowDown(Machine machine, Duration lasts) {
@@ -134,7 +134,7 @@ final class Mishaps {
 
   private void shiftClock(Machine machine, long millis) {
     machine.shiftClock(millis);
-    world.record(new Event.ClockSet(world.millis(), List.of(machine.name()), millis));
+    world.record(new Observation.ClockSet(world.millis(), List.of(machine.name()), millis));
   }
 
   private static void ifRunning(Machine machine, Consumer<SimulatedProcess> action) {

@@ -12,7 +12,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.lab.chaos.devices.Texts;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
@@ -55,7 +55,7 @@ final class Shift {
   }
 
   private final World world;
-  private final Staff staff;
+  private final SimulatedStaff staff;
   private final Dice dice;
   private final List<Deed> deeds;
   private final long sendGapMillis;
@@ -67,7 +67,7 @@ final class Shift {
   private boolean calm;
   private boolean over;
 
-  Shift(World world, Staff staff) {
+  Shift(World world, SimulatedStaff staff) {
     this.world = world;
     this.staff = staff;
     dice = world.dice().split();
@@ -192,7 +192,7 @@ final class Shift {
     String name = Texts.name(++sends);
     String text = Texts.of(name, length);
     world.record(
-        new Event.Sending(
+        new Observation.Sending(
             world.millis(),
             device.name(),
             Texts.prefix(summary.id()),
@@ -215,7 +215,7 @@ final class Shift {
         () ->
             device.run(
                 later -> {
-                  world.record(new Event.Cancelling(world.millis(), name));
+                  world.record(new Observation.Cancelling(world.millis(), name));
                   later.conversation(summary.id()).cancel(Texts.idOf(name));
                 }));
   }

@@ -8,12 +8,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.chainmail.client.store.View;
 import org.chainmail.lab.chaos.devices.Texts;
-import org.chainmail.lab.checker.Chain;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.EventIndex;
+import org.chainmail.lab.checker.FinalChain;
 import org.chainmail.lab.checker.Judgement;
-import org.chainmail.lab.checker.Ledger;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
-import org.chainmail.lab.sim.servers.Site;
+import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.ConversationId;
@@ -52,8 +52,8 @@ final class Simulation {
   private final long seed;
   private final World world;
   private final Dice dice;
-  private final Site site;
-  private final Staff staff;
+  private final SimulatedServers site;
+  private final SimulatedStaff staff;
   private final Shift shift;
   private final Mishaps mishaps;
   private final Liar liar;
@@ -66,9 +66,9 @@ final class Simulation {
     this.seed = seed;
     world = new World(seed, trace);
     dice = world.dice().split();
-    site = Site.start(world);
+    site = SimulatedServers.start(world);
     // A ward of over 32 changes its keys in another way.
-    staff = new Staff(site, dice.oneIn(25) ? dice.between(34, 38) : dice.between(2, 7));
+    staff = new SimulatedStaff(site, dice.oneIn(25) ? dice.between(34, 38) : dice.between(2, 7));
     shift = new Shift(world, staff);
     mishaps = new Mishaps(site, staff.devices());
     liar = new Liar(world, staff);
@@ -88,7 +88,7 @@ final class Simulation {
     return new Result(seed, scene, judgement, world.digest());
   }
 
-  List<Event> events() {
+  List<Observation> events() {
     return world.events();
   }
 
@@ -109,7 +109,7 @@ final class Simulation {
     liar.end();
     shift.calmDown();
     mishaps.heal();
-    world.record(new Event.Healed(world.millis(), BOUND.toMillis()));
+    world.record(new Observation.Healed(world.millis(), BOUND.toMillis()));
     // Traffic can starve a sender, but it also hides a lost push.
     if (dice.oneIn(3)) {
       world.runFor(dice.millis(3000, 40_000));
@@ -130,11 +130,11 @@ final class Simulation {
     world.runFor(Duration.ofMillis(100));
     ChainAudit audit = audit();
     if (audit.isDone()) {
-      Ledger ledger = new Ledger(world.events());
+      EventIndex ledger = new EventIndex(world.events());
       audit.chains().forEach((id, entries) -> findLeaks(id, entries, ledger));
-      world.record(new Event.Ended(world.millis()));
+      world.record(new Observation.Ended(world.millis()));
     }
-    return Judgement.of(new Ledger(world.events()));
+    return Judgement.of(new EventIndex(world.events()));
   }
 
   /** Devices may still be changing keys by themselves, and the record must end with all of that. */
@@ -196,8 +196,8 @@ final class Simulation {
     return done;
   }
 
-  private void findLeaks(ConversationId id, List<Entry> entries, Ledger ledger) {
-    Chain chain = ledger.chain(Texts.prefix(id));
+  private void findLeaks(ConversationId id, List<Entry> entries, EventIndex ledger) {
+    FinalChain chain = ledger.chain(Texts.prefix(id));
     int settled = settledLengths.computeIfAbsent(id, _ -> entries.size());
     for (SimulatedDevice device : staff.devices()) {
       Hash holder = device.certificate().id();
@@ -208,7 +208,8 @@ final class Simulation {
         if (barred
             && entry.header().kind() == Kind.MESSAGE
             && staff.wraps().holdersOf(entry.header().epoch()).contains(holder)) {
-          world.record(new Event.KeyLeak(world.millis(), device.name(), Texts.prefix(id), index));
+          world.record(
+              new Observation.KeyLeak(world.millis(), device.name(), Texts.prefix(id), index));
           break;
         }
       }

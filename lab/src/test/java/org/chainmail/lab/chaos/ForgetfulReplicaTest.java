@@ -13,8 +13,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.cluster.Server;
 import org.chainmail.lab.chaos.faults.Disks;
-import org.chainmail.lab.checker.Event;
 import org.chainmail.lab.checker.Judgement;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.checker.Promise;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -47,7 +47,7 @@ class ForgetfulReplicaTest {
           List.<Amnesia>of(
               (b, _) -> Disks.flipBit(b.dataDir(), random),
               (b, _) -> Disks.truncate(b.dataDir(), random))) {
-        CompletableFuture<Event.Saved> next = forget(scene, damage);
+        CompletableFuture<Observation.Saved> next = forget(scene, damage);
         scene.staysPending(next);
         scene.rig.heal();
         scene.saved(next);
@@ -73,7 +73,7 @@ class ForgetfulReplicaTest {
   }
 
   /** Ends with A down, and gives a send made after that. */
-  private static CompletableFuture<Event.Saved> forget(Scene scene, Amnesia amnesia)
+  private static CompletableFuture<Observation.Saved> forget(Scene scene, Amnesia amnesia)
       throws IOException {
     scene.rig.awaitSettled();
     Server a = scene.rig.nodes().get(0);
@@ -90,7 +90,7 @@ class ForgetfulReplicaTest {
     return scene.nurseSends();
   }
 
-  private static CompletableFuture<Event.Saved> halfRefill(Scene scene) throws IOException {
+  private static CompletableFuture<Observation.Saved> halfRefill(Scene scene) throws IOException {
     Rig rig = scene.rig;
     rig.awaitSettled();
     Server a = rig.nodes().get(0);
@@ -116,7 +116,7 @@ class ForgetfulReplicaTest {
         .sum();
   }
 
-  private static void assertWaitsForA(Scene scene, CompletableFuture<Event.Saved> next)
+  private static void assertWaitsForA(Scene scene, CompletableFuture<Observation.Saved> next)
       throws IOException {
     assertThat(scene.staysPending(next)).as("B and C saved nothing").isTrue();
     assertThat(scene.rig.operator().leaderOf(0)).isEmpty();

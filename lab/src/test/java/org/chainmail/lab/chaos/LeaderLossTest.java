@@ -11,8 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.cluster.Server;
-import org.chainmail.lab.checker.Event;
 import org.chainmail.lab.checker.Judgement;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.checker.Promise;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -29,7 +29,7 @@ class LeaderLossTest {
       Server leader = herdDevicesToLeader(scene);
       int shownBefore = scene.shown().size();
       scene.rig.isolate(leader);
-      CompletableFuture<Event.Saved> stranded = scene.send(DOCTOR);
+      CompletableFuture<Observation.Saved> stranded = scene.send(DOCTOR);
       assertThat(scene.staysPending(stranded)).isTrue();
       assertThat(scene.shown()).hasSize(shownBefore);
 
@@ -48,7 +48,7 @@ class LeaderLossTest {
       // Frozen until the send is on its way, or it might notice the cut and step down first.
       scene.rig.freeze(leader);
       scene.rig.isolate(leader);
-      CompletableFuture<Event.Saved> send = scene.send(DOCTOR);
+      CompletableFuture<Observation.Saved> send = scene.send(DOCTOR);
       scene.awaitPending(1);
       scene.rig.thaw(leader);
       scene.saved(send);
@@ -67,8 +67,8 @@ class LeaderLossTest {
       long next = scene.saved(scene.send(DOCTOR)).index() + 1;
       Server leader = scene.leader();
       rig.nodes().forEach(node -> rig.network().cutOneWay(node.name(), "host0"));
-      CompletableFuture<Event.Saved> unanswered = scene.send(DOCTOR);
-      Event.Shown first = scene.awaitShown(NURSE, next);
+      CompletableFuture<Observation.Saved> unanswered = scene.send(DOCTOR);
+      Observation.Shown first = scene.awaitShown(NURSE, next);
       rig.ward().fleet().crash("host0");
       assertThat(unanswered).isNotDone();
 
@@ -77,7 +77,7 @@ class LeaderLossTest {
       rig.kill(rig.nodes());
       rig.heal();
 
-      Event.Saved retried = scene.saved(unanswered);
+      Observation.Saved retried = scene.saved(unanswered);
       assertThat(retried.index()).isEqualTo(first.index());
       assertThat(retried.hash()).isEqualTo(first.hash());
       scene.assertEveryPromiseKept();
@@ -111,7 +111,7 @@ class LeaderLossTest {
       Server follower = rig.others(leader).getFirst();
       rig.network().cutOneWay(leader.name(), follower.name());
       rig.network().cutOneWay(leader.name(), "host1");
-      Event.Saved last = scene.saved(scene.send(DOCTOR));
+      Observation.Saved last = scene.saved(scene.send(DOCTOR));
       // The cuts stay, so what the leader had written to the nurses dies with it.
       rig.kill(List.of(leader));
       scene.awaitShown(NURSES, last);
@@ -123,7 +123,7 @@ class LeaderLossTest {
   private static Server herdDevicesToLeader(Scene scene) {
     Server leader = scene.leader();
     Rig.HOSTS.forEach(host -> scene.rig.network().cut(host, Rig.names(scene.rig.others(leader))));
-    Event.Saved last = scene.saved(scene.send(DOCTOR));
+    Observation.Saved last = scene.saved(scene.send(DOCTOR));
     scene.awaitShown(NURSES, last);
     scene.awaitShown(DOCTOR, last.index());
     return leader;

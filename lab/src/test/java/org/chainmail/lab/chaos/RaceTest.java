@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.chainmail.cluster.Server;
-import org.chainmail.lab.chaos.faults.Network;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.chaos.faults.ProxyNetwork;
+import org.chainmail.lab.checker.Observation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +34,7 @@ class RaceTest {
       Server leader = scene.leader();
       Rig.HOSTS.forEach(host -> rig.network().delay(host, Rig.names(rig.nodes()), LINK_DELAY));
 
-      List<CompletableFuture<Event.Saved>> race = runFirstRound(scene);
+      List<CompletableFuture<Observation.Saved>> race = runFirstRound(scene);
       rig.kill(List.of(leader));
       assertThat(race).as("the race was still on").anyMatch(send -> !send.isDone());
       rig.network().mend(hostOfRacers(scene), Rig.names(rig.nodes()));
@@ -47,7 +47,7 @@ class RaceTest {
       race.addAll(staying.stream().map(scene::send).toList());
       race.forEach(scene::saved);
       scene.assertEveryPromiseKept();
-      assertThat(rig.ward().recording().ledger().all(Event.Held.class))
+      assertThat(rig.ward().recording().ledger().all(Observation.Held.class))
           .anyMatch(entry -> !entry.removed().isEmpty());
     }
   }
@@ -57,13 +57,13 @@ class RaceTest {
   }
 
   /** Returns once one racer has won. The others get their offers, but their answers are held. */
-  private static List<CompletableFuture<Event.Saved>> runFirstRound(Scene scene) {
-    Network network = scene.rig.network();
+  private static List<CompletableFuture<Observation.Saved>> runFirstRound(Scene scene) {
+    ProxyNetwork network = scene.rig.network();
     String host = hostOfRacers(scene);
     List<String> nodes = Rig.names(scene.rig.nodes());
     long next = scene.shown().getLast().index() + 1;
     nodes.forEach(node -> network.cutOneWay(node, host));
-    List<CompletableFuture<Event.Saved>> sends = RACERS.stream().map(scene::send).toList();
+    List<CompletableFuture<Observation.Saved>> sends = RACERS.stream().map(scene::send).toList();
     scene.awaitPending(RACERS.size());
     scene.awaitShown(Scene.NURSE, next);
     nodes.forEach(node -> network.cutOneWay(host, node));

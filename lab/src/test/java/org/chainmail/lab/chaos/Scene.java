@@ -17,8 +17,8 @@ import org.chainmail.cluster.Launch;
 import org.chainmail.cluster.Server;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.lab.chaos.devices.Order;
-import org.chainmail.lab.checker.Event;
 import org.chainmail.lab.checker.Judgement;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.checker.Stall;
 
 /** One shard on three real nodes and one conversation, with the verbs that stories need. */
@@ -75,11 +75,11 @@ final class Scene implements AutoCloseable {
     return preferred.orElseThrow();
   }
 
-  CompletableFuture<Event.Saved> send(String device) {
+  CompletableFuture<Observation.Saved> send(String device) {
     return send(device, 0);
   }
 
-  CompletableFuture<Event.Saved> send(String device, int length) {
+  CompletableFuture<Observation.Saved> send(String device, int length) {
     return rig.ward().send(device, conversation, length);
   }
 
@@ -89,7 +89,7 @@ final class Scene implements AutoCloseable {
     ward.fleet().tell(new Order.Replace(DOCTOR, conversation, ward.user(device), ward.user(NURSE)));
   }
 
-  Event.Saved saved(CompletableFuture<Event.Saved> send) {
+  Observation.Saved saved(CompletableFuture<Observation.Saved> send) {
     rig.ward().await("a send to be saved", send::isDone);
     return send.join();
   }
@@ -113,9 +113,9 @@ final class Scene implements AutoCloseable {
   }
 
   /** Starts the nurses if they are down, and returns once one has queued a send. */
-  CompletableFuture<Event.Saved> nurseSends() throws IOException {
+  CompletableFuture<Observation.Saved> nurseSends() throws IOException {
     rig.ward().fleet().restart(rig.ward().fleet().hostOf(NURSE));
-    CompletableFuture<Event.Saved> send = send(NURSE);
+    CompletableFuture<Observation.Saved> send = send(NURSE);
     rig.ward()
         .await(
             "the send to be queued",
@@ -135,16 +135,16 @@ final class Scene implements AutoCloseable {
   }
 
   /** Whether the send stays unsaved. It returns early if not. */
-  boolean staysPending(CompletableFuture<Event.Saved> send) {
+  boolean staysPending(CompletableFuture<Observation.Saved> send) {
     return !Waiting.until(LONG_ENOUGH_TO_GO_WRONG, send::isDone);
   }
 
-  void awaitShown(List<String> devices, Event.Saved saved) {
+  void awaitShown(List<String> devices, Observation.Saved saved) {
     devices.forEach(device -> awaitShown(device, saved.index()));
   }
 
-  Event.Shown awaitShown(String device, long index) {
-    Predicate<Event.Shown> wanted =
+  Observation.Shown awaitShown(String device, long index) {
+    Predicate<Observation.Shown> wanted =
         shown -> shown.device().equals(device) && shown.index() == index;
     rig.ward().await(device + " to show entry " + index, () -> shown().stream().anyMatch(wanted));
     return shown().stream().filter(wanted).findFirst().orElseThrow();
@@ -159,14 +159,14 @@ final class Scene implements AutoCloseable {
     return rig.ward()
         .recording()
         .ledger()
-        .all(Event.Connected.class)
+        .all(Observation.Connected.class)
         .filter(connected -> connected.device().equals(device))
-        .map(Event.Connected::node)
+        .map(Observation.Connected::node)
         .reduce(Stall.OFFLINE, (_, later) -> later);
   }
 
-  List<Event.Shown> shown() {
-    return rig.ward().recording().ledger().all(Event.Shown.class).toList();
+  List<Observation.Shown> shown() {
+    return rig.ward().recording().ledger().all(Observation.Shown.class).toList();
   }
 
   void start(Server node) {

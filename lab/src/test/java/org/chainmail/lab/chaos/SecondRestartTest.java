@@ -17,9 +17,9 @@ class SecondRestartTest {
   void shardsServeAgainBesideASilentNodeAndKeepEveryPromise(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
       throws IOException, InterruptedException {
-    List<Fault> faults = List.of(Fault.SECOND_RESTART);
+    List<FaultKind> faults = List.of(FaultKind.SECOND_RESTART);
     Judgement judgement =
-        new FaultRun(3, Duration.ofSeconds(1), new WorkloadOptions().workload(), faults, Rig.LIGHT)
+        new FaultRun(3, Duration.ofSeconds(1), new TrafficOptions().workload(), faults, Rig.LIGHT)
             .run(folder, 0);
     assertThat(judgement.passed()).as("in %s%n%s", folder, judgement.report()).isTrue();
     assertThat(judgement.saved()).isGreaterThan(100);

@@ -19,7 +19,11 @@ class SeededRunsTest {
       throws IOException, InterruptedException {
     FaultRun run =
         new FaultRun(
-            seed, Duration.ofSeconds(20), new WorkloadOptions().workload(), Fault.USUAL, Rig.LIGHT);
+            seed,
+            Duration.ofSeconds(20),
+            new TrafficOptions().workload(),
+            FaultKind.USUAL,
+            Rig.LIGHT);
     Judgement judgement = run.run(folder, 0);
     assertThat(judgement.broken()).as("in %s%n%s", folder, judgement.report()).isEmpty();
     assertThat(judgement.saved()).isGreaterThan(100);

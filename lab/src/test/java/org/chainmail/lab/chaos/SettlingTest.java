@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.chainmail.lab.checker.Event;
 import org.chainmail.lab.checker.Judgement;
+import org.chainmail.lab.checker.Observation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,12 +26,12 @@ class SettlingTest {
       String host = ward.fleet().hostOf(DOCTOR);
       List<String> nodes = Rig.names(scene.rig.nodes());
       scene.rig.network().cut(host, nodes);
-      CompletableFuture<Event.Saved> first =
+      CompletableFuture<Observation.Saved> first =
           ward.found(DOCTOR, "late", List.of(ward.user(NURSE)))
               .thenCompose(id -> ward.send(DOCTOR, id, 0));
       ward.await(
           "the founding to be queued",
-          () -> ward.recording().ledger().all(Event.Changing.class).count() == 2);
+          () -> ward.recording().ledger().all(Observation.Changing.class).count() == 2);
       ward.fleet().crash(host);
       ward.fleet().restart(host);
 
@@ -40,7 +40,7 @@ class SettlingTest {
       ward.recording()
           .listen(
               event -> {
-                if (event instanceof Event.Undecided answer
+                if (event instanceof Observation.Undecided answer
                     && !answer.ids().isEmpty()
                     && busyAnswers.incrementAndGet() == 3) {
                   scene.rig.network().mend(host, nodes);

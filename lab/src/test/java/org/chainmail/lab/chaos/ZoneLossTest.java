@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.chainmail.lab.checker.Event;
 import org.chainmail.lab.checker.Judgement;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -62,7 +62,7 @@ class ZoneLossTest {
   }
 
   private static void awaitSavesIn(Collection<String> conversations, Ward ward) {
-    List<CompletableFuture<Event.Saved>> sends =
+    List<CompletableFuture<Observation.Saved>> sends =
         conversations.stream().map(id -> ward.send(Scene.DOCTOR, id, 0)).toList();
     ward.await("a save in every shard", () -> sends.stream().allMatch(CompletableFuture::isDone));
   }

@@ -8,23 +8,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.chainmail.lab.checker.Event.Alarm;
-import org.chainmail.lab.checker.Event.Cancelling;
-import org.chainmail.lab.checker.Event.Connected;
-import org.chainmail.lab.checker.Event.CutOff;
-import org.chainmail.lab.checker.Event.Ended;
-import org.chainmail.lab.checker.Event.Held;
-import org.chainmail.lab.checker.Event.Leak;
-import org.chainmail.lab.checker.Event.Opened;
-import org.chainmail.lab.checker.Event.Queued;
-import org.chainmail.lab.checker.Event.Read;
-import org.chainmail.lab.checker.Event.Receipted;
-import org.chainmail.lab.checker.Event.Refused;
-import org.chainmail.lab.checker.Event.Restored;
-import org.chainmail.lab.checker.Event.Saved;
-import org.chainmail.lab.checker.Event.Sending;
-import org.chainmail.lab.checker.Event.Shown;
-import org.chainmail.lab.checker.Event.Trouble;
+import org.chainmail.lab.checker.Observation.Alarm;
+import org.chainmail.lab.checker.Observation.Cancelling;
+import org.chainmail.lab.checker.Observation.Connected;
+import org.chainmail.lab.checker.Observation.CutOff;
+import org.chainmail.lab.checker.Observation.Ended;
+import org.chainmail.lab.checker.Observation.Held;
+import org.chainmail.lab.checker.Observation.Leak;
+import org.chainmail.lab.checker.Observation.Opened;
+import org.chainmail.lab.checker.Observation.Queued;
+import org.chainmail.lab.checker.Observation.Read;
+import org.chainmail.lab.checker.Observation.Receipted;
+import org.chainmail.lab.checker.Observation.Refused;
+import org.chainmail.lab.checker.Observation.Restored;
+import org.chainmail.lab.checker.Observation.Saved;
+import org.chainmail.lab.checker.Observation.Sending;
+import org.chainmail.lab.checker.Observation.Shown;
+import org.chainmail.lab.checker.Observation.Trouble;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PromiseTest {
   private static final String WARD = "ward";
 
-  private final List<Event> events = new ArrayList<>();
+  private final List<Observation> events = new ArrayList<>();
 
   /** Ann sends "give" and "stop". Bob sends "why" without having seen "stop", and removes Cy. */
   @BeforeEach
@@ -135,45 +135,45 @@ class PromiseTest {
 
   @Test
   void aSendTakesTooLongWithoutAFault() {
-    events.add(new Event.Healed(25, 100));
+    events.add(new Observation.Healed(25, 100));
     assertBroken();
-    events.add(new Event.Changing(30, "bob-1", "removal"));
-    events.add(new Event.Changed(131, "removal", "saved"));
+    events.add(new Observation.Changing(30, "bob-1", "removal"));
+    events.add(new Observation.Changed(131, "removal", "saved"));
     assertBroken(Promise.SETTLES);
   }
 
   @Test
   void aListenerNeverHearsOfTheFirstMessage() {
-    events.add(new Event.Healed(25, 100));
+    events.add(new Observation.Healed(25, 100));
     events.remove(shown("bob-1", 1, "ann", "give", false, true));
     assertBroken(Promise.SETTLES);
   }
 
   @Test
   void aKeyReachesAFormerMember() {
-    events.add(new Event.KeyLeak(60, "cy-1", WARD, 4));
+    events.add(new Observation.KeyLeak(60, "cy-1", WARD, 4));
     assertBroken(Promise.CONFIDENTIAL);
   }
 
   @Test
   void onlyADeviceThatWasLiedToMustRaiseAnAlarmAndMay() {
-    events.add(new Event.LiedTo(40, "bob-1"));
-    events.add(new Event.Tampered(41, "bob-1", WARD));
+    events.add(new Observation.LiedTo(40, "bob-1"));
+    events.add(new Observation.Tampered(41, "bob-1", WARD));
     assertBroken(Promise.LIES_EXPOSED);
-    events.add(new Event.Alarm(41, "bob-1", WARD, "BrokenLink"));
+    events.add(new Observation.Alarm(41, "bob-1", WARD, "BrokenLink"));
     assertBroken();
-    events.add(new Event.Alarm(42, "bob-1", WARD, "Fork"));
+    events.add(new Observation.Alarm(42, "bob-1", WARD, "Fork"));
     assertBroken(Promise.NO_FALSE_ALARM);
   }
 
   @Test
   void everyDeviceOnABranchMustKnowOfTheFork() {
-    events.add(new Event.Forked(25, List.of("cy-1")));
+    events.add(new Observation.Forked(25, List.of("cy-1")));
     events.add(new Shown(40, "cy-1", WARD, 4, "other", "bob", "why", "#why", true, true));
-    events.add(new Event.Alarm(41, "cy-1", WARD, "Fork"));
-    events.add(new Event.Alarm(41, "bob-1", WARD, "Fork"));
+    events.add(new Observation.Alarm(41, "cy-1", WARD, "Fork"));
+    events.add(new Observation.Alarm(41, "bob-1", WARD, "Fork"));
     assertBroken(Promise.LIES_EXPOSED);
-    events.add(new Event.Alarm(42, "ann-1", WARD, "Fork"));
+    events.add(new Observation.Alarm(42, "ann-1", WARD, "Fork"));
     assertBroken();
   }
 
@@ -194,7 +194,7 @@ class PromiseTest {
 
   @Test
   void aLaterSendOvertakes() {
-    Event stop = sending(20, "ann-1", "stop", 1, false);
+    Observation stop = sending(20, "ann-1", "stop", 1, false);
     events.remove(stop);
     events.addFirst(stop);
     assertBroken(Promise.SENDER_ORDER);
@@ -253,10 +253,10 @@ class PromiseTest {
 
   @Test
   void aFoundingOrAChangeOfMembersStaysPending() {
-    events.add(new Event.Undecided(40, "bob-1", 7, List.of("founding")));
-    events.add(new Event.Undecided(41, "ann-1", 7, List.of()));
+    events.add(new Observation.Undecided(40, "bob-1", 7, List.of("founding")));
+    events.add(new Observation.Undecided(41, "ann-1", 7, List.of()));
     assertBroken(Promise.SETTLES);
-    events.add(new Event.Undecided(42, "bob-1", 7, List.of()));
+    events.add(new Observation.Undecided(42, "bob-1", 7, List.of()));
     assertBroken();
   }
 
@@ -274,11 +274,11 @@ class PromiseTest {
   void aSendExpiresEarlyOnlyIfItsOwnClockJumpsFarEnoughForward() {
     events.add(sending(40, "bob-1", "hello", 4, false));
     events.add(new Refused(42, "hello", "EXPIRED"));
-    events.add(new Event.ClockSet(41, List.of("ann-1"), 600_000));
-    events.add(new Event.ClockSet(41, List.of("bob-1"), -600_000));
-    events.add(new Event.ClockSet(41, List.of("bob-1"), 5_000));
+    events.add(new Observation.ClockSet(41, List.of("ann-1"), 600_000));
+    events.add(new Observation.ClockSet(41, List.of("bob-1"), -600_000));
+    events.add(new Observation.ClockSet(41, List.of("bob-1"), 5_000));
     assertBroken(Promise.SETTLES);
-    events.add(new Event.ClockSet(41, List.of("bob-1"), 600_000));
+    events.add(new Observation.ClockSet(41, List.of("bob-1"), 600_000));
     assertBroken();
   }
 
@@ -317,19 +317,19 @@ class PromiseTest {
   @Test
   void theLongestStallLeavesOutSendsWhoseDeviceRestarted() {
     replace(new Saved(25, "stop", WARD, 2, "h2"), new Saved(620, "stop", WARD, 2, "h2"));
-    Event why = new Saved(9000, "why", WARD, 4, "h4");
+    Observation why = new Saved(9000, "why", WARD, 4, "h4");
     replace(new Saved(35, "why", WARD, 4, "h4"), why);
     events.add(events.indexOf(why), new Opened(8000, "bob-1", "bob"));
-    assertThat(Judgement.of(new Ledger(events)).longestStall())
+    assertThat(Judgement.of(new EventIndex(events)).longestStall())
         .isEqualTo(new Stall("stop", "ann-1", "n1", 20, 600));
   }
 
   private void assertBroken(Promise... expected) {
-    Judgement judgement = Judgement.of(new Ledger(events));
+    Judgement judgement = Judgement.of(new EventIndex(events));
     assertThat(judgement.broken()).as(judgement.report()).containsExactlyInAnyOrder(expected);
   }
 
-  private void replace(Event original, Event spoiled) {
+  private void replace(Observation original, Observation spoiled) {
     events.set(events.indexOf(original), spoiled);
   }
 

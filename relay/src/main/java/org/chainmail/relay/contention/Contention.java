@@ -10,7 +10,7 @@ import java.util.ServiceLoader;
  */
 public interface Contention {
   /** Takes a run that fits the tail's rules, whichever head it is signed for. */
-  void onRun(Tail tail, Run run, long nowNanos);
+  void onRun(Tail tail, ProposedRun run, long nowNanos);
 
   /** Called every few milliseconds until {@link #isIdle}. */
   void onTick(Tail tail, long nowNanos);

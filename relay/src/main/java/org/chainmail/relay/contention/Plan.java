@@ -41,9 +41,9 @@ public final class Plan implements Contention {
     final Extension.Fits fits;
     final long deadlineNanos;
     Hold hold;
-    Run run;
+    ProposedRun run;
 
-    Place(Run run, Head previous, Extension.Fits fits, Hold hold, long deadlineNanos) {
+    Place(ProposedRun run, Head previous, Extension.Fits fits, Hold hold, long deadlineNanos) {
       this.run = run;
       this.previous = previous;
       this.fits = fits;
@@ -68,7 +68,7 @@ public final class Plan implements Contention {
   private final LinkedHashMap<Hash, Place> places = new LinkedHashMap<>();
 
   /** Runs that hold no place and no offer. */
-  private final LinkedHashMap<Hash, Run> waiting = new LinkedHashMap<>();
+  private final LinkedHashMap<Hash, ProposedRun> waiting = new LinkedHashMap<>();
 
   /** Starts at zero and leaves out the leader's own stalls, for which no sender is to blame. */
   private long clockNanos;
@@ -84,7 +84,7 @@ public final class Plan implements Contention {
   }
 
   @Override
-  public void onRun(Tail tail, Run run, long nowNanos) {
+  public void onRun(Tail tail, ProposedRun run, long nowNanos) {
     advanceClock(nowNanos);
     if (punctuality.of(run).crossedOffer(run, clockNanos)) {
       return; // A second offer would be answered too, and the two would chase each other for ever.
@@ -120,7 +120,7 @@ public final class Plan implements Contention {
     for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && hasRoom(tail); left--) {
       admit(tail, waiting.pollFirstEntry().getValue());
     }
-    for (Run run : slowTurns.start(clockNanos)) {
+    for (ProposedRun run : slowTurns.start(clockNanos)) {
       dropLoosePlaces();
       if (!places.containsKey(run.device()) && place(tail, run, Hold.SLOW_TURN)) {
         waiting.remove(run.device());
@@ -145,7 +145,7 @@ public final class Plan implements Contention {
     lastCallNanos = OptionalLong.of(nowNanos);
   }
 
-  private void admit(Tail tail, Run run) {
+  private void admit(Tail tail, ProposedRun run) {
     if (places.isEmpty() || !places.firstEntry().getValue().isFirm()) {
       Tail.Attempt attempt = tail.attempt(run);
       if (attempt == Tail.Attempt.APPENDED) {
@@ -179,7 +179,7 @@ public final class Plan implements Contention {
   }
 
   /** Offers a run the end of the plan, unless it cannot go there. */
-  private boolean place(Tail tail, Run run, Hold hold) {
+  private boolean place(Tail tail, ProposedRun run, Hold hold) {
     ChainState planned = plannedState(tail);
     if (!hasRoom(tail) || !(tail.judge(planned, run) instanceof Extension.Fits fits)) {
       return false;
@@ -233,7 +233,7 @@ public final class Plan implements Contention {
     }
   }
 
-  private void onAppended(Run run) {
+  private void onAppended(ProposedRun run) {
     punctuality.of(run).onAppended();
     slowTurns.leave(run);
   }

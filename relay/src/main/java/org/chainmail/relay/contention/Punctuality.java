@@ -30,12 +30,12 @@ final class Punctuality {
   private long typicalNanos = ORDINARY_NANOS;
   private int runsUntilRecount;
 
-  Racer of(Run run) {
+  Racer of(ProposedRun run) {
     return racers.computeIfAbsent(
         run.device(), _ -> new Racer(run.entries().getFirst().sender().subject()));
   }
 
-  void onRun(Run run, int members, long nowNanos) {
+  void onRun(ProposedRun run, int members, long nowNanos) {
     of(run).onRun(run, nowNanos);
     if (--runsUntilRecount < 0) {
       racers.values().removeIf(racer -> nowNanos - racer.seenAtNanos() > FORGET_NANOS);
@@ -59,7 +59,7 @@ final class Punctuality {
     return unheard < sorted.length ? sorted[sorted.length - 1 - unheard] : 0;
   }
 
-  boolean isReliable(Run run, long nowNanos) {
+  boolean isReliable(ProposedRun run, long nowNanos) {
     return of(run).isReliable(patienceNanos(), nowNanos);
   }
 

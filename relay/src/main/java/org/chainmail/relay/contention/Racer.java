@@ -51,7 +51,7 @@ final class Racer {
   }
 
   /** Whether a run crossed the latest offer on the way, so that the answer is still to come. */
-  boolean crossedOffer(Run run, long nowNanos) {
+  boolean crossedOffer(ProposedRun run, long nowNanos) {
     return offer != null
         && run.previous().index() < offer.head.index()
         && nowNanos < offer.deadlineNanos
@@ -61,7 +61,7 @@ final class Racer {
   /**
    * Times a run against the last offer. One that did not wait for it has only the sender's claim.
    */
-  void onRun(Run run, long nowNanos) {
+  void onRun(ProposedRun run, long nowNanos) {
     answered =
         offer != null
             && run.previous().equals(offer.head)
@@ -80,7 +80,7 @@ final class Racer {
     seenAtNanos = nowNanos;
   }
 
-  void onOffer(Run run, Head head, long nowNanos, long deadlineNanos) {
+  void onOffer(ProposedRun run, Head head, long nowNanos, long deadlineNanos) {
     offer = new Offer(run.headerDigests(), head, nowNanos, deadlineNanos);
   }
 

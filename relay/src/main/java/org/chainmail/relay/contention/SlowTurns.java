@@ -26,7 +26,7 @@ final class SlowTurns {
 
   private static final long GONE_NANOS = 2 * Racer.LONGEST_ANSWER_NANOS;
 
-  private record Waiter(Run run, Racer racer) {
+  private record Waiter(ProposedRun run, Racer racer) {
     boolean isRare() {
       return racer.expectedNanos() > USUAL_LIMIT_NANOS;
     }
@@ -38,7 +38,7 @@ final class SlowTurns {
   private long nextRareTurnNanos;
 
   /** Takes the newest run of a device that others will not wait for. */
-  void await(Run run, Racer racer) {
+  void await(ProposedRun run, Racer racer) {
     if (racer.expectedNanos() > RARE_LIMIT_NANOS) {
       leave(run);
     } else if (racer.deservesTurn() || waiters.containsKey(run.device())) {
@@ -46,7 +46,7 @@ final class SlowTurns {
     }
   }
 
-  void leave(Run run) {
+  void leave(ProposedRun run) {
     waiters.remove(run.device());
   }
 
@@ -59,7 +59,7 @@ final class SlowTurns {
   }
 
   /** The runs of the turn that starts now, if one does. */
-  List<Run> start(long nowNanos) {
+  List<ProposedRun> start(long nowNanos) {
     if (waiters.isEmpty() || isUnderWay() || nowNanos < nextTurnNanos) {
       return List.of();
     }

@@ -10,18 +10,18 @@ public interface Tail {
   ChainState state();
 
   /** What a run would do after this state, or after one that is planned to follow it. */
-  Extension judge(ChainState state, Run run);
+  Extension judge(ChainState state, ProposedRun run);
 
   /**
    * Accepts a run that is signed for this head, and fits this state. Gives false, and tells its
    * sender, if a signature turns out to be bad.
    */
-  boolean append(Run run, Extension.Fits fits);
+  boolean append(ProposedRun run, Extension.Fits fits);
 
   /**
    * The compare-and-swap. Tells the sender of a run that breaks the rules, or is a strict loser.
    */
-  default Attempt attempt(Run run) {
+  default Attempt attempt(ProposedRun run) {
     switch (judge(state(), run)) {
       case Extension.Breaks breaks -> run.reject(Failures.breaking(breaks.fault()));
       case Extension.Fits fits when run.previous().equals(state().head()) -> {

@@ -15,7 +15,7 @@ final class TransferAllowance {
   private long repaidAtNanos;
 
   /** The time allowed for sending a run again, on top of a round trip. */
-  long allowNanos(Run run, long nowNanos) {
+  long allowNanos(ProposedRun run, long nowNanos) {
     boolean inCredit = repaidAtNanos - nowNanos < SlowTurns.RARE_SHARE * CREDIT_NANOS;
     return inCredit ? run.transferNanos() : Math.min(run.transferNanos(), FREE_NANOS);
   }

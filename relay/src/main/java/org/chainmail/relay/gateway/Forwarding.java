@@ -18,11 +18,7 @@ import org.chainmail.wire.relay.Failure;
  * @param likelyToLand if not, they are left to the leader, which checks them if it lands after all
  */
 record Forwarding(
-    Session session,
-    DeviceFrame frame,
-    Subscription shard,
-    Screening screening,
-    boolean likelyToLand)
+    Session session, DeviceFrame frame, ShardRoute shard, Screening screening, boolean likelyToLand)
     implements Turnstile.Request {
   Traffic traffic() {
     return switch (frame.getKindCase()) {

@@ -50,8 +50,8 @@ public final class Gateway implements Gate {
   private final int maxConnections;
   private final Sessions sessions;
   private volatile long revocationsTold;
-  private final Requests requests;
-  private final Map<Integer, Subscription> subscriptions = new ConcurrentHashMap<>();
+  private final RequestRouter requests;
+  private final Map<Integer, ShardRoute> subscriptions = new ConcurrentHashMap<>();
   private final Counter pushed;
   private final Counter admitted;
 
@@ -81,7 +81,7 @@ public final class Gateway implements Gate {
             cluster, loops, this::subscription, mostUnsentBytes, scheduler.random().nextLong());
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
     requests =
-        new Requests(
+        new RequestRouter(
             cluster, screening, mirror.directory(), this::subscription, scheduler::spawn, meters);
     pushed = meters.counter("chainmail.pushes");
     admitted = meters.counter("chainmail.admissions");
@@ -279,8 +279,8 @@ public final class Gateway implements Gate {
     return RelayFrame.newBuilder().setWelcome(welcome).build();
   }
 
-  private Subscription subscription(int shard) {
+  private ShardRoute subscription(int shard) {
     return subscriptions.computeIfAbsent(
-        shard, _ -> new Subscription(shard, cluster, sessions, clock));
+        shard, _ -> new ShardRoute(shard, cluster, sessions, clock));
   }
 }

@@ -17,7 +17,7 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Trust;
-import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -107,7 +107,7 @@ final class Screening {
     }
     requireAtMost(bodyBytes, Limits.BODY_BYTES, "the size of a run's bodies in bytes");
     Head previous = Protos.headBefore(run.getIndex(), run.getPrevious());
-    requireSigned(!withSignatures || Run.isAuthentic(previous, entries, trust));
+    requireSigned(!withSignatures || ProposedRun.isAuthentic(previous, entries, trust));
   }
 
   private static List<Entry> entries(Append run) {
@@ -133,7 +133,7 @@ final class Screening {
 
   private static void requireSigned(boolean signed) {
     if (!signed) {
-      throw new MalformedException(Run.BAD_SIGNATURE);
+      throw new MalformedException(ProposedRun.BAD_SIGNATURE);
     }
   }
 
@@ -161,7 +161,8 @@ final class Screening {
       throw new MalformedException("the receipt does not cover the entries");
     }
     requireSigned(
-        Run.isAuthentic(Protos.headBefore(lost.getIndex(), lost.getPrevious()), entries, trust));
+        ProposedRun.isAuthentic(
+            Protos.headBefore(lost.getIndex(), lost.getPrevious()), entries, trust));
   }
 
   private static void wrap(Wrap wrap) {

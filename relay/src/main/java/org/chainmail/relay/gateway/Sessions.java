@@ -42,7 +42,7 @@ final class Sessions {
   Sessions(
       Cluster cluster,
       EventLoopGroup loops,
-      IntFunction<Subscription> subscriptions,
+      IntFunction<ShardRoute> subscriptions,
       long mostUnsentBytes,
       long randomId) {
     this.cluster = cluster;

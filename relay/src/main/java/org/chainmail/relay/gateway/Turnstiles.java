@@ -18,11 +18,11 @@ final class Turnstiles {
 
   private final int loop;
   private final Ticker clock;
-  private final IntFunction<Subscription> subscriptions;
+  private final IntFunction<ShardRoute> subscriptions;
   private final Turnstile.Budget budget = new Turnstile.Budget(WAITING_BYTES);
   private final Map<Way, Turnstile<Session>> byWay = new LinkedHashMap<>();
 
-  Turnstiles(int loop, IntFunction<Subscription> subscriptions, Ticker clock) {
+  Turnstiles(int loop, IntFunction<ShardRoute> subscriptions, Ticker clock) {
     this.loop = loop;
     this.clock = clock;
     this.subscriptions = subscriptions;

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.Replica;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
-import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.relay.store.Extension;
 import org.chainmail.relay.store.JudgedRun;
 import org.chainmail.relay.store.ParsedCommand;
@@ -33,7 +33,7 @@ final class Batch {
     bytes += operation.getSerializedSize();
   }
 
-  void add(PendingChain chain, Run run, Extension.Fits fits) {
+  void add(PendingChain chain, ProposedRun run, Extension.Fits fits) {
     add(Operation.newBuilder().setAppend(run.frame()).build());
     judged.put(run.frame(), new JudgedRun(run.entries(), fits));
     lastIndexes.put(chain, chain.state().head().index());

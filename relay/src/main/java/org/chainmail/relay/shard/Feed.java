@@ -42,7 +42,7 @@ final class Feed {
       long position, ConversationId conversation, long index, List<UserId> removed) {}
 
   private final int shard;
-  private final Services services;
+  private final ShardServices services;
   private final Whereabouts whereabouts;
   private final Set<String> followers = new HashSet<>();
   private final Deque<Change> recent = new ArrayDeque<>();
@@ -50,7 +50,7 @@ final class Feed {
   private long position;
   private long cursorsSentNanos;
 
-  Feed(int shard, Services services, Whereabouts whereabouts) {
+  Feed(int shard, ShardServices services, Whereabouts whereabouts) {
     this.whereabouts = whereabouts;
     cursorsSentNanos = services.scheduler().nanoTime();
     this.shard = shard;

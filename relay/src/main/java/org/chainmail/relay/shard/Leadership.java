@@ -28,7 +28,7 @@ import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Operation;
-import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Account;
 import org.chainmail.relay.space.SpaceCheck;
@@ -64,7 +64,7 @@ final class Leadership {
   private final ChainStore store;
   private final Sequencer sequencer;
   private final Feed feed;
-  private final Services services;
+  private final ShardServices services;
   private final Whereabouts whereabouts;
   private final SpaceCheck space;
   private final Consumer<Throwable> onFailure;
@@ -76,7 +76,7 @@ final class Leadership {
       ChainStore store,
       Sequencer sequencer,
       Feed feed,
-      Services services,
+      ShardServices services,
       Whereabouts whereabouts,
       SpaceCheck space,
       Consumer<Throwable> onFailure) {
@@ -102,8 +102,8 @@ final class Leadership {
         sequencer.append(
             frame.getAppend(),
             caller.unchecked()
-                ? run -> Run.isAuthentic(run.previous(), run.entries(), services.trust())
-                : Run.CHECKED,
+                ? run -> ProposedRun.isAuthentic(run.previous(), run.entries(), services.trust())
+                : ProposedRun.CHECKED,
             caller::answer,
             first -> repeat(caller, frame, first));
       } else {
@@ -301,7 +301,7 @@ final class Leadership {
 
   private RelayFrame requireLanded(List<Append> runs) {
     for (Append frame : runs) {
-      Run run = Run.of(frame, Run.CHECKED, _ -> {});
+      ProposedRun run = ProposedRun.of(frame, ProposedRun.CHECKED, _ -> {});
       Head head = run.previous();
       for (Entry entry : run.entries()) {
         head = entry.headAfter(head);

@@ -11,7 +11,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.History;
 import org.chainmail.protocol.Verdict;
 import org.chainmail.relay.contention.Contention;
-import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.relay.contention.Tail;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.Extension;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingChain implements Tail, History {
   /** Takes each run that the chain accepts. */
   interface Proposer {
-    void propose(PendingChain chain, Run run, Extension.Fits fits);
+    void propose(PendingChain chain, ProposedRun run, Extension.Fits fits);
   }
 
   private final ByteString id;
@@ -47,7 +47,7 @@ final class PendingChain implements Tail, History {
     this.contentions = contentions;
   }
 
-  void onRun(Run run, long nowNanos) {
+  void onRun(ProposedRun run, long nowNanos) {
     if (contention == null) {
       if (attempt(run) != Attempt.LOST) {
         return;
@@ -90,7 +90,7 @@ final class PendingChain implements Tail, History {
   }
 
   @Override
-  public Extension judge(ChainState after, Run run) {
+  public Extension judge(ChainState after, ProposedRun run) {
     // A base that is only planned may never exist, and has no hash here.
     long newestBase = state.isEmpty() ? Long.MAX_VALUE : state.head().index();
     boolean citesPlan =
@@ -101,9 +101,9 @@ final class PendingChain implements Tail, History {
   }
 
   @Override
-  public boolean append(Run run, Extension.Fits fits) {
+  public boolean append(ProposedRun run, Extension.Fits fits) {
     if (!run.passesCheck()) {
-      run.reject(Failures.of(Failure.Reason.MALFORMED, Run.BAD_SIGNATURE));
+      run.reject(Failures.of(Failure.Reason.MALFORMED, ProposedRun.BAD_SIGNATURE));
       return false;
     }
     for (Verdict.Extends step : fits.steps()) {

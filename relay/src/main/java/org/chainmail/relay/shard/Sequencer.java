@@ -31,7 +31,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Contention;
-import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.relay.space.Account;
 import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
@@ -136,8 +136,11 @@ final class Sequencer {
    * @param onRepeat is given its first header if that seq has already landed
    */
   void append(
-      Append frame, Predicate<Run> check, Consumer<RelayFrame> answer, Consumer<Header> onRepeat) {
-    enqueue(frame.getSerializedSize(), () -> route(Run.of(frame, check, answer), onRepeat));
+      Append frame,
+      Predicate<ProposedRun> check,
+      Consumer<RelayFrame> answer,
+      Consumer<Header> onRepeat) {
+    enqueue(frame.getSerializedSize(), () -> route(ProposedRun.of(frame, check, answer), onRepeat));
     if (urgency.isUrgent(frame)) {
       wake();
     }
@@ -287,7 +290,7 @@ final class Sequencer {
     }
   }
 
-  private void route(Run run, Consumer<Header> onRepeat) {
+  private void route(ProposedRun run, Consumer<Header> onRepeat) {
     Header first = run.firstHeader();
     CommittedChain committed = store.chain(first.conversation());
     PendingChain chain = pending.get(first.conversation());
@@ -317,7 +320,7 @@ final class Sequencer {
     }
   }
 
-  private static UserId sender(Run run) {
+  private static UserId sender(ProposedRun run) {
     return run.entries().getFirst().sender().subject();
   }
 

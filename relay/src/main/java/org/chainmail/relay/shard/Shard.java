@@ -36,7 +36,7 @@ final class Shard implements ShardMachine {
   private final int number;
   private final Path folder;
   private final Replica replica;
-  private final Services services;
+  private final ShardServices services;
   private final Scheduler scheduler;
   private final Whereabouts whereabouts;
   private final Consumer<Shard> onClose;
@@ -55,7 +55,7 @@ final class Shard implements ShardMachine {
       int number,
       Path folder,
       Replica replica,
-      Services services,
+      ShardServices services,
       Whereabouts whereabouts,
       Consumer<Shard> onClose)
       throws IOException {

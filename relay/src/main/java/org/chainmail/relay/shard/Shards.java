@@ -25,10 +25,10 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
 
   private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
   private final Whereabouts whereabouts = new Whereabouts();
-  private final Services services;
+  private final ShardServices services;
   private final List<Scheduler.Worker> upkeep;
 
-  public Shards(Services services) {
+  public Shards(ShardServices services) {
     this.services = services;
     // A worker for each job, so that none waits for another: a rewrite can take hours.
     upkeep =

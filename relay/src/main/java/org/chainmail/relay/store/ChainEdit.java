@@ -41,7 +41,7 @@ final class ChainEdit {
   private final Predicate<Hash> isRevoked;
   private final Successions successions;
   private ChainState state;
-  private Addresses latest;
+  private EntryAddresses latest;
   private Head pushedThrough;
   private long unpushedBytes;
   private boolean frozen;

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param smallState its encoded state, or no bytes if that is empty or large
  */
 @SuppressWarnings("ArrayRecordComponent")
-record ChainRecord(ChainSummary summary, Addresses latest, byte[] smallState) {
+record ChainRecord(ChainSummary summary, EntryAddresses latest, byte[] smallState) {
   static final ChainRecord NONE =
-      new ChainRecord(ChainSummary.NONE, Addresses.NONE, Changes.NOTHING);
+      new ChainRecord(ChainSummary.NONE, EntryAddresses.NONE, Changes.NOTHING);
 
   byte[] encode() {
     Encoder out = new Encoder(128 + smallState.length);
@@ -26,6 +26,6 @@ record ChainRecord(ChainSummary summary, Addresses latest, byte[] smallState) {
         : Decoder.whole(
             record,
             "conversation's record",
-            in -> new ChainRecord(ChainSummary.read(in), Addresses.read(in), in.blob()));
+            in -> new ChainRecord(ChainSummary.read(in), EntryAddresses.read(in), in.blob()));
   }
 }

@@ -6,7 +6,7 @@ import org.chainmail.storage.Changes;
 
 /** A conversation as committed. Its state is empty if it does not exist. */
 public record CommittedChain(
-    ChainState state, boolean frozen, boolean keysWanted, Addresses latest) {
+    ChainState state, boolean frozen, boolean keysWanted, EntryAddresses latest) {
   /** Past this many members and devices, encoding the state costs more than an entry does. */
   private static final int SMALL_STATE_ITEMS = 32;
 

@@ -36,8 +36,12 @@ final class EntryWriter {
   }
 
   /** Gives the conversation's latest addresses after this entry. */
-  Addresses append(
-      Verdict.Extends step, Entry entry, ByteString encoded, Addresses latest, Changes changes) {
+  EntryAddresses append(
+      Verdict.Extends step,
+      Entry entry,
+      ByteString encoded,
+      EntryAddresses latest,
+      Changes changes) {
     Hash device = entry.sender().digest();
     if (!storedCertificates.contains(device) && newCertificates.add(device)) {
       changes.put(Table.CERTIFICATE, PackedEntry.certificateKey(device), entry.sender().encode());
@@ -45,13 +49,13 @@ final class EntryWriter {
     long index = step.state().head().index();
     changes.put(
         Table.ENTRY, key(nextAddress), PackedEntry.pack(index, step.link(), entry, encoded));
-    Addresses group = latest.plus(nextAddress++);
-    if (index < Addresses.groupEnd(index)) {
+    EntryAddresses group = latest.plus(nextAddress++);
+    if (index < EntryAddresses.groupEnd(index)) {
       return group;
     }
     byte[] key = Table.ADDRESSES.key(step.state().conversation(), index);
     changes.put(Table.ADDRESSES, key, group.write(new Encoder()).toBytes());
-    return Addresses.NONE;
+    return EntryAddresses.NONE;
   }
 
   void onCommitted() {

@@ -26,7 +26,7 @@ import org.chainmail.wire.Protos;
 public final class StoredEntries implements Merkle.Subtrees {
   private final ChainStore store;
   private final ConversationId conversation;
-  private final Map<Long, Addresses> fullGroups = new HashMap<>();
+  private final Map<Long, EntryAddresses> fullGroups = new HashMap<>();
   private final Map<Long, Hash> hashes = new HashMap<>();
   private final Map<ByteString, byte[]> certificates = new HashMap<>();
   private ChainRecord chain = ChainRecord.NONE;
@@ -142,15 +142,17 @@ public final class StoredEntries implements Merkle.Subtrees {
       chain = store.recordThrough(conversation, index);
     }
     long last = chain.summary().length() - 1;
-    long groupEnd = Addresses.groupEnd(index);
+    long groupEnd = EntryAddresses.groupEnd(index);
     return groupEnd > last
         ? chain.latest().fromEnd(last - index)
         : fullGroups.computeIfAbsent(groupEnd, this::fullGroup).fromEnd(groupEnd - index);
   }
 
-  private Addresses fullGroup(long groupEnd) {
+  private EntryAddresses fullGroup(long groupEnd) {
     byte[] record =
         store.database().get(Table.ADDRESSES, Table.ADDRESSES.key(conversation, groupEnd));
-    return record == null ? Addresses.NONE : Decoder.whole(record, "addresses", Addresses::read);
+    return record == null
+        ? EntryAddresses.NONE
+        : Decoder.whole(record, "addresses", EntryAddresses::read);
   }
 }

@@ -26,7 +26,7 @@ enum Table implements KeySpace {
   LARGE_STATE('S', Family.FACTS),
   /** Address: a {@link PackedEntry}. Addresses rise, so these files are written only once. */
   ENTRY('E', Family.ENTRIES),
-  /** Conversation, index of the last of a full group of entries: their {@link Addresses}. */
+  /** Conversation, index of the last of a full group of entries: their {@link EntryAddresses}. */
   ADDRESSES('i', Family.FACTS),
   /** The start of a certificate's id: the certificate, which packed entries leave out. */
   CERTIFICATE('C', Family.FACTS),

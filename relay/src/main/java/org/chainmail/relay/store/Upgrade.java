@@ -29,7 +29,7 @@ final class Upgrade {
     moves.put(
         Table.CHAIN,
         Table.CHAIN.key().raw(Arrays.copyOfRange(key, 1, key.length)).toBytes(),
-        new ChainRecord(ChainSummary.of(old), Addresses.NONE, state).encode());
+        new ChainRecord(ChainSummary.of(old), EntryAddresses.NONE, state).encode());
     moves.delete(Table.OLD_SUMMARY, key);
     if (moves.count() >= 2 * MOVED_AT_A_TIME) {
       database.write(moves);

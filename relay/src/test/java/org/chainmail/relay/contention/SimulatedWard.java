@@ -114,12 +114,12 @@ final class SimulatedWard implements Tail {
               .addEntries(padding)
               .setRoundTripMs((int) habits.roundTripMs)
               .build();
-      Run run =
-          new Run(
+      ProposedRun run =
+          new ProposedRun(
               previous,
               Stream.concat(Stream.of(entry), rest.stream()).toList(),
               frame,
-              Run.CHECKED,
+              ProposedRun.CHECKED,
               answer -> after(trip(), () -> hear(answer)));
       after(trip(), () -> inbox.add(run));
     }
@@ -172,7 +172,7 @@ final class SimulatedWard implements Tail {
   private final Random random;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
-  private final List<Run> inbox = new ArrayList<>();
+  private final List<ProposedRun> inbox = new ArrayList<>();
   private final List<Hash> hashes = new ArrayList<>();
   private final NavigableMap<Long, ChainState> delivered = new TreeMap<>();
   private ChainState state;
@@ -248,7 +248,7 @@ final class SimulatedWard implements Tail {
           });
       return;
     }
-    for (Run run : inbox) {
+    for (ProposedRun run : inbox) {
       if (run.firstHeader().seq() > state.lastSeq(run.device())) {
         contention.onRun(this, run, now);
       }
@@ -268,12 +268,12 @@ final class SimulatedWard implements Tail {
   }
 
   @Override
-  public Extension judge(ChainState after, Run run) {
+  public Extension judge(ChainState after, ProposedRun run) {
     return Extension.of(after, run.entries(), index -> hashes.get((int) index));
   }
 
   @Override
-  public boolean append(Run run, Extension.Fits fits) {
+  public boolean append(ProposedRun run, Extension.Fits fits) {
     if (!run.previous().equals(state.head()) || !judge(state, run).equals(fits)) {
       throw new AssertionError("appended without compare-and-swap");
     }

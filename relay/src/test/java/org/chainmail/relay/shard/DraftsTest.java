@@ -29,7 +29,7 @@ import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Contention;
-import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
 import org.chainmail.relay.store.ParsedCommand;
@@ -130,7 +130,7 @@ class DraftsTest implements Replica {
     assertThat(reason).isEqualTo(Failure.Reason.NOT_FOUND);
 
     apply(draft("alice", PHOTO));
-    sequencer.append(citing("alice", PHOTO), Run.CHECKED, answers::add, _ -> {});
+    sequencer.append(citing("alice", PHOTO), ProposedRun.CHECKED, answers::add, _ -> {});
     commit(proposals.take());
     assertThat(store.chain(id).state().head().index()).isOne();
     assertThat(holds(PHOTO)).isTrue();
@@ -147,7 +147,7 @@ class DraftsTest implements Replica {
     while (!next.isDone()) {
       CompletableFuture<RelayFrame> busy = new CompletableFuture<>();
       sequencer.append(
-          citing("alice", PHOTO), Run.CHECKED, busy::complete, _ -> busy.complete(null));
+          citing("alice", PHOTO), ProposedRun.CHECKED, busy::complete, _ -> busy.complete(null));
       CompletableFuture.anyOf(busy, next).get();
     }
     assertThat(next.get().command.getOperations(0).hasAppend()).isTrue();
@@ -156,7 +156,7 @@ class DraftsTest implements Replica {
   @Test
   void nothingIsDiscardedWhileARunIsUnderWay() throws Exception {
     apply(draft("alice", PHOTO));
-    sequencer.append(citing("alice", PHOTO), Run.CHECKED, answers::add, _ -> {});
+    sequencer.append(citing("alice", PHOTO), ProposedRun.CHECKED, answers::add, _ -> {});
     proposals.take();
     assertThat(isProposed(expired())).isFalse();
   }
@@ -226,7 +226,7 @@ class DraftsTest implements Replica {
   }
 
   private Failure.Reason rejectionOf(Append run) throws InterruptedException {
-    sequencer.append(run, Run.CHECKED, answers::add, _ -> {});
+    sequencer.append(run, ProposedRun.CHECKED, answers::add, _ -> {});
     return answers.take().getRejected().getFailure().getReason();
   }
 

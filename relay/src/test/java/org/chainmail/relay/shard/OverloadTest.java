@@ -60,7 +60,7 @@ class OverloadTest {
   void lead(@TempDir Path folder) throws IOException {
     shards =
         new Shards(
-            new Services(
+            new ShardServices(
                 link,
                 scheduler,
                 staff.node("n1"),

@@ -22,7 +22,7 @@ import org.chainmail.protocol.Head;
 import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.contention.Contention;
-import org.chainmail.relay.contention.Run;
+import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Transaction;
@@ -97,7 +97,8 @@ class SequencerTest {
     ChainState run() {
       try (store;
           follower) {
-        sequencer.append(STAFF.run(Head.NONE, FOUNDING).build(), Run.CHECKED, _ -> {}, _ -> {});
+        sequencer.append(
+            STAFF.run(Head.NONE, FOUNDING).build(), ProposedRun.CHECKED, _ -> {}, _ -> {});
         scheduler.runFor(Duration.ofSeconds(1));
         RACERS.forEach(racer -> insist(STAFF.message(racer, state(), "give dose")));
         scheduler.runFor(Duration.ofSeconds(20));
@@ -122,7 +123,7 @@ class SequencerTest {
                   Protos.headBefore(answer.getOffer().getIndex(), answer.getOffer().getPrevious()));
             }
           };
-      Predicate<Run> check = _ -> !forgers.contains(entry.sender().subject().name());
+      Predicate<ProposedRun> check = _ -> !forgers.contains(entry.sender().subject().name());
       scheduler.after(
           scheduler.random().nextLong(10 * MILLISECOND, 30 * MILLISECOND),
           () -> sequencer.append(STAFF.run(previous, entry).build(), check, hear, _ -> {}));

@@ -19,7 +19,7 @@ public final class AuthorityCall {
   private AuthorityCall() {}
 
   /**
-   * Blocks, and throws {@link Refusal} if the authority says no.
+   * Blocks, and throws {@link AuthorityRefusal} if the authority says no.
    *
    * @param signer null to ask as a guest
    */

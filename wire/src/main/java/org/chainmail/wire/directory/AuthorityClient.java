@@ -47,8 +47,8 @@ import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketClient;
 
 /**
- * An operator's connection to a running authority. Calls block, and throw {@link Refusal} if the
- * authority says no. A change returns once it is durable and the nodes that keep up hold it.
+ * An operator's connection to a running authority. Calls block, and throw {@link AuthorityRefusal}
+ * if the authority says no. A change returns once it is durable and the nodes that keep up hold it.
  * Thread-safe.
  */
 public final class AuthorityClient implements AutoCloseable {
@@ -190,11 +190,14 @@ public final class AuthorityClient implements AutoCloseable {
         .toList();
   }
 
-  /** Says that shards were restored from a backup, and in which shards their conversations go on. */
+  /**
+   * Says that shards were restored from a backup, and in which shards their conversations go on.
+   */
   public void announceRestore(Map<Integer, Integer> successorShards) throws IOException {
     ask(
         AuthorityRequest.newBuilder()
-            .setAnnounceRestore(AnnounceRestore.newBuilder().putAllSuccessorShards(successorShards)));
+            .setAnnounceRestore(
+                AnnounceRestore.newBuilder().putAllSuccessorShards(successorShards)));
   }
 
   public void cancelInvitations(UserId user) throws IOException {

@@ -69,7 +69,9 @@ final class AuthorityLink implements FrameHandler, AutoCloseable {
         .thenCompose(link -> link.ask(request).whenComplete((_, _) -> link.close()));
   }
 
-  /** Fails with a {@link Refusal}, or with a {@link Disconnect} if the outcome is unknown. */
+  /**
+   * Fails with a {@link AuthorityRefusal}, or with a {@link Disconnect} if the outcome is unknown.
+   */
   @SuppressWarnings("FutureReturnValueIgnored")
   CompletableFuture<AuthorityReply> ask(AuthorityRequest.Builder request) {
     int number = lastRequest.incrementAndGet();
@@ -105,7 +107,7 @@ final class AuthorityLink implements FrameHandler, AutoCloseable {
     if (asker == null) {
       throw new MalformedException("a reply answers no request");
     } else if (reply.hasRefused()) {
-      asker.completeExceptionally(new Refusal(reply.getRefused()));
+      asker.completeExceptionally(new AuthorityRefusal(reply.getRefused()));
     } else {
       asker.complete(reply);
     }

@@ -26,7 +26,7 @@ public record Enrolment(
    * Has the device's public keys certified. Repeating it with the same keys gives the same
    * certificate, so store the private keys first: a lost reply then costs no invitation.
    *
-   * @return fails with a {@link Refusal} or a {@link Disconnect}
+   * @return fails with a {@link AuthorityRefusal} or a {@link Disconnect}
    */
   public static CompletableFuture<Enrolment> redeem(
       Invitation invitation,

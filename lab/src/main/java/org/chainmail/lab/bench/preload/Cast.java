@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.crypto.WrappingKey;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
@@ -33,7 +33,7 @@ public final class Cast {
   private final LoadingCache<Integer, SigningKey> keys;
   private final List<byte[]> certificates = new ArrayList<>();
 
-  public Cast(Run run, Signer operator) {
+  public Cast(RunPlan run, Signer operator) {
     long created = run.assignment().getCreatedMillis();
     population = run.population();
     prefix = Long.toString(created % (1L << 30), Character.MAX_RADIX) + ".";

@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.WrappingKey;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
 import org.chainmail.wire.Protos;
@@ -25,11 +25,11 @@ final class FirstWraps {
   /** With its device and its epoch. */
   private static final int WRAP_BYTES = SEALED_BYTES + 72;
 
-  private final Run run;
+  private final RunPlan run;
   private final Cast cast;
   private final Genesis genesis;
 
-  FirstWraps(Run run, Cast cast, Genesis genesis) {
+  FirstWraps(RunPlan run, Cast cast, Genesis genesis) {
     this.run = run;
     this.cast = cast;
     this.genesis = genesis;

@@ -18,7 +18,7 @@ import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.lab.bench.control.Assignment;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.workload.Draws;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.protocol.Certificate;
@@ -64,7 +64,7 @@ public final class Genesis {
   private final Cast cast;
   private final long seed;
 
-  public Genesis(Run run, Cast cast) {
+  public Genesis(RunPlan run, Cast cast) {
     this.population = run.population();
     this.assignment = run.assignment();
     this.cast = cast;

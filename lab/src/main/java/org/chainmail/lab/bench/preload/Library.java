@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.lab.workload.Workload;
 import org.chainmail.protocol.Certificate;
@@ -46,7 +46,7 @@ public final class Library {
     }
   }
 
-  private final Run run;
+  private final RunPlan run;
   private final Genesis genesis;
   private final Signer node;
   private final int[] numbers;
@@ -55,7 +55,7 @@ public final class Library {
   private final Map<Certificate, Certificate> nodes = new ConcurrentHashMap<>();
 
   /** {@code node} signs the receipts that devices hold at time 0. */
-  public Library(Run run, Genesis genesis, Signer node) {
+  public Library(RunPlan run, Genesis genesis, Signer node) {
     this.run = run;
     this.node = node;
     this.genesis = genesis;

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.Protos;
@@ -45,7 +45,7 @@ public final class Loader {
   private final AtomicInteger taken = new AtomicInteger();
 
   public Loader(
-      Run run,
+      RunPlan run,
       Cast cast,
       Genesis genesis,
       WebSocketClient client,

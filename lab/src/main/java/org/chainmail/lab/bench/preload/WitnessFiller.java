@@ -19,7 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.chainmail.lab.bench.control.BenchException;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
@@ -44,14 +44,18 @@ public final class WitnessFiller {
   /** Founding entries of large conversations must leave a post under its size. */
   private static final int REPORTS_PER_POST = 64;
 
-  private final Run run;
+  private final RunPlan run;
   private final Cast cast;
   private final Library library;
   private final WebSocketClient client;
   private final List<HostAndPort> witnesses;
 
   public WitnessFiller(
-      Run run, Cast cast, Library library, WebSocketClient client, List<HostAndPort> witnesses) {
+      RunPlan run,
+      Cast cast,
+      Library library,
+      WebSocketClient client,
+      List<HostAndPort> witnesses) {
     this.run = run;
     this.cast = cast;
     this.library = library;

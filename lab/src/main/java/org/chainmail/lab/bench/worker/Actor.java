@@ -56,9 +56,9 @@ final class Actor implements DeviceListener {
   /** Completes once the device has credentials, which for a joiner is during the run. */
   final CompletableFuture<Device> device = new CompletableFuture<>();
 
-  private final Stage stage;
+  private final WorkerContext stage;
   private final DeviceHost host;
-  private final Sightings sightings;
+  private final LoopDeliveries sightings;
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private volatile @Nullable ConversationList list;
   private @Nullable Reader reader;
@@ -66,7 +66,7 @@ final class Actor implements DeviceListener {
   private int turns;
   private long unread;
 
-  Actor(int number, Stage stage, Lane lane, DeviceHost host, DeviceStore store) {
+  Actor(int number, WorkerContext stage, Lane lane, DeviceHost host, DeviceStore store) {
     this.host = host;
     this.number = number;
     this.stage = stage;

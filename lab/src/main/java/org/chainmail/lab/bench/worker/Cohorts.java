@@ -2,7 +2,7 @@ package org.chainmail.lab.bench.worker;
 
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.bench.control.Victim;
 
 /** The devices and shards whose deliveries are also reported apart. */
@@ -22,7 +22,7 @@ final class Cohorts {
     }
   }
 
-  static Cohorts of(Run run) {
+  static Cohorts of(RunPlan run) {
     return new Cohorts(
         run::isFullDevice, run.assignment().getVictimsList(), run.population().users());
   }

@@ -16,12 +16,12 @@ final class FirstSync {
   /** Sooner than a check gives up by itself, which would look like an answer. */
   private static final int ASK_AGAIN_SECONDS = 4;
 
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Actor actor;
   private final Device device;
   private final int user;
 
-  FirstSync(Stage stage, Actor actor) {
+  FirstSync(WorkerContext stage, Actor actor) {
     this.stage = stage;
     this.actor = actor;
     device = actor.device.join();

@@ -52,7 +52,7 @@ final class Fleet {
     }
   }
 
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Path disks;
   private final Servers servers;
   private final DeviceHost sharedHost;
@@ -65,7 +65,7 @@ final class Fleet {
   private final AtomicInteger connected = new AtomicInteger();
 
   /** Full devices keep their files in {@code disks}. */
-  Fleet(Stage stage, EventLoopGroup group, Path disks, Servers servers) {
+  Fleet(WorkerContext stage, EventLoopGroup group, Path disks, Servers servers) {
     this.stage = stage;
     this.disks = disks;
     this.servers = servers;

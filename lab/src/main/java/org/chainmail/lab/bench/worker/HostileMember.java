@@ -43,7 +43,7 @@ final class HostileMember {
   private static final int TRY_MILLIS = 50;
   private static final int MESSAGE_BYTES = 20;
 
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Signer signer;
   private final SharedChain chain;
   private final int signsAfterMs;
@@ -53,7 +53,7 @@ final class HostileMember {
   private @Nullable Entry entry;
   private long quietUntilMicros;
 
-  private HostileMember(Stage stage, Signer signer, SharedChain chain, Ticker ticker) {
+  private HostileMember(WorkerContext stage, Signer signer, SharedChain chain, Ticker ticker) {
     this.stage = stage;
     this.signer = signer;
     this.chain = chain;
@@ -65,7 +65,8 @@ final class HostileMember {
 
   /** Enrols and connects those of this worker. They begin at time 0. */
   static List<HostileMember> enlist(
-      Stage stage, LocalCluster cluster, WebSocketClient client, Ticker ticker) throws IOException {
+      WorkerContext stage, LocalCluster cluster, WebSocketClient client, Ticker ticker)
+      throws IOException {
     Hostility hostility = stage.run.assignment().getHostility();
     List<HostileMember> enlisted = new ArrayList<>();
     for (int i = 1; i <= hostility.getMembers(); i++) {

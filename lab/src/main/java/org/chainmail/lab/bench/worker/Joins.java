@@ -37,13 +37,13 @@ final class Joins {
 
   private record Result(int tookMicros, long bytes) {}
 
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Fleet fleet;
   private final List<Event.Join> joins;
   private final Map<Event.Join, Invitation> invitations = new HashMap<>();
   private final Map<Event.Join, Result> results = new ConcurrentHashMap<>();
 
-  Joins(Stage stage, Fleet fleet) {
+  Joins(WorkerContext stage, Fleet fleet) {
     this.stage = stage;
     this.fleet = fleet;
     this.joins = stage.script.own(Event.Join.class);

@@ -31,7 +31,7 @@ final class Judge {
   }
 
   private final Workload workload;
-  private final Ledger ledger;
+  private final DeliveryBook ledger;
   private final Attendance attendance;
   private final Fates fates;
   private final long stopMicros;
@@ -82,7 +82,7 @@ final class Judge {
   private List<Latencies> homesOf(int message, Figures figures) {
     long at = ledger.atMicros(message);
     int phase = workload.phaseAt(at);
-    if (ledger.kind(message) == Ledger.RACE || phase < 0) {
+    if (ledger.kind(message) == DeliveryBook.RACE || phase < 0) {
       return List.of();
     }
     Latencies second = figures.deliveryInSecond((int) (at / 1_000_000));

@@ -7,10 +7,10 @@ import java.util.List;
 import org.chainmail.lab.link.Ticker;
 
 /** One event loop, and what its devices have in common. */
-record Lane(Ticker ticker, Sightings sightings) {
+record Lane(Ticker ticker, LoopDeliveries sightings) {
   static List<Lane> of(EventLoopGroup group) {
     List<Lane> lanes = new ArrayList<>();
-    group.forEach(loop -> lanes.add(new Lane(new Ticker((EventLoop) loop), new Sightings())));
+    group.forEach(loop -> lanes.add(new Lane(new Ticker((EventLoop) loop), new LoopDeliveries())));
     return List.copyOf(lanes);
   }
 

@@ -17,12 +17,12 @@ import org.chainmail.wire.Protos;
 
 /** Checks that this worker's users hold no key that the chain denies them. */
 final class Lockouts {
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Fleet fleet;
   private final Memberships memberships;
   private final ListMultimap<Integer, OpenedEpoch> epochs;
 
-  Lockouts(Stage stage, Fleet fleet, Fates fates) {
+  Lockouts(WorkerContext stage, Fleet fleet, Fates fates) {
     this.stage = stage;
     this.fleet = fleet;
     memberships = new Memberships(stage.script, fates.getLandingsList());

@@ -19,7 +19,7 @@ import org.chainmail.lab.workload.Event;
 
 /** The timed part of one worker's run, from time 0 to its tally. */
 final class Performance {
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Fleet fleet;
   private final Joins joins;
   private final Replacements replacements;
@@ -31,7 +31,7 @@ final class Performance {
   private final BitSet decidedChanges = new BitSet();
   private int deliveredBefore;
 
-  Performance(Stage stage, Fleet fleet, Joins joins) {
+  Performance(WorkerContext stage, Fleet fleet, Joins joins) {
     this.stage = stage;
     this.fleet = fleet;
     this.joins = joins;
@@ -92,7 +92,7 @@ final class Performance {
 
   /** Whether every message has reached those who are its recipients to the end. */
   private boolean isDelivered() {
-    Ledger ledger = stage.script.ledger();
+    DeliveryBook ledger = stage.script.ledger();
     long now = stage.clock.nowMicros();
     List<Landing> landings = stage.landings.known();
     landings.forEach(landing -> decidedChanges.set(landing.getChange()));
@@ -132,7 +132,7 @@ final class Performance {
     Outcomes.Builder outcomes = Outcomes.newBuilder();
     stage.sends.writeTo(outcomes, stage.cohorts, stage.stopMicros());
     replacements.writeTo(outcomes.getFatesBuilder(), figures);
-    Ledger ledger = stage.script.ledger();
+    DeliveryBook ledger = stage.script.ledger();
     IntStream.range(0, ledger.messages()).map(ledger::number).forEach(outcomes::addAddressedHere);
     return outcomes;
   }

@@ -14,13 +14,13 @@ import org.chainmail.lab.workload.Workload;
 /** Fires one event loop's events at their scheduled moments, whatever became of earlier ones. */
 final class Player implements Runnable {
   private final EventLoop loop;
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Consumer<Event> action;
   private final List<Event> events = new ArrayList<>();
   private final Figures lateness = new Figures();
   private int next;
 
-  Player(EventLoop loop, Stage stage, Consumer<Event> action) {
+  Player(EventLoop loop, WorkerContext stage, Consumer<Event> action) {
     this.loop = loop;
     this.stage = stage;
     this.action = action;

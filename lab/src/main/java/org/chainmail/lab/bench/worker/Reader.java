@@ -43,7 +43,7 @@ final class Reader {
   /** At the hospital's peak, that is an urgent message for each person every four minutes. */
   private static final int SENDS_PER_URGENT = 1000;
 
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Actor actor;
   private final Device device;
   private final Figures figures;
@@ -56,7 +56,7 @@ final class Reader {
   private int ticks;
 
   /** {@code figures} belongs to the actor's loop. */
-  Reader(Stage stage, Actor actor, Figures figures, RandomGenerator random) {
+  Reader(WorkerContext stage, Actor actor, Figures figures, RandomGenerator random) {
     this.stage = stage;
     this.actor = actor;
     this.figures = figures;

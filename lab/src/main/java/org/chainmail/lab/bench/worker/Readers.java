@@ -11,11 +11,11 @@ import org.chainmail.lab.workload.Population;
 
 /** The users here who are looking at a screen, each on one of their devices. */
 final class Readers {
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Map<Actor, Reader> readers = new HashMap<>();
   private final Map<EventLoop, Figures> figuresByLoop = new HashMap<>();
 
-  Readers(Stage stage, Fleet fleet) {
+  Readers(WorkerContext stage, Fleet fleet) {
     this.stage = stage;
     Population population = stage.run.population();
     for (int user = 0; user < population.users(); user++) {

@@ -43,13 +43,13 @@ final class RelayAudit {
   private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
   private static final Duration TOTAL_LIMIT = Duration.ofMinutes(2);
 
-  private final Stage stage;
+  private final WorkerContext stage;
   private final WebSocketClient client;
   private final List<HostAndPort> nodes;
   private final AtomicLong audited = new AtomicLong();
   private final long deadlineNanos = System.nanoTime() + TOTAL_LIMIT.toNanos();
 
-  RelayAudit(Stage stage, WebSocketClient client, List<HostAndPort> nodes) {
+  RelayAudit(WorkerContext stage, WebSocketClient client, List<HostAndPort> nodes) {
     this.stage = stage;
     this.client = client;
     this.nodes = nodes;

@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class Replacements {
   private record Result(Outcome outcome, long atMicros) {}
 
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Fleet fleet;
   private final List<Event.Replace> own;
   private final Map<Event.Replace, Result> results = new ConcurrentHashMap<>();
   private final Set<OpenedEpoch> epochs = ConcurrentHashMap.newKeySet();
 
-  Replacements(Stage stage, Fleet fleet) {
+  Replacements(WorkerContext stage, Fleet fleet) {
     this.stage = stage;
     this.fleet = fleet;
     this.own = stage.script.own(Event.Replace.class);

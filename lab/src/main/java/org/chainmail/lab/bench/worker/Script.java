@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.lab.workload.Schedule;
@@ -23,12 +23,12 @@ import org.chainmail.lab.workload.Schedule;
  */
 record Script(
     List<Event> own,
-    Ledger ledger,
+    DeliveryBook ledger,
     Attendance attendance,
     List<Event.Replace> changes,
     int unsendable) {
 
-  static Script of(Run run) {
+  static Script of(RunPlan run) {
     return new Reader(run).read();
   }
 
@@ -37,9 +37,9 @@ record Script(
   }
 
   private static final class Reader {
-    private final Run run;
+    private final RunPlan run;
     private final Attendance attendance;
-    private final Ledger.Builder ledger = new Ledger.Builder();
+    private final DeliveryBook.Builder ledger = new DeliveryBook.Builder();
     private final List<Event> own = new ArrayList<>();
     private final List<Event.Replace> changes = new ArrayList<>();
 
@@ -53,7 +53,7 @@ record Script(
 
     private int[] recipients = new int[0];
 
-    Reader(Run run) {
+    Reader(RunPlan run) {
       this.run = run;
       Population population = run.population();
       attendance = new Attendance(population);
@@ -69,7 +69,7 @@ record Script(
     Script read() {
       Schedule schedule = run.schedule();
       schedule.forEachRemaining(this::take);
-      return new Script(own, new Ledger(ledger), attendance, changes, schedule.unsendable());
+      return new Script(own, new DeliveryBook(ledger), attendance, changes, schedule.unsendable());
     }
 
     private void take(Event event) {

@@ -123,7 +123,8 @@ final class SendLog {
           .addStanding(standing(i, stopMicros))
           .addSavedMicros(savedMicros[i])
           .addHit(
-              cohorts.victimsOfShard(shard) | cohorts.victimsOfUser(attendance.owner(send.device())))
+              cohorts.victimsOfShard(shard)
+                  | cohorts.victimsOfUser(attendance.owner(send.device())))
           .addPlace(places[i]);
     }
   }

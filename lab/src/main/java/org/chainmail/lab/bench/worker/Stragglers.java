@@ -14,10 +14,10 @@ final class Stragglers {
   private static final int EXAMPLES = 3;
   private static final int ANSWER_SECONDS = 2;
 
-  private final Stage stage;
+  private final WorkerContext stage;
   private final Fleet fleet;
 
-  Stragglers(Stage stage, Fleet fleet) {
+  Stragglers(WorkerContext stage, Fleet fleet) {
     this.stage = stage;
     this.fleet = fleet;
   }
@@ -31,7 +31,7 @@ final class Stragglers {
               .formatted(send.number(), send.atMicros() / 1e6, stage.sends.describe(send));
       lines.add(what + ": " + stateOf(send.device(), send.conversation()));
     }
-    Ledger ledger = stage.script.ledger();
+    DeliveryBook ledger = stage.script.ledger();
     Memberships known = new Memberships(stage.script, stage.landings.known());
     for (int message = 0; message < ledger.messages() && lines.size() < 2 * EXAMPLES; message++) {
       long index = Place.index(ledger.place(message));

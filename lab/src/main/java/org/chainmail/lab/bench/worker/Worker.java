@@ -23,7 +23,7 @@ import org.chainmail.lab.bench.control.Hello;
 import org.chainmail.lab.bench.control.Notice;
 import org.chainmail.lab.bench.control.Order;
 import org.chainmail.lab.bench.control.Progress;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.bench.preload.Cast;
 import org.chainmail.lab.bench.preload.Genesis;
@@ -96,16 +96,16 @@ public final class Worker {
     clock.adjust(() -> askTime(clockLink));
     repeat("clock", CLOCK_INTERVAL, () -> clock.adjust(() -> askTime(clockLink)));
     do {
-      perform(Run.of(order.getAssignment()));
+      perform(RunPlan.of(order.getAssignment()));
       order = control.receive(Order.parser());
     } while (order.hasAssignment());
     done = true;
   }
 
-  private void perform(Run run) throws IOException, InterruptedException {
+  private void perform(RunPlan run) throws IOException, InterruptedException {
     WebSocketClient relays = new WebSocketClient(group, cluster.trustAnchor(), ServerRole.RELAY);
     List<HostAndPort> nodes = cluster.nodes().stream().map(Server::address).toList();
-    Stage stage = load(run, relays, nodes);
+    WorkerContext stage = load(run, relays, nodes);
     var _ = stage.crashed.thenAccept(this::crash);
     Path disks = Files.createTempDirectory(cluster.dir().resolve("bench"), "devices-");
     Fleet fleet = new Fleet(stage, group, disks, Fleet.Servers.of(cluster));
@@ -149,7 +149,8 @@ public final class Worker {
     control.send(Notice.newBuilder().setTally(tally.setClockUncertaintyMicros(uncertainty)));
   }
 
-  private Stage load(Run run, WebSocketClient relays, List<HostAndPort> nodes) throws IOException {
+  private WorkerContext load(RunPlan run, WebSocketClient relays, List<HostAndPort> nodes)
+      throws IOException {
     CompletableFuture<Script> script = CompletableFuture.supplyAsync(() -> Script.of(run));
     Signer operator = cluster.operator().signer();
     Cast cast = new Cast(run, operator);
@@ -171,7 +172,7 @@ public final class Worker {
             cluster.witnesses().stream().map(Server::address).toList())
         .fill();
     loaded.join();
-    return new Stage(run, script.join(), cast, library, clock);
+    return new WorkerContext(run, script.join(), cast, library, clock);
   }
 
   private Order expect(Order.KindCase kind) throws IOException {

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.cluster.LocalCluster;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
@@ -115,7 +115,7 @@ public final class Auditor implements AutoCloseable {
   }
 
   /** The record of an entry that leads to a head. */
-  public static Event.Held held(long at, Entry entry, Head head) {
+  public static Observation.Held held(long at, Entry entry, Head head) {
     boolean message = entry.header().kind() == Kind.MESSAGE;
     Control.Members change =
         switch (message ? new Control.Voided() : Control.of(entry)) {
@@ -123,7 +123,7 @@ public final class Auditor implements AutoCloseable {
           case Control.Found found -> new Control.Members(List.of(), found.members());
           default -> new Control.Members(List.of(), List.of());
         };
-    return new Event.Held(
+    return new Observation.Held(
         at,
         Texts.prefix(entry.header().conversation()),
         head.index(),

@@ -15,14 +15,14 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.client.DeviceHost;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.checker.RecordFile;
 import org.chainmail.wire.identity.TrustAnchor;
 import org.chainmail.wire.transport.Transport;
 
 /**
  * A process of real devices. It takes an {@link Order} from each line of standard input, writes an
- * {@link Event} to each line of standard output, and ends with its input.
+ * {@link Observation} to each line of standard output, and ends with its input.
  */
 public final class HostMain {
   private static final int THREADS = 2;
@@ -82,7 +82,7 @@ public final class HostMain {
   }
 
   /** One unbuffered write, which a pipe takes whole, so no kill can cut a line short. */
-  private synchronized void record(Event event) {
+  private synchronized void record(Observation event) {
     try {
       events.write((RecordFile.format(event) + "\n").getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {

@@ -46,7 +46,7 @@ public sealed interface Order {
    *
    * @param pending sends whose outcome to report too, as a crash may have swallowed it
    * @param changes the ids of the device's foundings and changes of members
-   * @param orders goes into the answer, an {@link org.chainmail.lab.checker.Event.Undecided}
+   * @param orders goes into the answer, an {@link org.chainmail.lab.checker.Observation.Undecided}
    */
   record ReadBack(String device, List<String> pending, List<String> changes, long orders)
       implements Order {}

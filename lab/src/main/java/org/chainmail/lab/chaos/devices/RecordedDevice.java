@@ -24,7 +24,7 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.checker.Stall;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -43,7 +43,7 @@ final class RecordedDevice implements DeviceListener, Route {
 
   private final String name;
   private final Map<String, Order.Open.Relay> relays;
-  private final Consumer<Event> record;
+  private final Consumer<Observation> record;
   private final Device device;
   private final Map<ConversationId, Head> lastRead = new ConcurrentHashMap<>();
   private final Set<ConversationId> heardOf = ConcurrentHashMap.newKeySet();
@@ -57,18 +57,18 @@ final class RecordedDevice implements DeviceListener, Route {
   /** Completes once all that was ordered so far is on disk. Only the thread that obeys uses it. */
   private CompletableFuture<Void> ordersQueued = CompletableFuture.completedFuture(null);
 
-  RecordedDevice(Order.Open open, DeviceHost host, Consumer<Event> record) {
+  RecordedDevice(Order.Open open, DeviceHost host, Consumer<Observation> record) {
     this.name = open.device();
     this.relays = open.relays();
     this.record = record;
-    record.accept(new Event.Opened(now(), name, open.user()));
+    record.accept(new Observation.Opened(now(), name, open.user()));
     device = Device.at(Path.of(open.home())).host(host).route(this).listener(this).open();
     readHeads();
   }
 
-  static Event trouble(String device, Throwable failure) {
+  static Observation trouble(String device, Throwable failure) {
     LOG.error("{} failed a call", device, failure);
-    return new Event.Trouble(now(), device, Throwables.getRootCause(failure).toString());
+    return new Observation.Trouble(now(), device, Throwables.getRootCause(failure).toString());
   }
 
   void found(Order.Found order) {
@@ -98,16 +98,17 @@ final class RecordedDevice implements DeviceListener, Route {
     String text = Texts.of(send, order.length());
     boolean strict = order.manner() == Order.Manner.STRICT;
     String where = prefix(conversation.id());
-    record.accept(new Event.Sending(now(), name, where, send, Texts.digest(text), seen, strict));
+    record.accept(
+        new Observation.Sending(now(), name, where, send, Texts.digest(text), seen, strict));
     SendOptions options =
         SendOptions.DEFAULT.withStrict(strict).withSeen(seen).withId(Texts.idOf(send));
     Send sent = conversation.send(text, options);
     return sent.queued()
         .thenRun(
             () -> {
-              record.accept(new Event.Queued(now(), send));
+              record.accept(new Observation.Queued(now(), send));
               if (order.manner() == Order.Manner.THEN_CANCEL) {
-                record.accept(new Event.Cancelling(now(), send));
+                record.accept(new Observation.Cancelling(now(), send));
                 sent.cancel();
               }
             });
@@ -127,7 +128,7 @@ final class RecordedDevice implements DeviceListener, Route {
         .thenRun(
             () -> {
               changes.add(change.id());
-              record.accept(new Event.Changing(now(), name, change.id().toString()));
+              record.accept(new Observation.Changing(now(), name, change.id().toString()));
             });
   }
 
@@ -162,7 +163,7 @@ final class RecordedDevice implements DeviceListener, Route {
     return device
         .conversations()
         .thenAccept(summaries -> summaries.forEach(this::onSummary))
-        .thenRun(() -> record.accept(new Event.Undecided(now(), name, order.orders(), ids)));
+        .thenRun(() -> record.accept(new Observation.Undecided(now(), name, order.orders(), ids)));
   }
 
   private void readBack(Summary summary) {
@@ -205,7 +206,7 @@ final class RecordedDevice implements DeviceListener, Route {
 
   @Override
   public void onConnection(boolean online) {
-    record.accept(new Event.Connected(now(), name, online ? dialled : Stall.OFFLINE));
+    record.accept(new Observation.Connected(now(), name, online ? dialled : Stall.OFFLINE));
   }
 
   @Override
@@ -221,26 +222,28 @@ final class RecordedDevice implements DeviceListener, Route {
   @Override
   public void onReceipt(Receipt receipt) {
     if (heardOf.add(receipt.conversation())) {
-      record.accept(new Event.Heard(now(), name, receipt.conversation().toString()));
+      record.accept(new Observation.Heard(now(), name, receipt.conversation().toString()));
     }
     Head head = receipt.head();
     String where = prefix(receipt.conversation());
     String node = receipt.node().subject().name();
-    record.accept(new Event.Receipted(now(), name, where, head.index(), prefix(head.hash()), node));
+    record.accept(
+        new Observation.Receipted(now(), name, where, head.index(), prefix(head.hash()), node));
   }
 
   @Override
   public void onAlarm(ConversationId conversation, Alarm alarm) {
-    record.accept(new Event.Alarm(now(), name, prefix(conversation), alarm.toString()));
+    record.accept(new Observation.Alarm(now(), name, prefix(conversation), alarm.toString()));
   }
 
   private void onOutcome(String send, Outcome outcome) {
     switch (outcome) {
       case Outcome.Saved(long index, Hash hash, Receipt receipt) ->
           record.accept(
-              new Event.Saved(now(), send, prefix(receipt.conversation()), index, prefix(hash)));
+              new Observation.Saved(
+                  now(), send, prefix(receipt.conversation()), index, prefix(hash)));
       case Outcome.Refused refused ->
-          record.accept(new Event.Refused(now(), send, refused.reason().name()));
+          record.accept(new Observation.Refused(now(), send, refused.reason().name()));
       case Outcome.Pending _ -> {}
     }
   }
@@ -252,10 +255,10 @@ final class RecordedDevice implements DeviceListener, Route {
       lastRead.remove(summary.id());
     } else if (!head.equals(before)) {
       String where = prefix(summary.id());
-      record.accept(new Event.Read(now(), name, where, head.index(), prefix(head.hash())));
+      record.accept(new Observation.Read(now(), name, where, head.index(), prefix(head.hash())));
     }
     if (head.index() >= 0 && !summary.title().isEmpty() && announced.add(summary.id())) {
-      record.accept(new Event.Founded(now(), name, summary.title(), summary.id().toString()));
+      record.accept(new Observation.Founded(now(), name, summary.title(), summary.id().toString()));
     }
   }
 
@@ -264,12 +267,12 @@ final class RecordedDevice implements DeviceListener, Route {
     String where = prefix(message.conversation());
     String hash = prefix(message.hash());
     if (message.legibility() == Message.Legibility.AWAITING_KEY) {
-      record.accept(new Event.Locked(now(), name, where, message.index(), hash));
+      record.accept(new Observation.Locked(now(), name, where, message.index(), hash));
       return false;
     }
     String text = message.text().orElse(message.legibility().name());
     record.accept(
-        new Event.Shown(
+        new Observation.Shown(
             now(),
             name,
             where,

@@ -10,15 +10,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import org.chainmail.lab.checker.Event;
-import org.chainmail.lab.checker.Ledger;
+import org.chainmail.lab.checker.EventIndex;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.checker.RecordFile;
 
 /** A record as it is being made. Thread-safe. */
 public final class Recording implements AutoCloseable {
   private final BufferedWriter file;
-  private final List<Event> events = new ArrayList<>();
-  private final List<Consumer<Event>> listeners = new CopyOnWriteArrayList<>();
+  private final List<Observation> events = new ArrayList<>();
+  private final List<Consumer<Observation>> listeners = new CopyOnWriteArrayList<>();
 
   public Recording(Path file) throws IOException {
     this.file = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW);
@@ -29,7 +29,7 @@ public final class Recording implements AutoCloseable {
     return System.currentTimeMillis();
   }
 
-  public void add(Event event) {
+  public void add(Observation event) {
     String line = RecordFile.format(event);
     synchronized (this) {
       events.add(event);
@@ -43,24 +43,24 @@ public final class Recording implements AutoCloseable {
   }
 
   public void fault(String what) {
-    add(new Event.Fault(now(), what));
+    add(new Observation.Fault(now(), what));
   }
 
   public void trouble(String process, String what) {
-    add(new Event.Trouble(now(), process, what));
+    add(new Observation.Trouble(now(), process, what));
   }
 
   /** The listener hears of each later event, on the thread that adds it. */
-  public void listen(Consumer<Event> listener) {
+  public void listen(Consumer<Observation> listener) {
     listeners.add(listener);
   }
 
-  public synchronized List<Event> events() {
+  public synchronized List<Observation> events() {
     return new ArrayList<>(events);
   }
 
-  public Ledger ledger() {
-    return new Ledger(events());
+  public EventIndex ledger() {
+    return new EventIndex(events());
   }
 
   @Override

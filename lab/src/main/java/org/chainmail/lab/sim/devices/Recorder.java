@@ -23,7 +23,7 @@ import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.chaos.devices.Texts;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
@@ -51,15 +51,15 @@ public final class Recorder implements DeviceListener {
   /** For a founding or a change of members. */
   public SendWatcher watchChange(String name) {
     isChange.put(name, true);
-    return whenQueued(name, at -> new Event.Changing(at, device.name(), name));
+    return whenQueued(name, at -> new Observation.Changing(at, device.name(), name));
   }
 
   public SendWatcher watchMessage(String name) {
     isChange.put(name, false);
-    return whenQueued(name, at -> new Event.Queued(at, name));
+    return whenQueued(name, at -> new Observation.Queued(at, name));
   }
 
-  private SendWatcher whenQueued(String name, LongFunction<Event> event) {
+  private SendWatcher whenQueued(String name, LongFunction<Observation> event) {
     return new SendWatcher() {
       @Override
       public void onQueued(ConversationId conversation) {
@@ -104,7 +104,9 @@ public final class Recorder implements DeviceListener {
       Head head = summary.head();
       if (head.index() >= 0) {
         String where = prefix(summary.id());
-        record(at -> new Event.Read(at, device.name(), where, head.index(), prefix(head.hash())));
+        record(
+            at ->
+                new Observation.Read(at, device.name(), where, head.index(), prefix(head.hash())));
       }
     }
   }
@@ -156,7 +158,8 @@ public final class Recorder implements DeviceListener {
     String node = receipt.node().subject().name();
     record(
         at ->
-            new Event.Receipted(at, device.name(), where, head.index(), prefix(head.hash()), node));
+            new Observation.Receipted(
+                at, device.name(), where, head.index(), prefix(head.hash()), node));
   }
 
   @Override
@@ -164,7 +167,9 @@ public final class Recorder implements DeviceListener {
     String detail =
         alarm instanceof Alarm.Fork fork ? "Fork after " + fork.agreedAtMost() : alarm.toString();
     // At once, since a crash may lose this call though the alarm stays on the disk.
-    world().record(new Event.Alarm(world().millis(), device.name(), prefix(conversation), detail));
+    world()
+        .record(
+            new Observation.Alarm(world().millis(), device.name(), prefix(conversation), detail));
   }
 
   private void onOutcome(String name, Outcome outcome) {
@@ -174,12 +179,12 @@ public final class Recorder implements DeviceListener {
     device.onceDurable(() -> undecided.remove(name));
     String refusal = outcome instanceof Outcome.Refused it ? it.reason().name() : "";
     if (isChange.getOrDefault(name, false)) {
-      record(at -> new Event.Changed(at, name, refusal.isEmpty() ? "saved" : refusal));
+      record(at -> new Observation.Changed(at, name, refusal.isEmpty() ? "saved" : refusal));
     } else if (outcome instanceof Outcome.Saved saved) {
       String where = prefix(saved.receipt().conversation());
-      record(at -> new Event.Saved(at, name, where, saved.index(), prefix(saved.hash())));
+      record(at -> new Observation.Saved(at, name, where, saved.index(), prefix(saved.hash())));
     } else {
-      record(at -> new Event.Refused(at, name, refusal));
+      record(at -> new Observation.Refused(at, name, refusal));
     }
   }
 
@@ -188,14 +193,14 @@ public final class Recorder implements DeviceListener {
     String where = prefix(message.conversation());
     String hash = prefix(message.hash());
     if (message.legibility() == Message.Legibility.AWAITING_KEY) {
-      record(at -> new Event.Locked(at, device.name(), where, message.index(), hash));
+      record(at -> new Observation.Locked(at, device.name(), where, message.index(), hash));
       return false;
     }
     noteOldest(message.conversation());
     String text = message.content().map(Content::text).orElse(message.legibility().name());
     record(
         at ->
-            new Event.Shown(
+            new Observation.Shown(
                 at,
                 device.name(),
                 where,
@@ -213,11 +218,11 @@ public final class Recorder implements DeviceListener {
     long oldest = device.view(id).map(view -> view.origin().oldest()).orElse(0L);
     if (oldest != oldestOnRecord.getOrDefault(id, 0L)) {
       device.onceDurable(() -> oldestOnRecord.put(id, oldest));
-      record(at -> new Event.Holds(at, device.name(), prefix(id), oldest));
+      record(at -> new Observation.Holds(at, device.name(), prefix(id), oldest));
     }
   }
 
-  private void record(LongFunction<Event> event) {
+  private void record(LongFunction<Observation> event) {
     device.onceDurable(() -> world().record(event.apply(world().millis())));
   }
 

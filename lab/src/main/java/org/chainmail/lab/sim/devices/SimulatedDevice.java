@@ -12,8 +12,8 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
-import org.chainmail.lab.checker.Event;
-import org.chainmail.lab.sim.servers.Site;
+import org.chainmail.lab.checker.Observation;
+import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.Program;
@@ -30,7 +30,7 @@ public final class SimulatedDevice implements Program {
 
   private record Backup(JournalledStore store, int position, long atMillis) {}
 
-  private final Site site;
+  private final SimulatedServers site;
   private final World world;
   private final Machine machine;
   private final WrappingKey wrappingKey;
@@ -45,7 +45,7 @@ public final class SimulatedDevice implements Program {
   private boolean revoked;
 
   /** Enrols it. It does not run yet. */
-  public SimulatedDevice(Site site, Machine machine, UserId user, SentWraps wraps) {
+  public SimulatedDevice(SimulatedServers site, Machine machine, UserId user, SentWraps wraps) {
     this.site = site;
     this.machine = machine;
     this.wraps = wraps;
@@ -57,7 +57,7 @@ public final class SimulatedDevice implements Program {
   @Override
   public void start() {
     host = new SimulatedHost(this, machine.start(), storeAtStart());
-    world.record(new Event.Opened(world.millis(), name(), user().name()));
+    world.record(new Observation.Opened(world.millis(), name(), user().name()));
     var _ = host.core().listen(recorder);
     host.post(
         core -> {
@@ -70,7 +70,7 @@ public final class SimulatedDevice implements Program {
   private JournalledStore storeAtStart() {
     if (restoring && backup != null) {
       restoring = false;
-      world.record(new Event.Restored(world.millis(), name(), backup.atMillis));
+      world.record(new Observation.Restored(world.millis(), name(), backup.atMillis));
       JournalledStore copy = backup.store.reopenedAt(backup.position);
       copy.markCopied();
       recorder.onRestored();
@@ -126,7 +126,7 @@ public final class SimulatedDevice implements Program {
   public void revoke() {
     revoked = true;
     site.authority().revoke(certificate());
-    world.record(new Event.Revoked(world.millis(), name()));
+    world.record(new Observation.Revoked(world.millis(), name()));
   }
 
   public boolean isRevoked() {

@@ -14,7 +14,7 @@ import org.chainmail.relay.Switchboard;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.gateway.Gateway;
 import org.chainmail.relay.shard.Scheduler;
-import org.chainmail.relay.shard.Services;
+import org.chainmail.relay.shard.ShardServices;
 import org.chainmail.relay.shard.Shards;
 import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
@@ -54,7 +54,7 @@ public final class SimulatedNode implements Program {
     cluster = new ClusterMember(relay, process);
     Shards shards =
         new Shards(
-            new Services(
+            new ShardServices(
                 cluster,
                 scheduler,
                 signer,

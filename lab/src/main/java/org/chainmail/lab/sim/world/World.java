@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.chainmail.lab.checker.Event;
+import org.chainmail.lab.checker.Observation;
 import org.jspecify.annotations.Nullable;
 
 /** The simulated clock, all that is due on it, and the record of one run. For one thread. */
@@ -30,7 +30,7 @@ public final class World {
 
   private final PriorityQueue<Step> due = new PriorityQueue<>();
   private final Dice dice;
-  private final List<Event> events = new ArrayList<>();
+  private final List<Observation> events = new ArrayList<>();
   private final Hasher digest = Hashing.sha256().newHasher();
   private final @Nullable Consumer<String> trace;
   private long nowNanos;
@@ -95,11 +95,11 @@ public final class World {
 
   /** Ends the run, because what follows such a failure would only hide it. */
   public void halt(String process, String why) {
-    record(new Event.Trouble(millis(), process, why));
+    record(new Observation.Trouble(millis(), process, why));
     halted = true;
   }
 
-  public void record(Event event) {
+  public void record(Observation event) {
     events.add(event);
     if (trace != null) {
       trace(event.toString());
@@ -108,7 +108,7 @@ public final class World {
   }
 
   public void recordFault(String what) {
-    record(new Event.Fault(millis(), what));
+    record(new Observation.Fault(millis(), what));
   }
 
   /** Sizes stand for bytes in the digest, because a key's wrap is different every time. */
@@ -126,7 +126,7 @@ public final class World {
     }
   }
 
-  public List<Event> events() {
+  public List<Observation> events() {
     return events;
   }
 

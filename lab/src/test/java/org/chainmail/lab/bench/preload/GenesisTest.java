@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.lab.bench.control.Assignment;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.workload.Population;
 import org.chainmail.lab.workload.Workloads;
 import org.chainmail.protocol.ChainRules;
@@ -28,8 +28,8 @@ import org.junit.jupiter.api.Test;
 
 class GenesisTest {
   private final Issuer issuer = Issuer.generate();
-  private final Run run =
-      Run.of(
+  private final RunPlan run =
+      RunPlan.of(
           Assignment.newBuilder()
               .setWorkload(Protos.bytes(Workloads.edited("smoke", "")))
               .setScale(1)

@@ -31,13 +31,13 @@ class JudgeTest {
 
   private final Workload workload = Workloads.named("dense");
   private final Attendance attendance = new Attendance(new Population(workload));
-  private final Ledger.Builder addressed = new Ledger.Builder();
+  private final DeliveryBook.Builder addressed = new DeliveryBook.Builder();
   private final Fates.Builder fates = Fates.newBuilder();
   private final Map<Integer, Integer> turns = new HashMap<>();
   private final Figures figures = new Figures();
   private final Tally.Builder tally = Tally.newBuilder();
   private final List<Event.Replace> changes = new ArrayList<>();
-  private Ledger ledger;
+  private DeliveryBook ledger;
 
   private static long place(int index) {
     return Place.of(index, Hash.digest(new byte[] {(byte) index}));
@@ -79,12 +79,12 @@ class JudgeTest {
   }
 
   private Violation show(int number, int device, long atMicros, long place) {
-    ledger = ledger == null ? new Ledger(addressed) : ledger;
+    ledger = ledger == null ? new DeliveryBook(addressed) : ledger;
     return ledger.record(number, device, place, turns.merge(device, 1, Integer::sum), atMicros);
   }
 
   private Judge judge() {
-    ledger = ledger == null ? new Ledger(addressed) : ledger;
+    ledger = ledger == null ? new DeliveryBook(addressed) : ledger;
     Script script = new Script(List.of(), ledger, attendance, changes, 0);
     Judge judge = new Judge(workload, script, fates.build(), STOP);
     Findings findings = new Findings();

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.chainmail.lab.bench.control.Assignment;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.bench.preload.Cast;
 import org.chainmail.lab.bench.preload.Genesis;
 import org.chainmail.lab.bench.preload.Library;
@@ -20,11 +20,11 @@ import org.chainmail.wire.transport.Transport;
 final class OfflineWorker implements AutoCloseable {
   final Issuer issuer = Issuer.generate();
   final EventLoopGroup group;
-  final Stage stage;
+  final WorkerContext stage;
   final Fleet fleet;
 
   OfflineWorker(Assignment.Builder assignment, int threads, Path disks) {
-    Run run = Run.of(assignment.build());
+    RunPlan run = RunPlan.of(assignment.build());
     Cast cast = new Cast(run, issuer.newIdentity(Role.OPERATOR, "op").signer());
     cast.certify(
         IntStream.range(0, run.population().devices())
@@ -33,7 +33,8 @@ final class OfflineWorker implements AutoCloseable {
     Library library =
         new Library(run, new Genesis(run, cast), issuer.newIdentity(Role.RELAY, "n1").signer());
     group = Transport.newGroup("offline", threads);
-    stage = new Stage(run, Script.of(run), cast, library, new RunClock(() -> 5_000_000_000L));
+    stage =
+        new WorkerContext(run, Script.of(run), cast, library, new RunClock(() -> 5_000_000_000L));
     List<HostAndPort> nowhere = List.of(HostAndPort.fromParts("127.0.0.1", 1));
     fleet = new Fleet(stage, group, disks, new Fleet.Servers(issuer.anchor(), nowhere, List.of()));
   }

@@ -27,7 +27,7 @@ import org.chainmail.client.store.View;
 import org.chainmail.lab.bench.control.Fates;
 import org.chainmail.lab.bench.control.Landing;
 import org.chainmail.lab.bench.control.OpenedEpoch;
-import org.chainmail.lab.bench.control.Run;
+import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.bench.preload.Stamp;
 import org.chainmail.lab.workload.Event;
@@ -66,8 +66,8 @@ class ViolationsTest {
           OfflineWorker.assignment("smoke"), 1, Files.createTempDirectory(disks, "worker"));
   private final Issuer issuer = worker.issuer;
   private final EventLoopGroup group = worker.group;
-  private final Stage stage = worker.stage;
-  private final Run run = stage.run;
+  private final WorkerContext stage = worker.stage;
+  private final RunPlan run = stage.run;
   private final Fleet fleet = worker.fleet;
   private final Event.Send send =
       stage.script.own(Event.Send.class).stream()

@@ -1,0 +1,145 @@
+package org.chainmail.cli;
+
+import com.google.common.base.Joiner;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
+import org.chainmail.protocol.ConversationId;
+
+/**
+ * Finds the conversation that a user means. Anyone can put anyone into a conversation of any title,
+ * so a title leads a command that writes only to one that the user has taken part in or read.
+ */
+final class ConversationFinder {
+  private static final Pattern WHOLE_ID =
+      Pattern.compile("\\p{XDigit}{" + 2 * ConversationId.BYTES + "}");
+  private static final int SHORTEST_PREFIX = 8;
+  private static final int RECENT_ENTRIES = 1000;
+  private static final String WROTE = "cli.wrote.";
+  private static final String READ = "cli.shown.";
+
+  private final DeviceAction action;
+  private final Device device;
+  private Successors successors;
+
+  ConversationFinder(DeviceAction action, Device device) {
+    this.action = action;
+    this.device = device;
+    this.successors = new Successors(device, List.of());
+  }
+
+  Conversation toLookAt(String name) throws InterruptedException, ExecutionException {
+    return find(name, false);
+  }
+
+  Conversation toWriteTo(String name) throws InterruptedException, ExecutionException {
+    return find(name, true);
+  }
+
+  /** The user has been shown messages there, and so can answer them by title. */
+  void onRead(Conversation conversation) {
+    if (!isNoted(READ, conversation.id())) {
+      note(READ, conversation.id());
+    }
+  }
+
+  private Conversation find(String name, boolean writes)
+      throws InterruptedException, ExecutionException {
+    if (WHOLE_ID.matcher(name).matches()) {
+      return device.conversation(ConversationId.parse(name));
+    }
+    List<Summary> known = matching(name);
+    if (known.size() == 1
+        && !Successors.isStopped(known.getFirst())
+        && hasWrittenIn(known.getFirst())) {
+      return device.conversation(known.getFirst().id());
+    }
+    // The one that is meant may be a conversation that this device has yet to hear of.
+    if (known.isEmpty() || (writes && known.size() == 1)) {
+      action.await(device.catchUp());
+    } else {
+      boolean _ = DeviceAction.finishes(device.catchUp(), action.patience);
+    }
+    Summary found = only(name, matching(name));
+    if (writes && !startsId(name, found) && !isChosen(found)) {
+      throw new CommandFailure(
+          """
+          Nothing was sent. Someone else started '%s', and you have neither read nor written there.
+          Its members are %s. If that is the one you mean, read it first, or give its id:
+          %s\
+          """
+              .formatted(name, Joiner.on(", ").join(found.members().keySet()), found.id()));
+    }
+    return device.conversation(found.id());
+  }
+
+  private Summary only(String name, List<Summary> found) {
+    if (found.isEmpty()) {
+      throw new CommandFailure(
+          "%s has no conversation '%s'. 'chainmail status' lists them, and says if one still lacks the key to its title."
+              .formatted(device.user(), name));
+    }
+    if (found.size() > 1) {
+      throw new CommandFailure(
+          "'%s' could be any of these. Give the id instead.\n%s"
+              .formatted(name, Wording.table(found)));
+    }
+    return found.getFirst();
+  }
+
+  private List<Summary> matching(String name) {
+    List<Summary> all = device.conversationsNamed(name).join();
+    successors = new Successors(device, all);
+    return all.stream()
+        .filter(
+            summary ->
+                startsId(name, summary)
+                    || (summary.title().equals(name) && successors.of(summary).isEmpty()))
+        .toList();
+  }
+
+  private boolean isChosen(Summary summary) {
+    return isNoted(READ, summary.id())
+        || hasWrittenIn(summary)
+        || successors.predecessorOf(summary).filter(this::isChosen).isPresent();
+  }
+
+  private static boolean startsId(String name, Summary summary) {
+    return name.length() >= SHORTEST_PREFIX && summary.id().toString().startsWith(name);
+  }
+
+  /** Whether the user, on any device, founded it or wrote one of its recent messages. */
+  private boolean hasWrittenIn(Summary summary) {
+    if (isNoted(WROTE, summary.id())) {
+      return true;
+    }
+    Conversation conversation = device.conversation(summary.id());
+    long recent = Math.max(summary.oldest(), summary.shown() - RECENT_ENTRIES);
+    boolean wrote =
+        (summary.oldest() == 0 && holdsOwn(conversation.from(0, 1).join()))
+            || holdsOwn(conversation.from(recent, RECENT_ENTRIES + 1).join());
+    if (wrote) {
+      note(WROTE, summary.id());
+    }
+    return wrote;
+  }
+
+  private boolean holdsOwn(List<Item> items) {
+    return items.stream()
+        .filter(item -> item.index() == 0 || item instanceof Message)
+        .anyMatch(item -> item.sender().subject().equals(device.user()));
+  }
+
+  private boolean isNoted(String what, ConversationId id) {
+    return device.note(what + id).join().isPresent();
+  }
+
+  private void note(String what, ConversationId id) {
+    device.putNote(what + id, new byte[0]).join();
+  }
+}

@@ -1,0 +1,281 @@
+package org.chainmail.consensus.link;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.chainmail.consensus.peer.PeerReply;
+import org.chainmail.consensus.peer.PeerRequest;
+import org.chainmail.protocol.Hash;
+import org.chainmail.wire.identity.ServerName;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The sending half of one connection to another node. Any thread may send. Frames gather in one
+ * buffer until the network thread comes for it, so that a burst costs one write.
+ *
+ * <pre>frame = length u32, kind u8, call id u64 (requests and replies only), body</pre>
+ */
+final class NodeLink {
+  static final byte HELLO = 0;
+  static final byte PING = 1;
+  static final byte MESSAGE = 2;
+  static final byte REQUEST = 3;
+  static final byte REPLY = 4;
+
+  static final byte VERSION = 2;
+  static final long NO_REPLY = 0;
+  static final int MAX_FRAME_BYTES = 64 << 20;
+
+  /** A peer that falls this far behind loses its link, so that it cannot exhaust our memory. */
+  private static final long MAX_UNSENT_BYTES = 128 << 20;
+
+  /** No election hangs on a link without calls, so it is pinged less often. */
+  private static final int QUIET_TICKS = 3;
+
+  /** Above heartbeats alone. A sender of this many calls leads a shard on which people wait. */
+  private static final int BRISK_CALLS_A_TICK = 2;
+
+  /** How long a link must be busy to become brisk, and quiet to stop. */
+  private static final int BRISK_TICKS = 10;
+
+  private static final long GATHER_NANOS = 3_500_000;
+
+  private static final int BUFFER_BYTES = 16 << 10;
+  private static final Logger log = LoggerFactory.getLogger(NodeLink.class);
+
+  private final NetworkLoop loop;
+  private final Channel channel;
+  private final ServerName peer;
+  private final boolean dialled;
+  private final Suspicion suspicion = new Suspicion();
+  private final Runnable flush = this::flush;
+  private final Map<Long, CompletableFuture<PeerReply>> calls = new HashMap<>();
+  private @Nullable ByteBuf gathered;
+  private boolean flushPosted;
+  private long unsentBytes;
+  private long lastCallId;
+  private boolean closed;
+  private boolean carriesCalls;
+  private int idleTicks;
+  private long lastCallIdAtTick;
+  private long busyCredit;
+  private boolean sentThisBeat;
+
+  /** Whether this end, and the other, has promised to be heard at every other beat. */
+  private boolean brisk;
+
+  private boolean peerIsBrisk;
+
+  NodeLink(NetworkLoop loop, Channel channel, ServerName peer, boolean dialled) {
+    this.loop = loop;
+    this.channel = channel;
+    this.peer = peer;
+    this.dialled = dialled;
+  }
+
+  String node() {
+    return peer.node();
+  }
+
+  Hash certificate() {
+    return peer.certificate();
+  }
+
+  /** Whether this end made the connection. */
+  boolean dialled() {
+    return dialled;
+  }
+
+  synchronized void send(byte kind, byte[] body) {
+    ByteBuf out = startFrame(kind, body.length);
+    if (out != null) {
+      out.writeBytes(body);
+      flushAtNextTurn();
+    }
+  }
+
+  /** A write and its read cost as much as a dozen messages in it, so this one waits for others. */
+  synchronized void sendSoon(byte[] message) {
+    boolean first = gathered == null;
+    ByteBuf out = startFrame(MESSAGE, message.length);
+    if (out != null) {
+      out.writeBytes(message);
+      if (first && !loop.postAfter(GATHER_NANOS, flush)) {
+        discard();
+      }
+    }
+  }
+
+  /** A commit waits for two of these, so they do not wait for the network thread's next turn. */
+  void send(byte kind, long callId, MessageLite body) {
+    gather(kind, callId, body);
+    loop.hurry();
+  }
+
+  private synchronized void gather(byte kind, long callId, MessageLite body) {
+    int size = body.getSerializedSize();
+    ByteBuf out = startFrame(kind, Long.BYTES + size);
+    if (out == null) {
+      return;
+    }
+    carriesCalls |= callId != NO_REPLY;
+    out.writeLong(callId);
+    try {
+      body.writeTo(CodedOutputStream.newInstance(out.nioBuffer(out.writerIndex(), size)));
+    } catch (IOException e) {
+      throw new IllegalStateException("a message outgrew its stated size", e);
+    }
+    out.writerIndex(out.writerIndex() + size);
+    flushAtNextTurn();
+  }
+
+  synchronized CompletableFuture<PeerReply> call(PeerRequest request) {
+    if (closed) {
+      return CompletableFuture.failedFuture(RefusedException.noLink(node()));
+    }
+    CompletableFuture<PeerReply> reply = new CompletableFuture<>();
+    calls.put(++lastCallId, reply);
+    send(REQUEST, lastCallId, request);
+    return reply;
+  }
+
+  void onReply(long callId, PeerReply reply) {
+    CompletableFuture<PeerReply> call;
+    synchronized (this) {
+      call = calls.remove(callId);
+    }
+    if (call == null) {
+      return;
+    }
+    if (reply.hasRefusal()) {
+      call.completeExceptionally(new RefusedException(reply.getRefusal()));
+    } else {
+      call.complete(reply);
+    }
+  }
+
+  synchronized long unsentBytes() {
+    return unsentBytes;
+  }
+
+  Suspicion suspicion() {
+    return suspicion;
+  }
+
+  synchronized void onTick() {
+    long surplus = Math.min(1, lastCallId - lastCallIdAtTick - BRISK_CALLS_A_TICK);
+    lastCallIdAtTick = lastCallId;
+    busyCredit = Math.clamp(busyCredit + surplus, 0, BRISK_TICKS);
+    if (busyCredit == (brisk ? 0 : BRISK_TICKS)) {
+      brisk = !brisk;
+      ping();
+    } else if (idleTicks >= (carriesCalls ? 1 : QUIET_TICKS)) {
+      ping();
+    }
+    idleTicks++;
+  }
+
+  synchronized void onPing(boolean fromBriskPeer) {
+    peerIsBrisk = fromBriskPeer;
+  }
+
+  synchronized boolean needsBeats() {
+    return brisk || peerIsBrisk;
+  }
+
+  /** Gives true as the peer comes under suspicion. */
+  synchronized boolean onBeat(int missedBeats) {
+    if (brisk && !sentThisBeat) {
+      ping();
+    }
+    sentThisBeat = false;
+    return peerIsBrisk && suspicion.onBeat(missedBeats);
+  }
+
+  private void ping() {
+    send(PING, new byte[] {(byte) (brisk ? 1 : 0)});
+  }
+
+  /** Network thread only. Fails the calls that await a reply. */
+  void close() {
+    List<CompletableFuture<PeerReply>> unanswered;
+    synchronized (this) {
+      closed = true;
+      unanswered = List.copyOf(calls.values());
+      calls.clear();
+    }
+    flush();
+    hangUp();
+    unanswered.forEach(call -> call.completeExceptionally(RefusedException.noLink(node())));
+  }
+
+  private @Nullable ByteBuf startFrame(byte kind, int bodyBytes) {
+    int frameBytes = Integer.BYTES + 1 + bodyBytes;
+    if (closed) {
+      return null;
+    }
+    if (frameBytes > MAX_FRAME_BYTES || unsentBytes + frameBytes > MAX_UNSENT_BYTES) {
+      log.warn("Dropping the link to {}: {} bytes are unsent", node(), unsentBytes + frameBytes);
+      closed = true;
+      loop.post(this::hangUp);
+      return null;
+    }
+    if (gathered == null) {
+      gathered = channel.alloc().directBuffer(Math.max(frameBytes, BUFFER_BYTES));
+    }
+    unsentBytes += frameBytes;
+    idleTicks = 0;
+    sentThisBeat = true;
+    return gathered.ensureWritable(frameBytes).writeInt(1 + bodyBytes).writeByte(kind);
+  }
+
+  private void flushAtNextTurn() {
+    if (!flushPosted) {
+      flushPosted = true;
+      if (!loop.post(flush)) {
+        discard();
+      }
+    }
+  }
+
+  /** The node is stopping. */
+  private void discard() {
+    closed = true;
+    ReferenceCountUtil.release(gathered);
+    gathered = null;
+  }
+
+  private void flush() {
+    ByteBuf frames;
+    synchronized (this) {
+      frames = gathered;
+      gathered = null;
+      flushPosted = false;
+    }
+    if (frames != null) {
+      int bytes = frames.readableBytes();
+      channel.writeAndFlush(frames).addListener(_ -> onWritten(bytes));
+    }
+  }
+
+  private synchronized void onWritten(int bytes) {
+    unsentBytes -= bytes;
+  }
+
+  /** Closes beneath TLS, whose goodbye would wait for a peer that may be frozen. */
+  private void hangUp() {
+    var tls = channel.pipeline().firstContext();
+    if (tls != null) {
+      var _ = tls.close();
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.chainmail.lab.checker;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.chainmail.lab.checker.Observation.Held;
+import org.chainmail.lab.checker.Observation.Opened;
+import org.chainmail.lab.checker.Observation.Refused;
+import org.chainmail.lab.checker.Observation.Restored;
+import org.chainmail.lab.checker.Observation.Saved;
+import org.chainmail.lab.checker.Observation.Sending;
+import org.chainmail.lab.checker.Observation.Shown;
+
+/** A record's events, indexed for the rules. */
+public final class EventIndex {
+  /** One device's copy of one conversation. */
+  public record View(String device, String conversation) {}
+
+  private final List<Observation> events;
+  private final Map<String, String> userOfDevice = new HashMap<>();
+  private final Map<String, FinalChain> chains = new HashMap<>();
+  private final Map<String, Sending> sends = new LinkedHashMap<>();
+  private final Map<String, Observation.Claim> firstLanding = new HashMap<>();
+  private final Map<String, Long> decidedAt = new HashMap<>();
+  private final Map<String, Observation.Undecided> lastAnswers = new HashMap<>();
+  private final List<Restored> restores = new ArrayList<>();
+  private final Set<String> revoked = new HashSet<>();
+
+  public EventIndex(List<Observation> events) {
+    this.events = List.copyOf(events);
+    this.events.forEach(this::index);
+  }
+
+  private void index(Observation event) {
+    switch (event) {
+      case Opened opened -> userOfDevice.put(opened.device(), opened.user());
+      case Observation.Undecided answer -> lastAnswers.put(answer.device(), answer);
+      case Restored restored -> restores.add(restored);
+      case Observation.Revoked revocation -> revoked.add(revocation.device());
+      case Observation.Changed changed -> decidedAt.putIfAbsent(changed.id(), changed.at());
+      case Sending sending -> sends.put(sending.send(), sending);
+      case Refused refused -> decidedAt.putIfAbsent(refused.send(), refused.at());
+      case Saved saved -> {
+        decidedAt.putIfAbsent(saved.send(), saved.at());
+        firstLanding.putIfAbsent(saved.send(), saved);
+      }
+      case Shown shown -> firstLanding.putIfAbsent(shown.send(), shown);
+      case Held held -> {
+        if (held.index() == 0) {
+          chains.remove(held.conversation());
+        }
+        chains.computeIfAbsent(held.conversation(), _ -> new FinalChain()).add(held);
+      }
+      default -> {}
+    }
+  }
+
+  public List<Observation> events() {
+    return events;
+  }
+
+  public <T extends Observation> Stream<T> all(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast);
+  }
+
+  /** Empty, rather than absent, for a conversation that the relay did not supply. */
+  public FinalChain chain(String conversation) {
+    return chains.getOrDefault(conversation, new FinalChain());
+  }
+
+  /** Every send, in the order in which each device was given them. */
+  public Collection<Sending> sends() {
+    return sends.values();
+  }
+
+  Optional<Sending> send(String name) {
+    return Optional.ofNullable(sends.get(name));
+  }
+
+  /** Where anybody first saw the send on a chain. */
+  public Optional<Observation.Claim> landing(String send) {
+    return Optional.ofNullable(firstLanding.get(send));
+  }
+
+  /** The sends that are on a device's disk, and that it has called neither saved nor refused. */
+  public List<Sending> pending() {
+    return all(Observation.Queued.class)
+        .filter(queued -> !decidedAt.containsKey(queued.send()))
+        .flatMap(queued -> send(queued.send()).stream())
+        .filter(sending -> !isForgotten(sending) && !isRevoked(sending.device()))
+        .toList();
+  }
+
+  /** What each device last said that it still had to decide. */
+  public Collection<Observation.Undecided> undecided() {
+    return lastAnswers.values();
+  }
+
+  /** The views of all devices whose users belong to a conversation at its final head. */
+  public List<View> finalViews() {
+    List<View> views = new ArrayList<>();
+    chains.forEach(
+        (conversation, chain) ->
+            userOfDevice.forEach(
+                (device, user) -> {
+                  if (chain.isMember(user, chain.headIndex()) && !isRevoked(device)) {
+                    views.add(new View(device, conversation));
+                  }
+                }));
+    return views;
+  }
+
+  boolean isComplete() {
+    return all(Observation.Ended.class).findAny().isPresent();
+  }
+
+  String userOf(String device) {
+    return userOfDevice.getOrDefault(device, "an unknown user");
+  }
+
+  boolean wasDecidedBefore(String send, long at) {
+    return decidedAt.getOrDefault(send, Long.MAX_VALUE) < at;
+  }
+
+  boolean isRevoked(String device) {
+    return revoked.contains(device);
+  }
+
+  boolean wasRestored(String device) {
+    return restores.stream().anyMatch(restored -> restored.device().equals(device));
+  }
+
+  /** Whether the device went back to a copy of its folder that may not have held the send. */
+  boolean isForgotten(Sending sending) {
+    return isForgotten(sending.device(), sending.at());
+  }
+
+  boolean isForgotten(String device, long at) {
+    return restores.stream()
+        .filter(restored -> restored.device().equals(device))
+        .anyMatch(restored -> restored.copiedAt() <= at && at <= restored.at());
+  }
+}

@@ -1,0 +1,77 @@
+package org.chainmail.lab.checker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.lab.checker.Observation.Held;
+
+/** One conversation as the relay finally holds it. */
+public final class FinalChain {
+  private final List<Held> entries = new ArrayList<>();
+  private final List<Held> membershipChanges = new ArrayList<>();
+
+  void add(Held entry) {
+    entries.add(entry);
+    if (!entry.added().isEmpty() || !entry.removed().isEmpty()) {
+      membershipChanges.add(entry);
+    }
+  }
+
+  public long headIndex() {
+    return entries.size() - 1L;
+  }
+
+  Optional<Held> at(long index) {
+    return index >= 0 && index <= headIndex()
+        ? Optional.of(entries.get((int) index))
+        : Optional.empty();
+  }
+
+  /** The indexes of the messages strictly between two positions. */
+  List<Long> messagesBetween(long after, long before) {
+    List<Long> indexes = new ArrayList<>();
+    for (long index = after + 1; index < Math.min(before, entries.size()); index++) {
+      if (entries.get((int) index).message()) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
+  }
+
+  /** The indexes of the messages since the user last became a member. */
+  List<Long> messagesSinceAdmission(String user) {
+    long admission =
+        membershipChanges.stream()
+            .filter(change -> change.added().contains(user) && !isMember(user, change.index() - 1))
+            .mapToLong(Held::index)
+            .max()
+            .orElse(headIndex());
+    return messagesBetween(admission, Long.MAX_VALUE);
+  }
+
+  /** Whether the user belongs once the entry at this index has taken effect. */
+  public boolean isMember(String user, long index) {
+    boolean member = false;
+    for (Held change : membershipChanges) {
+      if (change.index() <= index) {
+        member = change.added().contains(user) || (member && !change.removed().contains(user));
+      }
+    }
+    return member;
+  }
+
+  /** Whoever is added may read history. */
+  public boolean mayRead(String user, long index) {
+    return isMember(user, index) || isAddedAfter(user, index);
+  }
+
+  private boolean isAddedAfter(String user, long index) {
+    return membershipChanges.stream().anyMatch(c -> c.index() > index && c.added().contains(user));
+  }
+
+  /** Whether the user founded it with the others, and was never removed. */
+  boolean isAlwaysMember(String user) {
+    return isMember(user, 0)
+        && membershipChanges.stream().noneMatch(change -> change.removed().contains(user));
+  }
+}

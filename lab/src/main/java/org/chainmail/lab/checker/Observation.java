@@ -1,0 +1,162 @@
+package org.chainmail.lab.checker;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/**
+ * One line of a record: something that a device did or was told, or that was done to the cluster.
+ * Conversations, hashes and digests are hexadecimal prefixes, and a send has a unique name.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Observation {
+  /** Milliseconds since 1970 on the recording host, whatever skew the product was given. */
+  long at();
+
+  /** Somebody's word that a conversation has a hash at an index. */
+  sealed interface Claim extends Observation {
+    String conversation();
+
+    long index();
+
+    String hash();
+  }
+
+  /** A device starts, for the first time or after a crash. */
+  record Opened(long at, String device, String user) implements Observation {}
+
+  /** A stopped device's folder was replaced by an older copy, so it has forgotten what followed. */
+  record Restored(long at, String device, long copiedAt) implements Observation {}
+
+  /** These devices' clocks jumped, forward if positive, within a second of this time. */
+  record ClockSet(long at, List<String> devices, long jumpMillis) implements Observation {}
+
+  record Connected(long at, String device, String node) implements Observation {}
+
+  /** A device is given a receipt for a conversation, whose id in full is {@code id}. */
+  record Heard(long at, String device, String id) implements Observation {}
+
+  /** A device can read a conversation's title. */
+  record Founded(long at, String device, String title, String id) implements Observation {}
+
+  /**
+   * Recorded before the client library is called, so nothing can be sent that the record lacks.
+   *
+   * @param seen the last index that the author could read
+   */
+  record Sending(
+      long at,
+      String device,
+      String conversation,
+      String send,
+      String digest,
+      long seen,
+      boolean strict)
+      implements Observation {}
+
+  /** The library has the send on disk, and so owes it an outcome through any crash. */
+  record Queued(long at, String send) implements Observation {}
+
+  /** The library has a founding or a change of members on disk, under this send id. */
+  record Changing(long at, String device, String id) implements Observation {}
+
+  /**
+   * A device's answer when asked which of its sends, of any kind, may still land.
+   *
+   * @param orders how many orders the devices had been given when it was asked
+   */
+  record Undecided(long at, String device, long orders, List<String> ids) implements Observation {}
+
+  /** A founding or a change of members was saved or refused. */
+  record Changed(long at, String id, String outcome) implements Observation {}
+
+  record Cancelling(long at, String send) implements Observation {}
+
+  record Saved(long at, String send, String conversation, long index, String hash)
+      implements Claim {}
+
+  record Refused(long at, String send, String reason) implements Observation {}
+
+  /** A receipt reached a device, whatever the library then made of it. */
+  record Receipted(
+      long at, String device, String conversation, long index, String hash, String node)
+      implements Claim {}
+
+  /**
+   * A device displays a message.
+   *
+   * @param live whether it arrived just now, or was read back from the device's store
+   */
+  record Shown(
+      long at,
+      String device,
+      String conversation,
+      long index,
+      String hash,
+      String sender,
+      String send,
+      String digest,
+      boolean crossed,
+      boolean live)
+      implements Claim {}
+
+  /** A device that joined at a checkpoint holds the entries from an index on, and no others. */
+  record Holds(long at, String device, String conversation, long from) implements Observation {}
+
+  /** A device displays a message as waiting for its key. */
+  record Locked(long at, String device, String conversation, long index, String hash)
+      implements Claim {}
+
+  /** A device's answer when asked for its verified head. */
+  record Read(long at, String device, String conversation, long index, String hash)
+      implements Claim {}
+
+  /** A device accuses the relay of a broken link or a fork. */
+  record Alarm(long at, String device, String conversation, String detail) implements Observation {}
+
+  /**
+   * An entry as the relay serves it after the faults, hashed without the client library. Index 0
+   * begins a new reading of the conversation, which replaces any earlier one.
+   */
+  record Held(
+      long at,
+      String conversation,
+      long index,
+      String hash,
+      boolean message,
+      List<String> removed,
+      List<String> added)
+      implements Claim {}
+
+  /** A note on what was done to the cluster. It excuses nothing. */
+  record Fault(long at, String what) implements Observation {}
+
+  /** For the whole of a period, these nodes could not reach a majority of any shard. */
+  record CutOff(long at, long until, List<String> nodes) implements Observation {}
+
+  /** The authority revoked a device, which is owed nothing from then on. */
+  record Revoked(long at, String device) implements Observation {}
+
+  /** The relay begins to lie to a device. */
+  record LiedTo(long at, String device) implements Observation {}
+
+  /** A device has finished with a delivery that would have extended its chain, but was altered. */
+  record Tampered(long at, String device, String conversation) implements Observation {}
+
+  /** From now on these devices write to other chains than the rest. */
+  record Forked(long at, List<String> devices) implements Observation {}
+
+  /** No fault or lie follows, so nothing may be left waiting for longer than the bound. */
+  record Healed(long at, long boundMillis) implements Observation {}
+
+  /** A key was wrapped to a device that must not read what it seals. */
+  record KeyLeak(long at, String device, String conversation, long index) implements Observation {}
+
+  /** A process died or failed a call, though no fault was meant to cause that. */
+  record Trouble(long at, String process, String what) implements Observation {}
+
+  /** A server's file holds the text of a message. */
+  record Leak(long at, String file) implements Observation {}
+
+  /** Every fault has healed, the system has had its time to settle, and the final reads are in. */
+  record Ended(long at) implements Observation {}
+}

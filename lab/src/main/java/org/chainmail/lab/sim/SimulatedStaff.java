@@ -1,0 +1,81 @@
+package org.chainmail.lab.sim;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.chainmail.lab.sim.devices.SentWraps;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedServers;
+import org.chainmail.lab.sim.world.Dice;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
+
+/**
+ * A run's users and their devices. The first, the sister, is an admin of every conversation and
+ * keeps her first device, so that there is always somebody to grant a key or confirm a member.
+ */
+final class SimulatedStaff {
+  private static final Machine.Uplink WIRED = new Machine.Uplink(1_000_000, 500_000, 12_000_000);
+  private static final Machine.Uplink WIFI = new Machine.Uplink(8_000_000, 8_000_000, 3_000_000);
+  private static final Machine.Uplink MOBILE = new Machine.Uplink(35_000_000, 25_000_000, 600_000);
+  private static final Machine.Uplink FAR = new Machine.Uplink(190_000_000, 10_000_000, 600_000);
+  private static final List<Machine.Uplink> UPLINKS =
+      List.of(WIRED, WIRED, WIRED, WIFI, WIFI, WIFI, WIFI, MOBILE, MOBILE, FAR);
+
+  private final SimulatedServers site;
+  private final Dice dice;
+  private final SentWraps wraps = new SentWraps();
+  private final List<UserId> users = new ArrayList<>();
+  private final List<SimulatedDevice> devices = new ArrayList<>();
+
+  SimulatedStaff(SimulatedServers site, int userCount) {
+    this.site = site;
+    dice = site.world().dice().split();
+    for (int i = 1; i <= userCount; i++) {
+      users.add(new UserId("u" + i));
+      enrol(users.getLast());
+      if (userCount < 10 && dice.oneIn(3)) {
+        enrol(users.getLast());
+      }
+    }
+  }
+
+  /** Starts a new device. */
+  void enrol(UserId user) {
+    String name =
+        user.name() + "." + (devices.stream().filter(it -> it.user().equals(user)).count() + 1);
+    Machine machine = new Machine(site.world(), name, dice.pick(UPLINKS));
+    devices.add(new SimulatedDevice(site, machine, user, wraps));
+    devices.getLast().start();
+  }
+
+  SimulatedDevice sister() {
+    return devices.getFirst();
+  }
+
+  List<UserId> users() {
+    return users;
+  }
+
+  /** It grows, and keeps those that are revoked. */
+  List<SimulatedDevice> devices() {
+    return devices;
+  }
+
+  List<SimulatedDevice> unrevoked() {
+    return devices.stream().filter(device -> !device.isRevoked()).toList();
+  }
+
+  /** Those for which any device has had a receipt. */
+  List<ConversationId> conversations() {
+    Set<ConversationId> all = new LinkedHashSet<>();
+    devices.forEach(device -> all.addAll(device.recorder().heardOf()));
+    return List.copyOf(all);
+  }
+
+  SentWraps wraps() {
+    return wraps;
+  }
+}

@@ -1,0 +1,35 @@
+package org.chainmail.lab.sim.servers;
+
+import java.util.List;
+import org.chainmail.lab.sim.world.Dice;
+import org.chainmail.lab.sim.world.Network;
+import org.chainmail.lab.sim.world.World;
+
+/** A hospital's servers. */
+public record SimulatedServers(
+    World world,
+    Network network,
+    SimulatedAuthority authority,
+    SimulatedRelay relay,
+    List<SimulatedWitness> witnesses) {
+
+  /** Draws its shape, and starts it. */
+  public static SimulatedServers start(World world) {
+    Dice dice = world.dice().split();
+    Network network = new Network();
+    SimulatedAuthority authority = new SimulatedAuthority(world);
+    int gateways = dice.nextBoolean() ? 0 : dice.between(1, 3);
+    SimulatedRelay relay =
+        SimulatedRelay.of(authority, network, dice.between(1, 3), dice.between(3, 4), gateways);
+    List<SimulatedWitness> witnesses = SimulatedWitness.of(authority, network, dice.between(1, 2));
+    relay.nodes().forEach(SimulatedNode::start);
+    witnesses.forEach(SimulatedWitness::start);
+    return new SimulatedServers(world, network, authority, relay, witnesses);
+  }
+
+  @Override
+  public String toString() {
+    return "%d nodes, %d shards, %d witnesses"
+        .formatted(relay.nodes().size(), relay.shardCount(), witnesses.size());
+  }
+}

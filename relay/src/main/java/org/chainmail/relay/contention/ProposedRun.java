@@ -1,0 +1,113 @@
+package org.chainmail.relay.contention;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Header;
+import org.chainmail.protocol.Trust;
+import org.chainmail.wire.Failures;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.Offer;
+import org.chainmail.wire.relay.RelayFrame;
+
+/**
+ * One device's entries for consecutive positions.
+ *
+ * @param previous the head that they are signed to extend
+ * @param frame the same run as it arrived
+ * @param check whether its signatures hold, which the gateway has mostly found out already
+ * @param answer takes the frames that its sender is owed
+ */
+public record ProposedRun(
+    Head previous,
+    List<Entry> entries,
+    Append frame,
+    Predicate<ProposedRun> check,
+    Consumer<RelayFrame> answer) {
+  public static final String BAD_SIGNATURE = "an entry has a bad signature for its position";
+
+  /** For a run whose signatures have been checked. */
+  public static final Predicate<ProposedRun> CHECKED = _ -> true;
+
+  private static final long NANOS_PER_BYTE = 800; // 10 Mbit/s
+
+  public static ProposedRun of(
+      Append frame, Predicate<ProposedRun> check, Consumer<RelayFrame> answer) {
+    ConversationId conversation = Protos.conversation(frame.getConversation());
+    return new ProposedRun(
+        Protos.headBefore(frame.getIndex(), frame.getPrevious()),
+        Protos.entries(conversation, frame.getEntriesList()),
+        frame,
+        check,
+        answer);
+  }
+
+  public boolean passesCheck() {
+    return check.test(this);
+  }
+
+  /** Checks every signature. */
+  public static boolean isAuthentic(Head previous, List<Entry> entries, Trust trust) {
+    Head head = previous;
+    for (Entry entry : entries) {
+      head = entry.headAfter(head);
+      if (!entry.isAuthentic(head, trust)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public Header firstHeader() {
+    return entries.getFirst().header();
+  }
+
+  public Hash device() {
+    return firstHeader().device();
+  }
+
+  /**
+   * Whether this produces the same heads as a run that fits the rules, and so fits them too. A
+   * header stays the same when its body is left out, but the rules would refuse that.
+   */
+  boolean isRelinkOf(ProposedRun fitting) {
+    return headerDigests().equals(fitting.headerDigests())
+        && entries.stream().noneMatch(Entry::isErased);
+  }
+
+  List<Hash> headerDigests() {
+    return entries.stream().map(Entry::headerDigest).toList();
+  }
+
+  long claimedRoundTripNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(frame.getRoundTripMs()));
+  }
+
+  /** How long sending it again takes on a slow link. */
+  long transferNanos() {
+    return Math.min(frame.getSerializedSize() * NANOS_PER_BYTE, Racer.LONGEST_ANSWER_NANOS);
+  }
+
+  /** Asks the sender to sign again, for the position after a head. */
+  public void offer(Head head) {
+    Offer.Builder offer =
+        Offer.newBuilder()
+            .setConversation(frame.getConversation())
+            .setSeq(firstHeader().seq())
+            .setIndex(head.index() + 1)
+            .setPrevious(Protos.bytes(head.hash()));
+    answer.accept(RelayFrame.newBuilder().setOffer(offer).build());
+  }
+
+  public void reject(Failure failure) {
+    answer.accept(Failures.answer(DeviceFrame.newBuilder().setAppend(frame).build(), failure));
+  }
+}

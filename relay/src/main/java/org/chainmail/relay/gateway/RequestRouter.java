@@ -1,0 +1,203 @@
+package org.chainmail.relay.gateway;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.chainmail.consensus.Cluster;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Role;
+import org.chainmail.relay.gateway.OpenOffers.Outlook;
+import org.chainmail.wire.Failures;
+import org.chainmail.wire.HeadDigests;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.directory.Roster;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Done;
+import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.HeldHeads;
+import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.wire.relay.Sync;
+import org.jspecify.annotations.Nullable;
+
+/** Answers what this node can answer itself, and forwards the rest to the shards' leaders. */
+final class RequestRouter {
+  private final Cluster cluster;
+  private final Screening screening;
+  private final Roster roster;
+  private final IntFunction<ShardRoute> subscriptions;
+  private final Executor slowWork;
+  private final Counter turnedAway;
+
+  RequestRouter(
+      Cluster cluster,
+      Screening screening,
+      Roster roster,
+      IntFunction<ShardRoute> subscriptions,
+      Executor slowWork,
+      MeterRegistry meters) {
+    this.cluster = cluster;
+    this.screening = screening;
+    this.roster = roster;
+    this.slowWork = slowWork;
+    this.subscriptions = subscriptions;
+    turnedAway = meters.counter("chainmail.requests.turned.away");
+  }
+
+  /** On the session's event loop. */
+  void handle(Session session, DeviceFrame frame) {
+    boolean forOperators = frame.hasImportRuns() || frame.hasClusterCommand();
+    try {
+      if (frame.hasPing()) {
+        answer(session, frame, RelayFrame.newBuilder().setDone(Done.getDefaultInstance()));
+      } else if (forOperators != (session.peer().role() == Role.OPERATOR)) {
+        String role = forOperators ? "an operator's" : "a device's";
+        fail(
+            session,
+            frame,
+            Failures.of(Failure.Reason.FORBIDDEN, "this needs " + role + " certificate"));
+      } else {
+        serve(session, frame);
+      }
+    } catch (MalformedException e) {
+      fail(session, frame, e);
+    }
+  }
+
+  private void serve(Session session, DeviceFrame frame) {
+    switch (frame.getKindCase()) {
+      case LOOKUP ->
+          answer(
+              session,
+              frame,
+              RelayFrame.newBuilder().setDirectory(roster.lookup(frame.getLookup())));
+      case SEARCH ->
+          later(
+              session,
+              frame,
+              CompletableFuture.supplyAsync(() -> roster.search(frame.getSearch()), slowWork),
+              found -> answer(session, frame, RelayFrame.newBuilder().setDirectory(found)));
+      case SYNC -> sync(session, frame);
+      case FETCH_KEYS -> {
+        requireOwnSpareKey(session.peer(), frame.getFetchKeys().getSpareKey());
+        forward(session, frame, screening.shardOf(frame));
+      }
+      case IMPORT_RUNS ->
+          later(
+              session,
+              frame,
+              CompletableFuture.supplyAsync(
+                  () -> screening.shardOf(frame.getImportRuns()), slowWork),
+              shard -> forward(session, frame, shard));
+      case CLUSTER_COMMAND ->
+          later(
+              session,
+              frame,
+              cluster.command(frame.getClusterCommand().toByteArray()),
+              reply ->
+                  answer(
+                      session,
+                      frame,
+                      RelayFrame.newBuilder().setClusterReply(Protos.bytes(reply))));
+      default -> forward(session, frame, screening.shardOf(frame));
+    }
+  }
+
+  /** Whoever has stolen a key must not get its wraps through some other member's device. */
+  private void requireOwnSpareKey(Certificate device, ByteString id) {
+    if (!id.isEmpty()
+        && roster.devices(device.subject()).stream()
+            .noneMatch(own -> own.isSpareKey() && own.id().equals(Protos.hash(id)))) {
+      throw new MalformedException("that is not one of this user's spare keys");
+    }
+  }
+
+  private void sync(Session session, DeviceFrame frame) {
+    Sync sync = frame.getSync();
+    MalformedException.requireAtMost(
+        sync.getFrom().size(), Hash.BYTES, "the size of a page's start");
+    int[] shards = shardsOf(sync).toArray();
+    Map<Integer, HeldHeads> held = new HashMap<>();
+    for (HeldHeads heads : sync.getHeldList()) {
+      MalformedException.requireAtMost(
+          heads.getDigestsCount(), HeadDigests.MOST_RANGES, "the number of digests");
+      held.put(heads.getShard(), heads);
+    }
+    session.charge(shards.length, 0);
+    for (int shard : shards) {
+      Sync.Builder part = Sync.newBuilder().setLimit(sync.getLimit()).setFrom(sync.getFrom());
+      Optional.ofNullable(held.get(shard)).ifPresent(part::addHeld);
+      forward(session, frame.toBuilder().setSync(part).build(), shard);
+    }
+  }
+
+  private IntStream shardsOf(Sync sync) {
+    MalformedException.requireAtMost(
+        sync.getShardsCount(), Cluster.MAX_SHARDS, "the number of shards");
+    return sync.getShardsCount() == 0
+        ? IntStream.range(0, cluster.shardCount())
+        : sync.getShardsList().stream().mapToInt(Integer::intValue).distinct();
+  }
+
+  private void forward(Session session, DeviceFrame frame, int shard) {
+    if (shard < 0 || shard >= cluster.shardCount()) {
+      fail(session, frame, Failures.of(Failure.Reason.NOT_FOUND, "there is no shard " + shard));
+      return;
+    }
+    Outlook outlook = frame.hasAppend() ? session.offers().onRun(frame.getAppend()) : Outlook.CLEAR;
+    if (outlook == Outlook.OVERTAKEN) {
+      return;
+    }
+    Forwarding request =
+        new Forwarding(
+            session, frame, subscriptions.apply(shard), screening, outlook.isLikelyToLand());
+    Turnstile<Session> turnstile = session.outlet().turnstiles().of(shard, request.traffic());
+    // Others may be waiting behind the answer to an offer, and its deadline is short.
+    if (outlook.isAnswer()) {
+      turnstile.pass(request);
+    } else if (!turnstile.enter(session, request)) {
+      turnedAway.increment();
+      request.fail(Failures.forNow(Failure.Reason.BUSY, "too many requests wait at this node"));
+    }
+  }
+
+  private static <T> void later(
+      Session session, DeviceFrame frame, CompletableFuture<T> work, Consumer<T> then) {
+    session.afterInOrder(
+        work,
+        (result, thrown) -> {
+          if (thrown == null) {
+            then.accept(result);
+          } else {
+            fail(session, frame, thrown instanceof CompletionException e ? e.getCause() : thrown);
+          }
+        });
+  }
+
+  private static void answer(Session session, DeviceFrame frame, RelayFrame.Builder answer) {
+    session.send(answer.setRequest(frame.getRequest()).build());
+  }
+
+  private static void fail(Session session, DeviceFrame frame, @Nullable Throwable cause) {
+    fail(
+        session,
+        frame,
+        cause instanceof MalformedException e
+            ? Failures.of(Failure.Reason.MALFORMED, String.valueOf(e.getMessage()))
+            : Failures.forNow(Failure.Reason.UNAVAILABLE, String.valueOf(cause)));
+  }
+
+  private static void fail(Session session, DeviceFrame frame, Failure failure) {
+    session.send(Failures.answer(frame, failure));
+  }
+}

@@ -1,0 +1,142 @@
+package org.chainmail.relay.gateway;
+
+import io.netty.util.concurrent.Ticker;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.chainmail.consensus.Cluster;
+import org.chainmail.relay.peer.Follow;
+import org.chainmail.relay.peer.Following;
+import org.chainmail.relay.peer.Forwarded;
+import org.chainmail.relay.peer.PeerMessage;
+import org.chainmail.relay.peer.Probe;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This gateway's way to one shard: who leads it, and how far its pushes have come. The gateway
+ * keeps no request that it has forwarded, so when the leader changes it tells its devices to repeat
+ * theirs. Thread-safe.
+ */
+final class ShardRoute {
+  private static final long ASK_AGAIN_NANOS = 100_000_000;
+
+  /** A leader that has not said no is replaying, and is left to finish. */
+  private static final long REPLAY_NANOS = 2_000_000_000;
+
+  /** A request this old when the leader was lost has been repeated by its device's own timer. */
+  private static final long UNANSWERED_NANOS = 3_000_000_000L;
+
+  private final int shard;
+  private final Cluster cluster;
+  private final Sessions sessions;
+  private final Ticker clock;
+  private @Nullable String asked;
+  private long askAgainNanos;
+  private long lostAtNanos;
+  private OptionalLong cursor = OptionalLong.empty();
+
+  /** Set only while its pushes flow, with none missing. */
+  private volatile @Nullable String leader;
+
+  ShardRoute(int shard, Cluster cluster, Sessions sessions, Ticker clock) {
+    this.shard = shard;
+    this.cluster = cluster;
+    this.sessions = sessions;
+    this.clock = clock;
+    askAgainNanos = clock.nanoTime();
+    lostAtNanos = askAgainNanos;
+  }
+
+  int number() {
+    return shard;
+  }
+
+  boolean isFollowing() {
+    return leader != null;
+  }
+
+  /** Gives false if the shard has no leader that this gateway follows. */
+  boolean forward(Forwarded request, boolean patient) {
+    String node = leader;
+    if (node == null) {
+      return false;
+    }
+    byte[] message = encode(PeerMessage.newBuilder().setForwarded(request));
+    if (patient) {
+      cluster.sendSoon(node, message);
+    } else {
+      cluster.send(node, message);
+    }
+    return true;
+  }
+
+  void probe(Probe probe) {
+    String node = leader;
+    if (node != null) {
+      send(node, PeerMessage.newBuilder().setProbe(probe));
+    }
+  }
+
+  synchronized void onTick(long nowNanos) {
+    String hint = cluster.leaderOf(shard);
+    boolean stale = !Objects.equals(hint, asked) && asked != null;
+    if (hint != null && (stale || (leader == null && nowNanos - askAgainNanos >= 0))) {
+      follow(hint);
+    }
+  }
+
+  synchronized void follow(String node) {
+    lose();
+    if (sessions.isLinkedTo(node)) {
+      asked = node;
+      askAgainNanos = clock.nanoTime() + REPLAY_NANOS;
+      Follow.Builder follow = Follow.newBuilder();
+      cursor.ifPresent(follow::setAfter);
+      send(node, PeerMessage.newBuilder().setFollow(follow));
+    }
+  }
+
+  synchronized void onFollowing(String node, Following following) {
+    if (!node.equals(asked)) {
+      return;
+    }
+    leader = node;
+    advance(following.getPosition());
+    sessions.onNewLeader(shard);
+    long askedSince = lostAtNanos - UNANSWERED_NANOS;
+    sessions.forEach(session -> session.onLeaderBack(shard, following.getComplete(), askedSince));
+  }
+
+  /** Pushes that overtake a replay are passed on, but the cursor waits for the replay to end. */
+  synchronized void onPushes(String node, long position) {
+    if (node.equals(leader)) {
+      advance(position);
+    }
+  }
+
+  synchronized void onLost(String node) {
+    if (node.equals(asked)) {
+      lose();
+      askAgainNanos = clock.nanoTime() + ASK_AGAIN_NANOS;
+    }
+  }
+
+  private void lose() {
+    if (leader != null) {
+      lostAtNanos = clock.nanoTime();
+    }
+    leader = null;
+    asked = null;
+  }
+
+  private void advance(long position) {
+    cursor = OptionalLong.of(Math.max(cursor.orElse(0), position));
+  }
+
+  private void send(String node, PeerMessage.Builder message) {
+    cluster.send(node, encode(message));
+  }
+
+  private byte[] encode(PeerMessage.Builder message) {
+    return message.setShard(shard).build().toByteArray();
+  }
+}

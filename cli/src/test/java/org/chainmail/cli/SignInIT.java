@@ -112,7 +112,7 @@ class SignInIT {
     signIn("ada", ward.withPhrase(phrase, "send", chat, "call me", "--urgent", "--shared", page))
         .succeeds();
     assertThat(PUSHED.poll(60, SECONDS)).isEqualTo("/ben 0");
-    assertThat(Ward.texts(ward.read("ben", chat))).containsExactly("stop dose", "call me");
+    assertThat(Ward.texts(ward.read("ben", chat))).containsExactly("stop dose", "[urgent] call me");
     assertThat(
             signIn("ben", ward.withPhrase(phrase, "read", chat, "--shared", page))
                 .exitsWith(Exit.ERROR)

@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-web</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.chainmail</groupId>
       <artifactId>chainmail-lab</artifactId>
       <scope>runtime</scope>
     </dependency>

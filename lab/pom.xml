@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>org.chainmail</groupId>
+      <artifactId>chainmail-web</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.chainmail</groupId>
       <artifactId>chainmail-examples</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -10,17 +10,14 @@
   <properties>
     <teavm.version>0.16.0</teavm.version>
     <site.skip>false</site.skip>
+    <!-- Keeps names, for profiles and stack traces. -->
+    <site.readable>false</site.readable>
   </properties>
   <!-- All are compiled to JavaScript, or do the compiling. Only the static files are shipped. -->
   <dependencies>
     <dependency>
       <groupId>org.chainmail</groupId>
-      <artifactId>chainmail-frames</artifactId>
-      <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.grack</groupId>
-      <artifactId>nanojson</artifactId>
+      <artifactId>chainmail-page</artifactId>
       <scope>provided</scope>
     </dependency>
     <dependency>
@@ -52,6 +49,15 @@
   <build>
     <plugins>
       <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <includes>
+            <include>org/chainmail/web/site/**</include>
+          </includes>
+        </configuration>
+      </plugin>
+      <plugin>
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
         <version>3.6.4</version>
@@ -68,6 +74,43 @@
             <configuration>
               <executable>npm</executable>
               <commandlineArgs>install --no-save --prefer-offline --ignore-scripts --no-audit --no-fund --loglevel=error</commandlineArgs>
+            </configuration>
+          </execution>
+          <execution>
+            <id>compile-device</id>
+            <phase>process-test-classes</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${java.home}/bin/java</executable>
+              <classpathScope>compile</classpathScope>
+              <arguments>
+                <argument>-XX:+UseSerialGC</argument>
+                <argument>-XX:TieredStopAtLevel=1</argument>
+                <argument>-Dsite.readable=${site.readable}</argument>
+                <argument>-classpath</argument>
+                <classpath/>
+                <argument>org.chainmail.web.compiler.Compiler</argument>
+                <argument>org.chainmail.web.worker.Worker</argument>
+                <argument>${project.build.directory}/device.js</argument>
+              </arguments>
+            </configuration>
+          </execution>
+          <execution>
+            <id>bundle</id>
+            <phase>process-test-classes</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>node</executable>
+              <arguments>
+                <argument>src/main/bundle.js</argument>
+                <argument>${project.build.directory}/device.js</argument>
+                <argument>${project.build.outputDirectory}/org/chainmail/web/site</argument>
+                <argument>${site.readable}</argument>
+              </arguments>
             </configuration>
           </execution>
         </executions>

@@ -63,7 +63,7 @@ export function sidebar() {
         ${!wanted && listed.length + state.unlisted === 0 ? html`<p class="hint">No conversations yet.</p>` : nothing}
       </div>
       ${canAskToNotify ? offerToNotify() : nothing}
-      <button class="me" title="Your devices and passphrase" @click=${thisDevice}>
+      <button class="me" title="You and your devices" @click=${thisDevice}>
         ${personAvatar(state.me)}${fullName(state.me)}${icon("key")}
       </button>
     </nav>

@@ -24,7 +24,14 @@ abstract class BrowserTest extends HospitalTest {
   }
 
   Tab browse(URI link) {
-    Tab tab = new Tab(browser(), link);
+    return closedAfterwards(new Tab(browser(), link));
+  }
+
+  Tab browse(URI link, Network network) {
+    return closedAfterwards(new Tab(browser(), link, network));
+  }
+
+  private Tab closedAfterwards(Tab tab) {
     tabs.add(tab);
     return tab;
   }

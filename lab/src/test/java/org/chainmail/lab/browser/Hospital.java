@@ -11,6 +11,7 @@ import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.Invitation;
 
 /** A real cluster of three nodes, with its authority and witness, that the tests here share. */
 final class Hospital implements AutoCloseable {
@@ -28,9 +29,18 @@ final class Hospital implements AutoCloseable {
   }
 
   String invite(UserId user, String displayName) throws IOException {
+    return invitation(user, displayName).toText();
+  }
+
+  Invitation invitation(UserId user, String displayName) throws IOException {
     try (AuthorityClient authority = authority()) {
-      return authority.invite(user, displayName, Duration.ofHours(1)).toText();
+      return authority.invite(user, displayName, Duration.ofHours(1));
     }
+  }
+
+  /** The caller closes it. */
+  PageSite site() throws IOException {
+    return new PageSite(cluster.operator().anchor(), cluster.authorityServer().address());
   }
 
   void revokeLeaver(UserId user) throws IOException {

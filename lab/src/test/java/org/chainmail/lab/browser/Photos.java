@@ -1,5 +1,8 @@
 package org.chainmail.lab.browser;
 
+import boofcv.alg.fiducial.qrcode.QrCodeEncoder;
+import boofcv.alg.fiducial.qrcode.QrCodeGeneratorImage;
+import boofcv.struct.image.GrayU8;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,6 +22,19 @@ final class Photos {
         image.setRGB(x, y, trace ? 0x202020 : x % 32 == 0 || y % 32 == 0 ? 0xf0b8b8 : 0xfff4f0);
       }
     }
+    return png(image);
+  }
+
+  static byte[] qrOf(String text) throws IOException {
+    GrayU8 squares =
+        new QrCodeGeneratorImage(6).render(new QrCodeEncoder().addBytes(text).fixate()).getGray();
+    BufferedImage image =
+        new BufferedImage(squares.width, squares.height, BufferedImage.TYPE_BYTE_GRAY);
+    image.getRaster().setDataElements(0, 0, squares.width, squares.height, squares.data);
+    return png(image);
+  }
+
+  private static byte[] png(BufferedImage image) throws IOException {
     ByteArrayOutputStream png = new ByteArrayOutputStream();
     ImageIO.write(image, "png", png);
     return png.toByteArray();

@@ -46,14 +46,25 @@ final class Tab implements AutoCloseable {
 
   private final BrowserContext context;
   private final Page page;
-  private final List<String> errors = new ArrayList<>();
+  private final List<String> errors;
 
   Tab(Browser browser, URI link) {
-    context =
-        browser.newContext(
-            new Browser.NewContextOptions()
-                .setViewportSize(DESKTOP_WIDTH, 800)
-                .setTimezoneId(morningZone()));
+    this(browser.newContext(desktop()), link, new ArrayList<>());
+  }
+
+  Tab(Browser browser, URI link, Network network) {
+    this(browser.newContext(desktop().setProxy(network.proxy())), link, new ArrayList<>());
+  }
+
+  private static Browser.NewContextOptions desktop() {
+    return new Browser.NewContextOptions()
+        .setViewportSize(DESKTOP_WIDTH, 800)
+        .setTimezoneId(morningZone());
+  }
+
+  Tab(BrowserContext context, URI link, List<String> errors) {
+    this.context = context;
+    this.errors = errors;
     context.setDefaultTimeout((double) Chromium.PATIENCE.toMillis());
     if (JITTER_MILLIS > 0) {
       context.addInitScript(JITTER);
@@ -64,7 +75,8 @@ final class Tab implements AutoCloseable {
         message -> {
           // A refused or broken request is the page's to handle, and the tests look at how it does.
           if (message.type().equals("error")
-              && !message.text().startsWith("Failed to load resource")) {
+              && !message.text().startsWith("Failed to load resource")
+              && !message.text().startsWith("WebSocket connection to")) {
             errors.add(message.text());
           }
         });
@@ -77,6 +89,18 @@ final class Tab implements AutoCloseable {
 
   List<String> errors() {
     return errors;
+  }
+
+  /** In the same browser. It is closed with this one, and its errors are this one's. */
+  Tab another(URI link) {
+    return new Tab(context, link, errors);
+  }
+
+  /** Makes this browser the device that its link invites. */
+  Tab join() {
+    press("Join on this device");
+    assertThat(find(".sidebar")).isVisible();
+    return this;
   }
 
   Tab open(String title) {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.teavm.model.ClassHolder;
 import org.teavm.model.ClassHolderTransformer;
 import org.teavm.model.ClassHolderTransformerContext;
+import org.teavm.model.MethodDescriptor;
 import org.teavm.model.MethodHolder;
 import org.teavm.model.ValueType;
 import org.teavm.model.emit.ProgramEmitter;
@@ -20,6 +21,9 @@ public final class ProtobufTrimmer implements ClassHolderTransformer {
           .filter(field -> field.getType() instanceof ValueType.Object)
           .forEach(type::removeField);
       type.getMethods().forEach(method -> reportNoUnsafe(method, context));
+    } else if (type.getMethods().stream().anyMatch(ProtobufTrimmer::marksSchema)) {
+      // It builds the descriptors. A map field holds one, and never looks at it.
+      type.removeMethod(type.getMethod(new MethodDescriptor("<clinit>", void.class)));
     } else if ("com.google.protobuf.GeneratedMessageV3".equals(type.getParent())) {
       // It starts from the descriptor's. The inherited one is patched.
       List.copyOf(type.getMethods()).stream()
@@ -38,5 +42,9 @@ public final class ProtobufTrimmer implements ClassHolderTransformer {
     } else {
       body.construct(UnsupportedOperationException.class).raise();
     }
+  }
+
+  private static boolean marksSchema(MethodHolder method) {
+    return method.getName().equals("registerAllExtensions");
   }
 }

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.chainmail.web.compiler.Patch;
 
-/** By a table, which {@link org.chainmail.web.compiler.FoldingTable} fills in. */
+/** By a table, which {@link org.chainmail.web.compiler.UnicodeTables} fills in. */
 @Patch("org.chainmail.wire.Folding")
 public final class FoldingPatch {
   private static final Map<Integer, String> CHANGED = new HashMap<>();

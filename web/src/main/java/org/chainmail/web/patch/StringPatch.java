@@ -3,7 +3,7 @@ package org.chainmail.web.patch;
 import java.util.Formatter;
 import org.chainmail.web.compiler.Patch;
 
-/** TeaVM's formatter does not know "%n". */
+/** TeaVM's formatter does not know "%n", and its strings cannot indent. */
 @Patch("java.lang.String")
 public final class StringPatch {
   private StringPatch() {}
@@ -15,5 +15,12 @@ public final class StringPatch {
 
   public static String formatted(String format, Object[] values) {
     return format(format, values);
+  }
+
+  /** Only to the right, and for lines that end in a line feed. */
+  public static String indent(String text, int spaces) {
+    String margin = " ".repeat(spaces);
+    String lines = text.endsWith("\n") ? text.substring(0, text.length() - 1) : text;
+    return text.isEmpty() ? "" : margin + lines.replace("\n", "\n" + margin) + "\n";
   }
 }

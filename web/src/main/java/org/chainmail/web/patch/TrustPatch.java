@@ -1,9 +1,8 @@
 package org.chainmail.web.patch;
 
 import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Set;
+import org.chainmail.page.Recent;
 import org.chainmail.protocol.Hash;
 import org.chainmail.web.compiler.Patch;
 
@@ -16,12 +15,6 @@ public final class TrustPatch {
 
   @Patch.Static
   public static Set<Hash> boundedSet() {
-    return Collections.newSetFromMap(
-        new LinkedHashMap<>() {
-          @Override
-          protected boolean removeEldestEntry(Map.Entry<Hash, Boolean> eldest) {
-            return size() > REMEMBERED_CERTIFICATES;
-          }
-        });
+    return Collections.newSetFromMap(new Recent<>(REMEMBERED_CERTIFICATES));
   }
 }

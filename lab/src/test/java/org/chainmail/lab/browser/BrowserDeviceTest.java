@@ -1,0 +1,261 @@
+package org.chainmail.lab.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.options.FilePayload;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Content;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.evidence.Audit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A browser that is itself the device, with no process beside it, on a real cluster. */
+class BrowserDeviceTest extends BrowserTest {
+  private static final AtomicInteger LOGINS = new AtomicInteger();
+
+  private final UserId mina = new UserId("phone-" + LOGINS.incrementAndGet());
+  private Hospital hospital;
+  private PageSite site;
+  private Clinician oscar;
+  private ConversationId ward;
+
+  @BeforeEach
+  void start() throws IOException {
+    hospital = once(Hospital.class, Hospital::new);
+    site = hospital.site();
+    oscar = enrol("desk-" + LOGINS.incrementAndGet(), "Oscar Lund");
+  }
+
+  @AfterEach
+  void stop() {
+    site.close();
+  }
+
+  private URI link() throws IOException {
+    return site.link(hospital.invitation(mina, "Mina Haddad"));
+  }
+
+  /** Mina's browser, with the ward open. */
+  private Tab phone() throws IOException {
+    return inWard(browse(link()));
+  }
+
+  private Tab inWard(Tab phone) {
+    phone.join();
+    ward = oscar.device().create("Triage", List.of(mina)).join().id();
+    return phone.open("Triage");
+  }
+
+  @Test
+  void aLinkMakesABrowserADeviceThatChatsAndKeepsItsHistory() throws IOException {
+    Tab phone = browse(link());
+    assertThat(phone.button("Join on this device")).isVisible();
+    phone.screenshot("join");
+    assertThat(phone.join().page().url()).doesNotContain("join");
+    ward = oscar.device().create("Triage", List.of(mina)).join().id();
+    phone.open("Triage");
+
+    oscar.say(ward, Content.of("مريض السرير ٤\u200f 5 mg morphine, Hélène").asUrgent());
+    phone.press("Acknowledge");
+    phone.attach("ecg.png", "image/png", Photos.rhythmStrip());
+    phone.send("Rate 138");
+    assertThat(phone.find(".photo img")).hasJSProperty("naturalWidth", 640);
+    phone.actOn("Rate 138", "Correct");
+    phone.send("Rate 148");
+    assertThat(phone.saved("Rate 138")).containsText("Rate 148");
+    phone.screenshot("browser-chat");
+
+    phone.page().reload();
+    assertThat(phone.saved("5 mg morphine")).isVisible();
+    phone.send("Still here");
+    assertThat(phone.saved("Still here")).isVisible();
+    assertThat(textsAtOscars()).endsWith("Rate 138", "Rate 148", "Still here");
+    phone.search("helene");
+    assertThat(phone.find(".hit")).containsText("morphine");
+  }
+
+  @Test
+  void aBrowserFoundsAConversationAndExportsARecordThatAudits() throws IOException {
+    oscar = enrol("ulla.brandt", "Ulla Brandt");
+    Tab phone = browse(link()).join();
+    phone.press("Start a conversation");
+    phone.pickColleague(oscar.device().user().name(), "Ulla Brandt");
+    phone.press("Start chat");
+    phone.send("Bed 4 is free");
+    assertThat(phone.saved("Bed 4 is free")).isVisible();
+    ward =
+        await()
+            .until(() -> oscar.device().conversationIds().join(), ids -> !ids.isEmpty())
+            .getFirst();
+    assertThat(textsAtOscars()).containsExactly("Bed 4 is free");
+
+    phone.press("Members and export");
+    assertThat(new String(phone.download("Save a transcript"), StandardCharsets.UTF_8))
+        .contains("(Mina Haddad)", "\n    Bed 4 is free\n", "End of transcript.");
+    byte[] record = phone.download("Save the signed record");
+    assertThat(oscar.device().audit().join().check(new ByteArrayInputStream(record)))
+        .isInstanceOf(Audit.SoundExport.class);
+  }
+
+  @Test
+  void aQrCodeJoinsAndAUsedLinkIsRefusedInWords() throws IOException {
+    URI link = link();
+    Tab phone = browse(site.address());
+    assertThat(phone.find("h1")).hasText("Welcome to Chainmail");
+    phone.screenshot("welcome");
+    phone
+        .find("[type=file]")
+        .setInputFiles(new FilePayload("qr.png", "image/png", Photos.qrOf(link.toString())));
+    assertThat(phone.find(".welcome h2")).containsText("Hello, Mina Haddad");
+
+    Tab other = browse(link);
+    other.press("Join on this device");
+    assertThat(other.find("[role=alert]")).containsText("used");
+    other.screenshot("join-refused");
+  }
+
+  @Test
+  void tabsShareOneDeviceAndOneTakesOverWhenTheFirstCloses() throws IOException {
+    Tab first = phone();
+    Tab second = first.another(site.address()).open("Triage");
+    second.send("From the second");
+    assertThat(first.saved("From the second")).isVisible();
+    first.send("From the first");
+    assertThat(second.saved("From the first")).isVisible();
+    assertThat(second.page().workers()).isEmpty();
+
+    first.page().close();
+    oscar.say(ward, "Anyone there?");
+    assertThat(second.saved("Anyone there?")).isVisible();
+    second.send("Yes");
+
+    assertThat(second.saved("Yes")).isVisible();
+    assertThat(textsAtOscars())
+        .containsExactly("From the second", "From the first", "Anyone there?", "Yes");
+  }
+
+  @Test
+  void itOpensWithNoNetworkAndKeepsDraftsAndItsOutboxEncrypted() throws IOException {
+    try (Network network = new Network()) {
+      Tab phone = inWard(browse(link(), network));
+      oscar.say(ward, "Bed 4 is due heparin");
+      assertThat(phone.saved("heparin")).isVisible();
+      phone.page().waitForFunction("() => navigator.serviceWorker.controller");
+      network.cut();
+
+      phone.page().reload();
+      assertThat(phone.saved("heparin")).isVisible();
+      phone.send("Platelets are 41");
+      assertThat(phone.message("Platelets")).containsText("Waiting for");
+      phone.composer().fill("Stop the do");
+      phone.setHidden(true);
+      phone.screenshot("browser-offline");
+      phone.page().reload();
+      assertThat(phone.composer()).hasValue("Stop the do");
+      network.mend();
+
+      assertThat(phone.saved("Platelets")).isVisible();
+      assertThat(textsAtOscars()).containsExactly("Bed 4 is due heparin", "Platelets are 41");
+      assertThat(storedBy(phone))
+          .contains("SQLite format")
+          .doesNotContain("heparin", "Platelets", "Stop the do", "Triage", "Oscar", mina.name());
+    }
+  }
+
+  @Test
+  void afterItsStorageIsEvictedItJoinsAgainUnderANewKey() throws IOException {
+    Tab phone = phone();
+    phone.send("Before");
+    assertThat(phone.saved("Before")).isVisible();
+
+    phone.page().navigate(site.address() + "site.json");
+    phone
+        .page()
+        .waitForFunction(
+            """
+        async () => (await navigator.storage.getDirectory())
+            .removeEntry(".chainmail", { recursive: true }).then(() => true, () => false)\
+        """);
+    phone.page().navigate(site.address().toString());
+    assertThat(phone.find(".panel")).containsText("no longer in this browser");
+    phone.screenshot("evicted");
+    phone.page().getByLabel("Or paste the link").fill(link().toString());
+    phone.press("Join");
+    phone.open("Triage").send("After");
+
+    assertThat(phone.saved("After")).isVisible();
+    assertThat(phone.saved("Before")).isVisible();
+    assertThat(messagesAtOscars().stream().map(message -> message.sender().id()).distinct())
+        .hasSize(2);
+  }
+
+  @Test
+  void aRevokedBrowserWipesItself() throws IOException {
+    Tab phone = phone();
+    oscar.say(ward, "Bed 4 is due heparin");
+    assertThat(phone.saved("heparin")).isVisible();
+
+    hospital.revokeLeaver(mina);
+
+    assertThat(phone.find(".entrance .panel")).containsText("have been erased");
+    phone.screenshot("wiped");
+    assertThat(storedBy(phone)).doesNotContain("SQLite format");
+  }
+
+  @Test
+  void itsUserCanRemoveItFromTheBrowser() throws IOException {
+    Tab phone = phone();
+    phone.find(".me").click();
+    assertThat(phone.find("dialog .device")).containsText("Chrome on Linux");
+    phone.screenshot("browser-devices");
+    phone.press("Remove Chainmail from this browser");
+    phone.press("Remove");
+
+    assertThat(phone.find(".entrance .panel")).containsText("have been erased");
+    await()
+        .atMost(Chromium.PATIENCE)
+        .until(() -> oscar.device().devicesOf(Set.of(mina)).join().isEmpty());
+  }
+
+  private List<Message> messagesAtOscars() {
+    Conversation conversation = oscar.device().conversation(ward);
+    conversation.catchUp().join();
+    return Item.messagesIn(conversation.from(0, 100).join());
+  }
+
+  private List<String> textsAtOscars() {
+    return messagesAtOscars().stream()
+        .map(message -> message.content().orElseThrow().text())
+        .toList();
+  }
+
+  /** Every byte of the origin's files. */
+  private static String storedBy(Tab tab) {
+    Page page = tab.page();
+    return (String)
+        page.evaluate(
+            """
+            async () => {
+              const read = async (entry) => entry.kind === "file"
+                  ? new TextDecoder("latin1").decode(await (await entry.getFile()).arrayBuffer())
+                  : (await Array.fromAsync(entry.values(), read)).join();
+              return await read(await navigator.storage.getDirectory()) + JSON.stringify(localStorage);
+            }\
+            """);
+  }
+}

@@ -1,0 +1,116 @@
+package org.chainmail.lab.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.options.FilePayload;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.authority.AuthorityConfig;
+import org.chainmail.authority.AuthorityServer;
+import org.chainmail.lab.liar.Lies;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.identity.Identity;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A relay lies to a browser that has no process beside it, and the browser catches it. */
+class BrowserTamperingTest extends LyingRelayTest {
+  private final UserId mina = new UserId("mina");
+  private AuthorityServer authority;
+  private PageSite site;
+  private Network network;
+  private Tab phone;
+
+  @BeforeEach
+  void joinWard() throws IOException {
+    authority =
+        AuthorityServer.start(
+            hospital.authority(),
+            AuthorityConfig.local(
+                keysByHome.get(nurse.home()).relays(), hospital.witnessAddresses()));
+    site = new PageSite(hospital.authority().anchor(), authority.address());
+    network = new Network();
+    Identity operator = hospital.authority().newIdentity(Role.OPERATOR, "operator");
+    try (AuthorityClient desk = AuthorityClient.connect(operator, List.of(authority.address()))) {
+      phone =
+          browse(site.link(desk.invite(mina, "Mina Haddad", Duration.ofHours(1))), network).join();
+    }
+    ward = doctor.device().create("Ward 9", List.of(mina)).join().id();
+    doctor.say(ward, "Checking the platelets first");
+    assertThat(phone.open("Ward 9").saved("platelets")).isVisible();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    network.close();
+    site.close();
+    authority.close();
+  }
+
+  @Test
+  void swappedMessagesAreBlocked() throws IOException {
+    network.cut();
+    assertThat(phone.find(".banner.outage")).isVisible();
+    hospital.relay().tamper(mina, Lies.atPair(2, List::reversed));
+    doctor.say(ward, "Give the dose");
+    doctor.say(ward, "Stop the dose");
+    network.mend();
+
+    assertThat(phone.find(".panel.alarm")).containsText("arrived altered or out of order");
+    assertThat(phone.message("the dose")).hasCount(0);
+    phone.screenshot("browser-broken-link");
+
+    hospital.relay().tamper(mina, frame -> frame);
+    assertThat(phone.message("the dose").locator(".text"))
+        .hasText(new String[] {"Give the dose", "Stop the dose"});
+    phone.page().reload();
+    assertThat(phone.find(".panel.alarm")).isVisible();
+  }
+
+  @Test
+  void aForkIsCaughtThroughTheWitnessWithEvidenceThatVerifiesOffline() throws IOException {
+    fork();
+    hospital.startWitness(0, "witness-0");
+
+    assertThat(phone.find(".panel.alarm")).containsText("Do not act on anything after message 1");
+    phone.screenshot("browser-fork");
+    byte[] evidence = phone.download("Save the evidence");
+    assertThat(
+            new Audit(hospital.node().trust(), _ -> false)
+                .check(new ByteArrayInputStream(evidence)))
+        .isInstanceOf(Audit.ProvenFork.class);
+  }
+
+  @Test
+  void aForkIsCaughtFaceToFaceByPhotosOfCodes() {
+    fork();
+    Tab desk = browse(doctor).open("Ward 9");
+    desk.find(".standing").click();
+    phone.find(".standing").click();
+
+    showCode(desk, phone);
+    assertThat(phone.find("dialog .panel")).containsText("shown different messages");
+    showCode(phone, desk);
+    assertThat(desk.find("dialog .panel")).containsText("shown different messages");
+  }
+
+  private void fork() {
+    hospital.relay().fork(ward, mina);
+    hospital.stopWitness(0);
+    doctor.say(ward, "Stop the dose: platelets are 41");
+    phone.send("Heard nothing, so giving the dose");
+    assertThat(phone.saved("Heard nothing")).isVisible();
+  }
+
+  private static void showCode(Tab from, Tab to) {
+    byte[] photo = from.find(".qr").screenshot();
+    to.find("dialog [type=file]").setInputFiles(new FilePayload("code.png", "image/png", photo));
+  }
+}

@@ -1,0 +1,51 @@
+// Serves one whole release of the page, whether or not there is a network. A newer release is
+// fetched in the background, and takes over once every tab of this one has closed.
+
+const worker = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
+const CACHE = `chainmail-${BUILT.release}`;
+
+async function keepRelease() {
+  const cache = await caches.open(CACHE);
+  // The digests refuse a mixture of two releases, as from a host that is being updated.
+  await cache.addAll(
+    Object.entries(BUILT.files).map(([name, integrity]) => new Request(name, { integrity })),
+  );
+}
+
+async function dropOtherReleases() {
+  const others = (await caches.keys()).filter((name) => name.startsWith("chainmail-"));
+  await Promise.all(others.filter((name) => name !== CACHE).map((name) => caches.delete(name)));
+  await worker.clients.claim();
+}
+
+/** @param {Request} request */
+async function answer(request) {
+  const isPage = request.url.replace(/[?#].*/, "") === worker.registration.scope;
+  const kept = await caches.match(isPage ? "index.html" : request, { cacheName: CACHE });
+  return kept ?? fetch(request);
+}
+
+/** A push carries no text and no name, so there is only one thing to say. */
+const announceUrgent = () =>
+  worker.registration.showNotification("Urgent message", {
+    body: "Open Chainmail to read it.",
+    tag: "urgent",
+    icon: "icon.svg",
+    requireInteraction: true,
+  });
+
+/** @param {Notification} notification */
+async function bringToFront(notification) {
+  notification.close();
+  const [tab] = await worker.clients.matchAll({ type: "window" });
+  tab?.postMessage({ pressed: notification.tag });
+  await (tab ? tab.focus() : worker.clients.openWindow(worker.registration.scope));
+}
+
+worker.addEventListener("install", (event) => event.waitUntil(keepRelease()));
+worker.addEventListener("activate", (event) => event.waitUntil(dropOtherReleases()));
+worker.addEventListener("fetch", (event) => event.respondWith(answer(event.request)));
+worker.addEventListener("push", (event) => event.waitUntil(announceUrgent()));
+worker.addEventListener("notificationclick", (event) =>
+  event.waitUntil(bringToFront(event.notification)),
+);

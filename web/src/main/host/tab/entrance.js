@@ -1,0 +1,165 @@
+// The screens of a browser that is not yet, or no longer, a device.
+
+import { call, get, post } from "page/api.js";
+import { html, nothing } from "page/lit.js";
+import { explain, redraw, state } from "page/state.js";
+
+/** In sessionStorage, to explain the empty page that follows a wipe. */
+const WIPED = "wiped";
+/** In localStorage: what is known of an earlier device, should its storage alone be cleared. */
+const JOINED = "joined";
+
+/** The fragment never leaves the browser. It is taken out of the address, and so of the history. */
+function takeInvitation() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("join") ?? "";
+  if (given) history.replaceState(null, "", location.pathname + location.search);
+  return given;
+}
+
+let invitation = takeInvitation();
+addEventListener("hashchange", () => {
+  invitation = takeInvitation() || invitation;
+  redraw();
+});
+
+/** The device that this tab has shown. */
+let device = "";
+let screen = () => /** @type {unknown} */ (nothing);
+let busy = false;
+let problem = "";
+let onEntered = () => {};
+
+export const entrance = {
+  /** @param {() => unknown} view */
+  show(view) {
+    screen = view;
+  },
+  view: () => html`
+    <main class="welcome entrance">
+      <img src="icon.svg" alt="" />
+      <fieldset ?disabled=${busy} aria-busy=${busy}>${screen()}</fieldset>
+      ${problem ? html`<p class="panel caution" role="alert">${problem}</p>` : nothing}
+    </main>
+  `,
+  /**
+   * Runs a screen's action with its controls disabled, and shows a failure under them.
+   * @param {() => Promise<unknown>} action
+   */
+  async work(action) {
+    [busy, problem] = [true, ""];
+    redraw();
+    await action().catch((error) => (problem = explain(error)));
+    busy = false;
+    redraw();
+    onEntered();
+  },
+};
+
+/** Resolves once this browser is a device. Meanwhile the page is the entrance. */
+export async function enter() {
+  entrance.show(join);
+  for (;;) {
+    /** @type {{ user?: string, device?: string }} */
+    const account = await get("account");
+    if (device && account.device !== device) return startAfresh(account.device);
+    if (account.device) return opened(account.device, account.user ?? "");
+    
+    state.link = "denied";
+    redraw();
+    // Another tab may join first.
+    await new Promise((resume) => setTimeout((onEntered = () => resume(undefined)), 1000));
+  }
+}
+
+/** Nothing of the last device may stay in the page's memory. @param {string | undefined} next */
+function startAfresh(next) {
+  sessionStorage.clear();
+  localStorage.removeItem(JOINED);
+  if (!next) sessionStorage.setItem(WIPED, "yes");
+  history.replaceState(null, "");
+  location.reload();
+  return new Promise(() => {});
+}
+
+/** @param {string} id @param {string} user */
+function opened(id, user) {
+  device = id;
+  sessionStorage.removeItem(WIPED);
+  localStorage.setItem(JOINED, "yes");
+  if (invitation) state.problem = `This browser already belongs to ${user}, so the link was not needed.`;
+  invitation = "";
+}
+
+/** Such as "Chrome on Android", for the list of the user's devices. */
+function label() {
+  /** @param {Record<string, RegExp>} names @param {string} otherwise */
+  const first = (names, otherwise) =>
+    Object.entries(names).find(([, mark]) => mark.test(navigator.userAgent))?.[0] ?? otherwise;
+  const browsers = { Edge: /Edg/, Firefox: /Firefox|FxiOS/, Chrome: /Chrom|CriOS/, Safari: /Safari/ };
+  const systems = { Android: /Android/, iOS: /iPhone|iPad/, Windows: /Windows/, Mac: /Mac/, Linux: /Linux/ };
+  return `${first(browsers, "A browser")} on ${first(systems, "a device")}`;
+}
+
+/** @param {string} given a link, its code, or an invitation's text */
+export async function redeem(given) {
+  await post("join", { invitation: given.trim().replace(/^.*#join=/s, ""), label: label() });
+  invitation = "";
+  // Asks the browser not to evict the device when the disk runs low. It may decline.
+  void navigator.storage.persist?.();
+}
+
+/** @param {SubmitEvent} event */
+function joinByText(event) {
+  event.preventDefault();
+  const given = new FormData(/** @type {HTMLFormElement} */ (event.target)).get("invitation");
+  return entrance.work(() => redeem(`${given}`));
+}
+
+/** @param {Event} event */
+function joinByPhoto({ target }) {
+  const picker = /** @type {HTMLInputElement} */ (target);
+  const [body] = picker.files ?? [];
+  picker.value = "";
+  if (body) void entrance.work(async () => redeem(await (await call("read-qr", { method: "POST", body })).json()));
+}
+
+function earlierDevice() {
+  if (sessionStorage.getItem(WIPED))
+    return html`<p class="panel calm">This browser is no longer one of your devices. Its keys and messages have been erased from it.</p>`;
+  if (localStorage.getItem(JOINED))
+    return html`<p class="panel calm">Chainmail's keys are no longer in this browser: the device was revoked, or its storage was cleared. Messages that were saved are safe. Join again.</p>`;
+  return nothing;
+}
+
+function useAnother() {
+  [invitation, problem] = ["", ""];
+  redraw();
+}
+
+const invited = () => html`
+  <h1>Join Chainmail</h1>
+  <p>
+    This browser will hold your keys and your messages. Join only on a phone or computer that nobody
+    else uses.
+  </p>
+  <button class="button primary" autofocus @click=${() => entrance.work(() => redeem(invitation))}>
+    ${busy ? "Joining…" : "Join on this device"}
+  </button>
+  ${problem ? html`<button class="link" @click=${useAnother}>Use another invitation</button>` : nothing}
+`;
+
+const uninvited = () => html`
+  <h1>Welcome to Chainmail</h1>
+  ${earlierDevice()}
+  <p>To join, open the link that IT gave you, or scan its QR code.</p>
+  <label class="button">
+    Scan a QR code
+    <input class="unseen" type="file" accept="image/*" capture="environment" @change=${joinByPhoto} />
+  </label>
+  <form @submit=${joinByText}>
+    <label class="field">Or paste the link <input name="invitation" required autocomplete="off" /></label>
+    <button class="button primary">Join</button>
+  </form>
+`;
+
+const join = () => (invitation ? invited() : uninvited());

@@ -1,0 +1,45 @@
+// The key that encrypts everything stored. It rests in IndexedDB, wrapped under a key that the
+// browser will use but never reveal to a script.
+
+const DATABASE = "chainmail";
+const KEYS = "keys";
+const NAME = "data";
+
+/** @typedef {{ wrapper: CryptoKey, iv: Uint8Array<ArrayBuffer>, box: ArrayBuffer }} Kept */
+
+/** @template T @param {IDBTransactionMode} mode @param {(keys: IDBObjectStore) => IDBRequest<T>} use @returns {Promise<T>} */
+function withKeys(mode, use) {
+  return new Promise((resolve, reject) => {
+    const opening = indexedDB.open(DATABASE);
+    opening.onupgradeneeded = () => opening.result.createObjectStore(KEYS);
+    opening.onerror = () => reject(opening.error);
+    opening.onsuccess = () => {
+      const transaction = opening.result.transaction(KEYS, mode, { durability: "strict" });
+      const request = use(transaction.objectStore(KEYS));
+      transaction.oncomplete = () => resolve(request.result);
+      transaction.onabort = () => reject(transaction.error);
+      opening.result.close();
+    };
+  });
+}
+
+export async function keptKey() {
+  /** @type {Kept | undefined} */
+  const kept = await withKeys("readonly", (keys) => keys.get(NAME));
+  if (!kept) return undefined;
+  const { wrapper, iv, box } = kept;
+  return new Uint8Array(await crypto.subtle.decrypt({ name: "AES-GCM", iv }, wrapper, box));
+}
+
+export async function newKey() {
+  const key = crypto.getRandomValues(new Uint8Array(32));
+  const iv = crypto.getRandomValues(new Uint8Array(12));
+  const cipher = { name: "AES-GCM", length: 256, iv };
+  const wrapper = await crypto.subtle.generateKey(cipher, false, ["encrypt", "decrypt"]);
+  /** @type {Kept} */
+  const kept = { wrapper, iv, box: await crypto.subtle.encrypt(cipher, wrapper, key) };
+  await withKeys("readwrite", (keys) => keys.put(kept, NAME));
+  return key;
+}
+
+export const destroyKey = () => withKeys("readwrite", (keys) => keys.clear());

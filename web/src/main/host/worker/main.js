@@ -1,0 +1,45 @@
+// The worker that runs the device: the Java code, and what it needs of the browser.
+
+import { call, start } from "#device";
+import { ready } from "#libraries";
+import { serveTabs } from "./calls.js";
+import { drawQr, readQr } from "./qr.js";
+import { openKept, openNew, wipe } from "./storage.js";
+
+const RETRY_MS = 5000;
+
+/** Has the tab end this worker, and start another. @param {string} why @param {number} pauseMs */
+const restart = (why, pauseMs) => postMessage({ why, pauseMs });
+
+/** @type {(() => void)[]} */
+const due = [];
+const { port1, port2 } = new MessageChannel();
+port1.onmessage = () => due.shift()?.();
+
+/** Not a timer, which a browser delays by 4 ms once timers nest. @param {() => void} action */
+function soon(action) {
+  due.push(action);
+  port2.postMessage(null);
+}
+
+/** Such as "2026-03-01 07:02:00 +01:00". @param {number} unixMs */
+function localTime(unixMs) {
+  const aheadMs = -60_000 * new Date(unixMs).getTimezoneOffset();
+  const local = new Date(unixMs + aheadMs).toISOString().slice(0, 19).replace("T", " ");
+  return `${local} ${aheadMs < 0 ? "-" : "+"}${new Date(Math.abs(aheadMs)).toISOString().slice(11, 16)}`;
+}
+
+async function site() {
+  const response = await fetch("site.json", { cache: "no-cache" });
+  if (!response.ok) throw new Error(`site.json gave ${response.status}`);
+  return response.text();
+}
+
+try {
+  const [table] = await Promise.all([openKept(), ready]);
+  // `org.chainmail.web.js.Browser` is the Java face of this object.
+  start({ site, openNew, wipe, drawQr, readQr, restart, soon, localTime }, table);
+  serveTabs(call);
+} catch (error) {
+  restart(`Its storage did not open: ${error}`, RETRY_MS);
+}

@@ -1,0 +1,94 @@
+import sodium from "libsodium-wrappers-sumo";
+import { signed, unsigned } from "../bytes.js";
+
+/** @import { Database } from "@sqlite.org/sqlite-wasm" */
+
+const NONCE_BYTES = 24;
+
+/**
+ * Values in the order of their keys, in one SQLite table. Each value is encrypted and bound to its
+ * key. A commit returns once it is on disk. `org.chainmail.web.js.Table` is its Java face.
+ */
+export class Table {
+  #db;
+  #dataKey;
+  #statements;
+  #written = false;
+
+  /** @param {Database} db @param {Uint8Array} dataKey */
+  constructor(db, dataKey) {
+    // Without shared memory, a write-ahead log needs the exclusive lock. It costs one sync a commit.
+    db.exec(`
+      PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+      CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, value BLOB NOT NULL)`);
+    this.#db = db;
+    this.#dataKey = dataKey;
+    this.#statements = {
+      put: db.prepare("INSERT INTO records VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2"),
+      remove: db.prepare("DELETE FROM records WHERE key = ?"),
+      range: db.prepare("SELECT * FROM records WHERE key BETWEEN ? AND ? ORDER BY key LIMIT ?"),
+    };
+  }
+
+  /** @param {Int8Array} from @param {Int8Array} through @param {number} limit */
+  range(from, through, limit) {
+    const rows = this.#statements.range.bind([unsigned(from), unsigned(through), limit]);
+    const found = [];
+    try {
+      while (rows.step()) {
+        const [key, box] = /** @type {[Uint8Array, Uint8Array]} */ (rows.get([]));
+        found.push({ key: signed(key), value: signed(this.#open(key, box)) });
+      }
+    } finally {
+      rows.reset();
+    }
+    return found;
+  }
+
+  /** @param {Int8Array} key @param {Int8Array} value */
+  put(key, value) {
+    this.#begin();
+    const box = this.#seal(unsigned(key), unsigned(value));
+    this.#statements.put.bind([unsigned(key), box]).stepReset();
+  }
+
+  /** @param {Int8Array} key */
+  remove(key) {
+    this.#begin();
+    this.#statements.remove.bind([unsigned(key)]).stepReset();
+  }
+
+  commit() {
+    if (this.#written) this.#db.exec("COMMIT");
+    this.#written = false;
+  }
+
+  /** A key for a name that must not be readable on disk. @param {string} name */
+  disguise(name) {
+    const key = sodium.crypto_kdf_derive_from_key(32, 1, "disguise", this.#dataKey);
+    return signed(sodium.crypto_generichash(16, name, key));
+  }
+
+  /** Most steps write nothing, and so cost nothing here. */
+  #begin() {
+    if (!this.#written) this.#db.exec("BEGIN");
+    this.#written = true;
+  }
+
+  /** @param {Uint8Array} key @param {Uint8Array} plain */
+  #seal(key, plain) {
+    const nonce = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
+    const { crypto_aead_xchacha20poly1305_ietf_encrypt: encrypt } = sodium;
+    const sealed = encrypt(plain, key, null, nonce, this.#dataKey);
+    const box = new Uint8Array(NONCE_BYTES + sealed.length);
+    box.set(nonce);
+    box.set(sealed, NONCE_BYTES);
+    return box;
+  }
+
+  /** @param {Uint8Array} key @param {Uint8Array} box */
+  #open(key, box) {
+    const { crypto_aead_xchacha20poly1305_ietf_decrypt: decrypt } = sodium;
+    return decrypt(null, box.subarray(NONCE_BYTES), key, box.subarray(0, NONCE_BYTES), this.#dataKey);
+  }
+}

@@ -1,0 +1,124 @@
+package org.chainmail.web.worker;
+
+import static org.teavm.jso.typedarrays.Int8Array.fromJavaArray;
+
+import com.google.common.net.HostAndPort;
+import java.security.SecureRandom;
+import java.util.List;
+import org.chainmail.device.host.Socket;
+import org.chainmail.protocol.Signer;
+import org.chainmail.wire.channel.Dialler;
+import org.chainmail.wire.identity.ServerRole;
+import org.chainmail.wire.transport.Disconnect;
+import org.chainmail.wire.transport.Disconnect.Reason;
+import org.jspecify.annotations.Nullable;
+import org.teavm.jso.browser.Window;
+import org.teavm.jso.typedarrays.Int8Array;
+import org.teavm.jso.websocket.WebSocket;
+
+/** A WebSocket to a server that has proved its identity inside it. */
+final class Channel implements Socket {
+  interface Listener {
+    void onFirstBytes();
+
+    void onOpen();
+
+    void onFrame(byte[] frame);
+
+    /** Once, and never after {@link #close}. */
+    void onClosed(Disconnect why);
+  }
+
+  private static final int ADMISSION_MILLIS = 15_000;
+
+  /** A browser's own code for a connection that ended with no close frame. */
+  private static final int ABNORMAL = 1006;
+
+  private static final int OPEN = 1;
+
+  private final Dialler dialler;
+  private final Listener listener;
+  private @Nullable WebSocket socket;
+  private int deadline;
+  private boolean closed;
+
+  /** {@code signer} is null for a guest. */
+  Channel(
+      Site site, ServerRole role, HostAndPort address, @Nullable Signer signer, Listener listener) {
+    this.listener = listener;
+    dialler = new Dialler(site.trust(), role, signer, new SecureRandom());
+    try {
+      socket = connect(site.urlOf(address));
+      endIn(ADMISSION_MILLIS, new Disconnect(Reason.TIMED_OUT, "it did not answer"));
+    } catch (RuntimeException refused) {
+      // Such as ws:// from a page that came by https://.
+      endIn(0, new Disconnect(Reason.LOST, "the browser refused its address"));
+    }
+  }
+
+  private WebSocket connect(String url) {
+    WebSocket dialled = new WebSocket(url);
+    dialled.setBinaryType("arraybuffer");
+    dialled.onOpen(_ -> dialled.send(fromJavaArray(dialler.hello())));
+    dialled.onMessage(message -> take(new Int8Array(message.getDataAsArray()).toJavaArray()));
+    dialled.onClose(
+        close ->
+            end(
+                close.getCode() == ABNORMAL
+                    ? new Disconnect(Reason.LOST, "it cannot be reached")
+                    : Disconnect.fromClose(close.getCode(), close.getReason())));
+    return dialled;
+  }
+
+  @Override
+  public void send(List<byte[]> frames) {
+    frames.forEach(frame -> write(dialler.seal(frame)));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    Window.clearTimeout(deadline);
+    if (socket != null) {
+      socket.close();
+    }
+  }
+
+  private void take(byte[] message) {
+    if (closed) {
+      return;
+    }
+    try {
+      switch (dialler.onMessage(message)) {
+        case Dialler.Reply(byte[] proof) -> {
+          write(proof);
+          listener.onFirstBytes();
+        }
+        case Dialler.Admitted _ -> {
+          Window.clearTimeout(deadline);
+          listener.onOpen();
+        }
+        case Dialler.Frame(byte[] frame) -> listener.onFrame(frame);
+      }
+    } catch (Disconnect why) {
+      end(why);
+    }
+  }
+
+  private void write(byte[] message) {
+    if (!closed && socket != null && socket.getReadyState() == OPEN) {
+      socket.send(fromJavaArray(message));
+    }
+  }
+
+  private void endIn(int millis, Disconnect why) {
+    deadline = Window.setTimeout(() -> end(why), millis);
+  }
+
+  private void end(Disconnect why) {
+    if (!closed) {
+      close();
+      listener.onClosed(why);
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package org.chainmail.web.worker;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.host.Callback;
+import org.chainmail.page.Call;
+import org.chainmail.page.Fields;
+import org.chainmail.page.PageService;
+import org.chainmail.page.Problem;
+import org.chainmail.page.Reply;
+import org.chainmail.page.Request;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.web.js.Browser;
+import org.chainmail.web.js.Promises;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes every call from the tabs. It answers those about whose device this browser is, and passes
+ * the rest to that device's {@link PageService}.
+ */
+final class Entrance {
+  /** Null until the browser has joined. */
+  record Status(@Nullable String user, @Nullable String device) {}
+
+  private final Browser browser;
+  private final Map<String, BiConsumer<Request, Reply>> routes = new HashMap<>();
+  private @Nullable DeviceStore store;
+  private @Nullable BrowserHost host;
+  private @Nullable PageService page;
+  private boolean joining;
+  private boolean askingIfRevoked;
+
+  /** {@code kept} is null if this browser has no storage yet. */
+  Entrance(Browser browser, @Nullable DeviceStore kept) {
+    this.browser = browser;
+    store = kept;
+    routes.put("GET account", (_, reply) -> reply.answer(status()));
+    routes.put("POST join", this::join);
+    routes.put("POST read-qr", this::readQr);
+    if (kept != null) {
+      Account.in(kept).ifPresent(account -> reopen(account, kept));
+    }
+  }
+
+  void handle(Request request, Reply reply) {
+    BiConsumer<Request, Reply> own = routes.get(request.route());
+    if (own != null) {
+      attempt(reply, () -> own.accept(request, reply));
+    } else if (page != null) {
+      page.handle(request, reply);
+    } else {
+      reply.refuse(new Problem(401, "This browser has not joined."));
+    }
+  }
+
+  /** Starts a device. A store in memory leaves nothing behind when the worker ends. */
+  BrowserHost open(Account account, DeviceStore state) {
+    BrowserHost opened = new BrowserHost(browser, account, state, () -> wipeIfRevoked(account));
+    host = opened;
+    page = new PageService(opened.device(), opened);
+    page.routes().add("POST leave", call -> leave(opened, call));
+    return opened;
+  }
+
+  /** The servers may have moved behind another proxy since it joined. */
+  private void reopen(Account account, DeviceStore kept) {
+    BrowserHost opened = open(account, kept);
+    Consumer<Site> adopt =
+        site -> {
+          if (site.isOfSameHospitalAs(account.site())
+              && !site.json().equals(account.site().json())) {
+            opened.use(account.at(site));
+            opened.tell(() -> opened.account().saveIn(kept));
+          }
+        };
+    Site.fetch(browser, Callback.of(adopt, _ -> {}));
+  }
+
+  private Status status() {
+    Certificate own = host == null ? null : host.account().signer().certificate();
+    return own == null
+        ? new Status(null, null)
+        : new Status(own.subject().name(), own.id().toString());
+  }
+
+  private void join(Request request, Reply reply) {
+    Fields asked = request.json();
+    String invitation = asked.text("invitation");
+    String label = asked.text("label");
+    if (host != null || joining) {
+      throw new Problem(409, "This browser has already joined, or is joining in another tab.");
+    }
+    joining = true;
+    Callback<Account> outcome =
+        Callback.of(
+            account -> {
+              open(account, Objects.requireNonNull(store));
+              reply.answer(status());
+            },
+            why -> {
+              joining = false;
+              refuse(reply, why);
+            });
+    Site.fetch(
+        browser,
+        outcome.after(
+            site ->
+                withStore(
+                    outcome.after(
+                        state -> Joining.redeem(site, invitation, label, state, outcome)))));
+  }
+
+  private void withStore(Callback<DeviceStore> result) {
+    if (store != null) {
+      result.accept(store);
+    } else {
+      Promises.await(
+          browser.openNew(),
+          Callback.of(
+              table -> {
+                store = new BrowserStore(table);
+                result.accept(store);
+              },
+              why ->
+                  result.fail(
+                      "this browser will not store Chainmail's data, as in a private window ("
+                          + why.getMessage()
+                          + ")")));
+    }
+  }
+
+  private void readQr(Request request, Reply reply) {
+    BrowserHost.readQr(
+        browser,
+        request.bytes(Request.MOST_BYTES),
+        Callback.of(reply::answer, why -> refuse(reply, why)));
+  }
+
+  /** Revoked first, so that no colleague goes on granting keys to a device that is gone. */
+  private void leave(BrowserHost opened, Call call) {
+    Hash own = opened.account().signer().certificate().id();
+    opened.device().revoke(own, call.then(_ -> wipe()));
+  }
+
+  /** Only the authority's signature may destroy a device's history and outbox. */
+  private void wipeIfRevoked(Account account) {
+    if (askingIfRevoked) {
+      return;
+    }
+    askingIfRevoked = true;
+    Hash own = account.signer().certificate().id();
+    GuestCall.ask(
+        account.site(),
+        AuthorityRequest.newBuilder().setRevocationOf(Protos.bytes(own)),
+        Callback.of(
+            reply -> {
+              askingIfRevoked = false;
+              if (!reply.getRevocation().isEmpty()) {
+                Revocation word = Revocation.decode(reply.getRevocation().toByteArray());
+                if (word.certificate().equals(own) && word.isAuthentic(account.site().trust())) {
+                  wipe();
+                }
+              }
+            },
+            _ -> askingIfRevoked = false));
+  }
+
+  private void wipe() {
+    Runnable restart = () -> browser.restart("", 0);
+    Promises.await(browser.wipe(), Callback.of(_ -> restart.run(), _ -> restart.run()));
+  }
+
+  private void attempt(Reply reply, Runnable work) {
+    try {
+      work.run();
+    } catch (RuntimeException e) {
+      refuse(reply, e);
+    }
+  }
+
+  private static void refuse(Reply reply, RuntimeException why) {
+    reply.refuse(Problem.of(why, (what, cause) -> System.err.println(what + ": " + cause)));
+  }
+}

@@ -61,6 +61,7 @@ record Forwarding(
     try {
       if (frame.hasAppend()) {
         screening.requireSound(frame.getAppend(), session.peer(), likelyToLand);
+        session.noteAppend();
       }
     } catch (MalformedException e) {
       fail(Failures.of(Failure.Reason.MALFORMED, String.valueOf(e.getMessage())));

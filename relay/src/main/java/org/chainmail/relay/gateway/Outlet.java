@@ -64,6 +64,13 @@ final class Outlet {
       awake = false;
     }
     boolean complete = frames.drainTo(this::write);
+    // A race's entries take long to send to a whole ward, and its senders wait for their receipts.
+    long nowNanos = nanoTime();
+    for (Session session : unflushed) {
+      if (session.hasJustAppended(nowNanos)) {
+        session.flush();
+      }
+    }
     unflushed.forEach(Session::flush);
     unflushed.clear();
     if (!complete) {

@@ -33,6 +33,7 @@ final class Session implements FrameHandler {
       DiscardUnknownFieldsParser.wrap(DeviceFrame.parser());
 
   private static final long NEVER = Long.MIN_VALUE;
+  private static final long JUST_NOW_NANOS = 1_000_000_000;
 
   private final long id;
   private final Connection connection;
@@ -48,6 +49,7 @@ final class Session implements FrameHandler {
   /** The newest frame, held back until it is known whether another follows before the flush. */
   private @Nullable ServerFrame last;
 
+  private long appendedNanos = NEVER;
   private boolean skipped;
   private boolean throttled;
 
@@ -183,8 +185,16 @@ final class Session implements FrameHandler {
     return offers;
   }
 
-  void noteAsked(int shard) {
-    if (shard >= askedAtNanos.length) {
+  void noteAppend() {
+    appendedNanos = outlet.nanoTime();
+  }
+
+  boolean hasJustAppended(long nowNanos) {
+    return appendedNanos != NEVER && nowNanos - appendedNanos < JUST_NOW_NANOS;
+  }
+
+  void noteAsked(int slot) {
+    if (slot >= askedAtNanos.length) {
       int known = askedAtNanos.length;
       askedAtNanos = Arrays.copyOf(askedAtNanos, shard + 1);
       Arrays.fill(askedAtNanos, known, shard, NEVER);

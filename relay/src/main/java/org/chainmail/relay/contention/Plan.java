@@ -159,10 +159,10 @@ public final class Plan implements Contention {
       run.reject(Failures.of(Failure.Reason.LOST_RACE, "the next position is promised"));
       return;
     }
-    boolean firm = punctuality.isReliable(run, clockNanos);
+    boolean firm = punctuality.isReliable(run, graceNanos(tail), clockNanos);
     if (firm) {
       slowTurns.leave(run);
-      firmUpLoosePlaces();
+      firmUpLoosePlaces(graceNanos(tail));
       dropLoosePlaces();
     } else {
       slowTurns.await(run, punctuality.of(run));
@@ -185,7 +185,7 @@ public final class Plan implements Contention {
       return false;
     }
     Racer racer = punctuality.of(run);
-    long patience = punctuality.patienceNanos();
+    long patience = punctuality.patienceNanos() + graceNanos(tail);
     long deadline =
         clockNanos
             + switch (hold) {
@@ -267,13 +267,13 @@ public final class Plan implements Contention {
   }
 
   /** The first of a distant crowd look slow, until the rest arrive. */
-  private void firmUpLoosePlaces() {
+  private void firmUpLoosePlaces(long graceNanos) {
     places.sequencedValues().reversed().stream()
         .takeWhile(place -> !place.isFirm())
         .toList()
         .reversed()
         .stream()
-        .takeWhile(place -> punctuality.isReliable(place.run, clockNanos))
+        .takeWhile(place -> punctuality.isReliable(place.run, graceNanos, clockNanos))
         .forEach(place -> place.hold = Hold.FIRM);
   }
 
@@ -289,6 +289,13 @@ public final class Plan implements Contention {
     if (dropped.isSigned()) {
       waiting.putFirst(dropped.run.device(), dropped.run);
     }
+  }
+
+  /**
+   * A sender is not to blame for the relay's queues, of which an answer meets more than a commit.
+   */
+  private static long graceNanos(Tail tail) {
+    return 3 * tail.strainNanos();
   }
 
   private ChainState plannedState(Tail tail) {

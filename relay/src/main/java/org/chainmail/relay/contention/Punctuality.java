@@ -59,8 +59,8 @@ final class Punctuality {
     return unheard < sorted.length ? sorted[sorted.length - 1 - unheard] : 0;
   }
 
-  boolean isReliable(ProposedRun run, long nowNanos) {
-    return of(run).isReliable(patienceNanos(), nowNanos);
+  boolean isReliable(ProposedRun run, long graceNanos, long nowNanos) {
+    return of(run).isReliable(patienceNanos() + graceNanos, nowNanos);
   }
 
   /** How long an answer may take while others wait for it. */

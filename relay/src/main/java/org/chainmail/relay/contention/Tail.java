@@ -9,6 +9,11 @@ import org.chainmail.wire.relay.Failure;
 public interface Tail {
   ChainState state();
 
+  /** By how much the relay's own load has lately delayed a commit. Under 100 ms. */
+  default long strainNanos() {
+    return 0;
+  }
+
   /** What a run would do after this state, or after one that is planned to follow it. */
   Extension judge(ChainState state, ProposedRun run);
 

@@ -193,8 +193,8 @@ final class Session implements FrameHandler {
     return appendedNanos != NEVER && nowNanos - appendedNanos < JUST_NOW_NANOS;
   }
 
-  void noteAsked(int slot) {
-    if (slot >= askedAtNanos.length) {
+  void noteAsked(int shard) {
+    if (shard >= askedAtNanos.length) {
       int known = askedAtNanos.length;
       askedAtNanos = Arrays.copyOf(askedAtNanos, shard + 1);
       Arrays.fill(askedAtNanos, known, shard, NEVER);

@@ -7,9 +7,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * the gateways that it wakes, so a busy shard lets them gather. A batch is hurried for the sake of
  * {@link Urgency}. The rest wait for less than a lost race costs, so gathering does not lengthen
  * the tail.
+ *
+ * <p>Commits slow down when the machines are short of CPU, and then every batch gathers for longer.
  */
 final class Pace {
-  private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(16);
+  private static final long USUAL_GAP_NANOS = MILLISECONDS.toNanos(16);
+  private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(24);
 
   /** The gap grows only while it gathers something, so a lone sender hardly waits. */
   private static final long GAP_AN_OPERATION_NANOS = MILLISECONDS.toNanos(4);
@@ -20,9 +23,15 @@ final class Pace {
   /** On average. Two may follow each other at once. */
   private static final long HURRIED_GAP_NANOS = MILLISECONDS.toNanos(8);
 
+  /** Each commit counts for one part in this many of the mean. */
+  private static final int SMOOTHING = 8;
+
+  private static final long LONGEST_COMMIT_NANOS = MILLISECONDS.toNanos(100);
+
   private long proposedNanos;
   private long gapNanos;
   private long nextHurriedNanos;
+  private long commitNanos;
 
   Pace(long nowNanos) {
     proposedNanos = nowNanos;
@@ -37,14 +46,25 @@ final class Pace {
 
   void onProposed(int operations, long nowNanos) {
     long gatheredNanos = nowNanos - proposedNanos;
-    if (gatheredNanos < gapNanos) {
-      long credit = Math.min(nowNanos - nextHurriedNanos, HURRIED_GAP_NANOS);
-      nextHurriedNanos = nowNanos - credit + HURRIED_GAP_NANOS;
-    } else {
+    long leastNanos = Math.min(commitNanos, LONGEST_GAP_NANOS);
+    long hurriedGap = Math.max(HURRIED_GAP_NANOS, leastNanos);
+    nextHurriedNanos =
+        nowNanos + hurriedGap - Math.clamp(nowNanos - nextHurriedNanos, 0, hurriedGap);
+    if (gatheredNanos >= gapNanos) {
       int count = Math.max(1, operations);
-      long fillNanos = Math.max(GAP_AN_OPERATION_NANOS, gatheredNanos / count * FULL_OPERATIONS);
-      gapNanos = Math.min(LONGEST_GAP_NANOS, Math.min(count * GAP_AN_OPERATION_NANOS, fillNanos));
+      long fullNanos = gatheredNanos / count * FULL_OPERATIONS;
+      long busyGap = Math.clamp(fullNanos, GAP_AN_OPERATION_NANOS, USUAL_GAP_NANOS);
+      gapNanos = Math.min(count * GAP_AN_OPERATION_NANOS, Math.max(busyGap, leastNanos));
     }
     proposedNanos = nowNanos;
+  }
+
+  void onCommitted(long tookNanos) {
+    commitNanos += (Math.min(tookNanos, LONGEST_COMMIT_NANOS) - commitNanos) / SMOOTHING;
+  }
+
+  /** How much longer than on a relay at ease a commit has lately taken. */
+  long strainNanos() {
+    return Math.max(0, commitNanos - HURRIED_GAP_NANOS);
   }
 }

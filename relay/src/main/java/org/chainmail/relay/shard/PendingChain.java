@@ -29,6 +29,7 @@ final class PendingChain implements Tail, History {
   private final ByteString id;
   private final ChainStore store;
   private final Proposer proposer;
+  private final Pace pace;
   private final Function<ConversationId, Contention> contentions;
   private final NavigableMap<Long, Hash> uncommitted = new TreeMap<>();
   private ChainState state;
@@ -39,7 +40,9 @@ final class PendingChain implements Tail, History {
       ChainState committed,
       ChainStore store,
       Proposer proposer,
-      Function<ConversationId, Contention> contentions) {
+      Function<ConversationId, Contention> contentions,
+      Pace pace) {
+    this.pace = pace;
     this.id = id;
     this.state = committed;
     this.store = store;
@@ -112,6 +115,11 @@ final class PendingChain implements Tail, History {
     state = fits.state();
     proposer.propose(this, run, fits);
     return true;
+  }
+
+  @Override
+  public long strainNanos() {
+    return pace.strainNanos();
   }
 
   @Override

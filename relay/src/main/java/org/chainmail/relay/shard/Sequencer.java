@@ -331,7 +331,8 @@ final class Sequencer {
             committed,
             store,
             (from, run, fits) -> batch.add(from, run, fits),
-            contentions::get);
+            contentions::get,
+            pace);
     pending.put(committed.conversation(), chain);
     return chain;
   }
@@ -357,12 +358,15 @@ final class Sequencer {
     Batch submitted = batch;
     batch = new Batch();
     inFlight.incrementAndGet();
+    long startNanos = scheduler.nanoTime();
     CompletableFuture<Void> done =
         submitted
             .submit(replica, term, lastProposal, underWay)
             .whenComplete(
                 (_, failure) -> {
                   inFlight.decrementAndGet();
+                  long tookNanos = scheduler.nanoTime() - startNanos;
+                  chores.add(() -> pace.onCommitted(tookNanos));
                   chores.add(() -> settle(submitted.lastIndexes(), failure == null));
                 });
     if (submitted.bytes() > 0) {

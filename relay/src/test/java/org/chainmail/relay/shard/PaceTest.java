@@ -10,16 +10,19 @@ class PaceTest {
 
   @ParameterizedTest
   @CsvSource({
-    // Runs a second, one in how many lost a race, and the proposals that they should take.
-    "20,    0,   20,  20",
-    "200,   0,   200, 200",
-    "1000,  0,   60,  70",
-    "5000,  0,   60,  70",
-    "20000, 0,   150, 170",
-    "5000,  1,   125, 135",
-    "5000,  500, 60,  75"
+    // Runs a second, one in how many is urgent, a commit's time, and the proposals that they take.
+    "20,    0,   3,  20,  20",
+    "200,   0,   3,  200, 200",
+    "1000,  0,   3,  60,  70",
+    "5000,  0,   3,  60,  70",
+    "20000, 0,   3,  150, 170",
+    "5000,  1,   3,  125, 135",
+    "5000,  500, 3,  60,  75",
+    "5000,  1,   50, 40,  50",
+    "20,    0,   50, 20,  20"
   })
-  void aBusyShardGathersAndAQuietOneDoesNot(int runs, int oneIn, int fewest, int most) {
+  void aBusyShardGathersAndAQuietOneDoesNot(
+      int runs, int oneIn, long commitMillis, int fewest, int most) {
     Pace pace = new Pace(0);
     int proposals = 0;
     int gathered = 0;
@@ -30,6 +33,7 @@ class PaceTest {
       hurried |= oneIn > 0 && run % oneIn == 0;
       if (pace.waitNanos(hurried, now) == 0) {
         pace.onProposed(gathered, now);
+        pace.onCommitted(commitMillis * SECOND / 1000);
         proposals++;
         gathered = 0;
         hurried = false;

@@ -233,7 +233,7 @@ final class DeviceSession implements FrameHandler {
     if (connection.channel().bytesBeforeWritable() > UNSENT_BYTES) {
       close(Disconnect.Reason.BUSY, "the device reads too slowly");
     } else {
-      connection.send(new ServerFrame(Protos.bytes(encode(heading.build()))));
+      connection.send(List.of(new ServerFrame(Protos.bytes(encode(heading.build())))));
     }
     notices = new ArrayList<>(); // A first listing is large, and clear() would keep its array.
     dossiers.clear();

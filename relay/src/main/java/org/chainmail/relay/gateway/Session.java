@@ -6,7 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -32,6 +34,7 @@ final class Session implements FrameHandler {
   private static final Parser<DeviceFrame> KNOWN_FIELDS =
       DiscardUnknownFieldsParser.wrap(DeviceFrame.parser());
 
+  private static final int MOST_GATHERED_BYTES = 512 << 10;
   private static final long NEVER = Long.MIN_VALUE;
   private static final long JUST_NOW_NANOS = 1_000_000_000;
 
@@ -46,10 +49,11 @@ final class Session implements FrameHandler {
   private long[] askedAtNanos = {};
   private CompletableFuture<Void> inOrder = CompletableFuture.completedFuture(null);
 
-  /** The newest frame, held back until it is known whether another follows before the flush. */
-  private @Nullable ServerFrame last;
+  /** What the next flush sends. Nearly always it is one frame, which needs no array. */
+  private List<ServerFrame> gathered = List.of();
 
   private long appendedNanos = NEVER;
+  private int gatheredBytes;
   private boolean skipped;
   private boolean throttled;
 
@@ -127,19 +131,26 @@ final class Session implements FrameHandler {
     if (!push) {
       charge(0, frame.length() / 4); // Serving bytes is cheaper than saving them.
     }
-    ServerFrame before = last;
-    last = frame;
-    if (before != null) {
-      connection.write(before);
+    boolean first = gathered.isEmpty();
+    if (first) {
+      gathered = List.of(frame);
+    } else {
+      gathered = gathered.size() == 1 ? new ArrayList<>(gathered) : gathered;
+      gathered.add(frame);
     }
-    return before == null;
+    gatheredBytes += frame.length();
+    if (gatheredBytes > MOST_GATHERED_BYTES) {
+      flush();
+    }
+    return first;
   }
 
   void flush() {
-    ServerFrame frame = last;
-    last = null;
-    if (frame != null) {
-      connection.send(frame);
+    List<ServerFrame> frames = gathered;
+    gathered = List.of();
+    gatheredBytes = 0;
+    if (!frames.isEmpty()) {
+      connection.send(frames);
       if (unsentBytes() > 0) {
         outlet.onLagging(this);
       }

@@ -21,6 +21,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -119,25 +120,23 @@ public final class Connection {
     write(frame.toByteArray());
   }
 
-  /** For a server, on the event loop. It leaves with the next flush. */
-  public void write(ServerFrame frame) {
-    if (sealed) {
-      write(frame.payload());
-    } else if (!closed) {
-      confirmAdmission();
-      Objects.requireNonNull(encoder).write(frame.buffer(), encoder.voidPromise());
-    }
-  }
-
-  /** As a write and a flush, and cheaper. */
-  public void send(ServerFrame frame) {
+  /** For a server, on the event loop. As writes and a flush, and cheaper. */
+  public void send(List<ServerFrame> frames) {
     if (closed) {
       return;
     }
     confirmAdmission();
-    if (shortcut == null || frame.length() > Shortcut.MOST_BYTES || !shortcut.send(frame)) {
-      write(frame);
+    if (shortcut == null || !shortcut.send(frames)) {
+      frames.forEach(this::write);
       flush();
+    }
+  }
+
+  private void write(ServerFrame frame) {
+    if (sealed) {
+      write(frame.payload());
+    } else {
+      Objects.requireNonNull(encoder).write(frame.buffer(), encoder.voidPromise());
     }
   }
 

@@ -39,8 +39,11 @@ public final class ServerFrame {
     return length;
   }
 
-  ByteBuffer copyTo(ByteBuffer out) {
-    return out.put(bytes, 0, length);
+  /** Copies what fits of the bytes from an offset on, and gives their number. */
+  int copyTo(ByteBuffer out, int from) {
+    int count = Math.min(length - from, out.remaining());
+    out.put(bytes, from, count);
+    return count;
   }
 
   ByteBuf buffer() {

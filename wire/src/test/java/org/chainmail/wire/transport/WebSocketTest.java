@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Iterators;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -104,7 +106,7 @@ class WebSocketTest {
     for (int first = 0; first < 2 * count; first += count) {
       int from = first;
       client.channel().config().setAutoRead(false);
-      Runnable burst = () -> IntStream.range(from, from + count).forEach(i -> serve(served, i));
+      Runnable burst = () -> serve(served, from, from + count);
       served.channel().eventLoop().submit(burst).get();
       client.channel().config().setAutoRead(true);
       for (int i = from; i < from + count; i++) {
@@ -113,12 +115,20 @@ class WebSocketTest {
     }
   }
 
-  private static void serve(Connection connection, int number) {
-    ServerFrame frame = new ServerFrame(ByteString.copyFrom(numbered(number)));
-    if (number % 1000 == 10) {
-      connection.write(frame);
-    } else {
-      connection.send(frame);
+  /** Alone, across records, behind an unflushed write, and too many for the shortcut. */
+  private static void serve(Connection connection, int from, int to) {
+    Iterator<Integer> sizes = Iterators.cycle(1, 7, 150, 0, 1, 300);
+    for (int next = from; next < to; ) {
+      int end = Math.min(to, next + sizes.next());
+      if (end == next) {
+        connection.write(numbered(next++));
+      } else {
+        connection.send(
+            IntStream.range(next, end)
+                .mapToObj(i -> new ServerFrame(ByteString.copyFrom(numbered(i))))
+                .toList());
+        next = end;
+      }
     }
   }
 

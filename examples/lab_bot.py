@@ -29,6 +29,8 @@ class Event(TypedDict, total=False):
     event: str
     ref: str | None
     text: str
+    conversation: str
+    successor: str
     index: int
     hash: str
     body: str | None
@@ -74,7 +76,7 @@ class Pipe:
 
 
 class Position:
-    """The first index that has not been dealt with for good."""
+    """The first index of one conversation that has not been dealt with for good."""
 
     def __init__(self, file: Path) -> None:
         self.file = file
@@ -110,7 +112,8 @@ def answer(pipe: Pipe, message: Event, latest: dict[str, Result]) -> bool:
         case [word, accession] if word.lower() == "result" and stands:
             result = latest.get(accession.upper())
             text = result.text if result else f"No result yet for {accession}"
-            pipe.send(message["hash"], str(message["index"]), text, reply=message["index"])
+            where, index = message["conversation"], message["index"]
+            pipe.send(message["hash"], f"answer {where} {index}", text, conversation=where, reply=index)
             return True
     return False
 
@@ -118,29 +121,35 @@ def answer(pipe: Pipe, message: Event, latest: dict[str, Result]) -> bool:
 def main(conversation: str, results_file: str, position_file: str, *command: str) -> None:
     results = read_results(Path(results_file))
     latest = {result.accession.upper(): result for result in results}
-    position = Position(Path(position_file))
+    positions = {conversation: Position(Path(position_file))}
     pipe = Pipe(command[0], list(command[1:]), conversation)
     for result in results:
         ref = f"result {result.accession}"
         pipe.send(result.text, ref, result.text, urgent=result.critical, feed=True)
-    pipe.ask("follow", "follow", **{"from": position.next})
+    pipe.ask("follow", "follow", **{"from": positions[conversation].next})
 
     for line in pipe.process.stdout or ():
         event: Event = json.loads(line)
-        ref = event["ref"] or ""
-        if event["event"] == "message":
-            index = event["index"]
-            position.next = index + 1
-            # One that waits for its key is read again at the next start.
-            if event.get("unreadable") == "awaiting_key" or answer(pipe, event, latest):
-                position.unfinished.add(index)
+        ref = event.get("ref") or ""
+        if event["event"] == "restored":
+            # The follow goes on in a successor, from its start and with indexes of its own.
+            positions[event["successor"]] = Position(Path(f"{position_file}.{event['successor']}"))
+        elif event["event"] == "message":
+            position, index = positions[event["conversation"]], event["index"]
+            if index >= position.next:
+                position.next = index + 1
+                # One that waits for its key is read again at the next start.
+                if event.get("unreadable") == "awaiting_key" or answer(pipe, event, latest):
+                    position.unfinished.add(index)
+                position.save()
         elif event.get("outcome") != "saved":
             print(ref, event.get("reason") or event.get("text"), file=sys.stderr, flush=True)
             if event["event"] == "error" and ref == "follow":
                 sys.exit(1)
-        if ref.isdigit() and event.get("outcome") == "saved":
-            position.unfinished.discard(int(ref))
-        position.save()
+        elif ref.startswith("answer "):
+            _, where, answered = ref.split()
+            positions[where].unfinished.discard(int(answered))
+            positions[where].save()
     sys.exit(pipe.process.wait())
 
 

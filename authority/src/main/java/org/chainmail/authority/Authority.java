@@ -2,6 +2,7 @@ package org.chainmail.authority;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -101,7 +102,28 @@ public final class Authority implements AutoCloseable {
             DirectoryLog.OnDamage.REFUSE,
             (change, after) -> apply(DirectoryChange.parseFrom(change), after));
     devices.load();
+    recordEarlierDepartures();
     signHead();
+  }
+
+  /** The first release signed nothing about a leaver, so their wards could not tell. */
+  private void recordEarlierDepartures() throws IOException {
+    List<UserId> leavers =
+        Streams.stream(roster.staff().after(""))
+            .filter(it -> it.left() && !roster.hasDeparted(it.user()))
+            .map(Staff.Member::user)
+            .toList();
+    if (!leavers.isEmpty()) {
+      long serial = log.end().offset();
+      commit(
+          Lists.partition(leavers, ORDERS_PER_RECORD).stream()
+              .map(
+                  part ->
+                      DirectoryChange.newBuilder()
+                          .addAllRevocations(
+                              Lists.transform(part, user -> registrar.departure(user, serial))))
+              .toList());
+    }
   }
 
   /** For a trial on one machine, whose folder holds everything and can be copied whole. */

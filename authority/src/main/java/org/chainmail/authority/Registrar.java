@@ -119,6 +119,9 @@ final class Registrar {
     }
     if (order.getLeaves()) {
       personalCertificates(user).forEach(held -> change.addRevocations(revocation(held)));
+      if (known.filter(it -> !it.left()).isPresent()) {
+        change.addRevocations(departure(user, serial));
+      }
     }
     if (order.getLeaves() || known.filter(it -> !Names.same(it.name(), name)).isPresent()) {
       change.addUninvited(user.name());

@@ -12,6 +12,7 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
@@ -77,6 +78,10 @@ class DecreesTest {
     assertThat(directory.decrees().rota(ROLE).orElseThrow().people()).containsExactly(user(bob));
     assertThat(directory.decrees().policy().orElseThrow().keeper()).isEmpty();
     assertThat(List.of(rota.id(), policy.id())).allMatch(directory::isRevoked);
+    assertThat(directory.revocations(0))
+        .filteredOn(Revocation::isDeparture)
+        .map(Revocation::subject)
+        .containsExactly(user(ann));
   }
 
   @Test

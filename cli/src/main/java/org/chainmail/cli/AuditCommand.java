@@ -23,12 +23,13 @@ import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.protocol.evidence.Disclosure;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.protocol.evidence.SignedHead;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "audit", description = "Check evidence or an export, with no network.")
+@Command(name = "audit", description = "Check evidence, an export or an extract, with no network.")
 final class AuditCommand extends Action {
   @Parameters(paramLabel = "FILE", description = "From 'export', or from the chat page.")
   Path file;
@@ -37,6 +38,12 @@ final class AuditCommand extends Action {
 
   @Option(names = "--messages", description = "Print the messages of a sound export that has keys.")
   boolean messages;
+
+  @Option(
+      names = "--files",
+      paramLabel = "FOLDER",
+      description = "Save an extract's files there, each named by its message's index.")
+  @Nullable Path files;
 
   @Override
   public Integer call() throws IOException {
@@ -59,7 +66,12 @@ final class AuditCommand extends Action {
                 .put("nodes", evidence.nodes().stream().map(Certificate::subject).toList()));
         yield Exit.ALARM;
       }
-      case Audit.SoundExtract _ -> throw new CommandFailure("This is an extract.");
+      case Audit.SoundExtract sound -> {
+        ExtractReport report = new ExtractReport(this, sound, messages, files);
+        check(audit, report);
+        report.conclude();
+        yield Exit.DONE;
+      }
       case Audit.SoundExport(SignedHead signed, ChainState state) -> {
         if (messages) {
           // A second pass, so that nothing unproved is printed.

@@ -74,6 +74,17 @@ final class ChangeCommands {
     }
   }
 
+  @Command(name = "rename", description = "Change a conversation's title, as its admin.")
+  static final class Rename extends Change {
+    @Parameters(index = "1", paramLabel = "TITLE", description = "Only members can read it.")
+    String title;
+
+    @Override
+    Send change(Conversation conversation) {
+      return conversation.rename(title);
+    }
+  }
+
   @Command(name = "leave", description = "Leave a conversation.")
   static final class Leave extends Change {
     @Override

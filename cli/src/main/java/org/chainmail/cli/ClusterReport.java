@@ -162,7 +162,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
               .formatted(count(shard -> shard.getLeader().isEmpty()), status.getShardsCount());
     } else if (status.getShardsList().stream().anyMatch(ShardStatus::getMayHaveLostData)) {
       health =
-          "DATA LOST: %d of %d shards may lack saved entries, so their conversations go on only in successors"
+          "DATA LOST: %d of %d shards may lack saved entries, so their conversations go on only in successors: see 'cluster resume'"
               .formatted(count(ShardStatus::getMayHaveLostData), status.getShardsCount());
     } else if (status.getSettled()) {
       health = "Healthy: every shard has a leader and all its replicas";

@@ -37,20 +37,19 @@ record Composition(
   }
 
   /** A repeat under the same id uploads nothing, and gives the first send. */
-  Send send(DeviceAction action, Device device, Conversation conversation, SendOptions options)
+  Send send(DeviceAction action, Device device, Conversation named, SendOptions options)
       throws IOException, InterruptedException, ExecutionException {
+    Conversation conversation = Successors.onFrom(device, named).getLast();
     Content content = urgent ? Content.of(text).asUrgent() : Content.of(text);
     if (reply != null) {
-      content =
-          content.citing(
-              Citation.of(Citation.Kind.REPLY, Messages.at(action, conversation, reply)));
+      content = content.citing(Citation.of(Citation.Kind.REPLY, Messages.at(action, named, reply)));
     } else if (correct != null) {
-      content = content.correcting(own(device, Messages.at(action, conversation, correct)));
+      content = content.correcting(own(device, Messages.at(action, named, correct)));
     }
     Optional<OutgoingFile> attached = file == null ? Optional.empty() : Optional.of(read(file));
     if (options.id().isPresent() && device.outcome(options.id().get()).get().isPresent()) {
       // The library would report the earlier send's outcome, as if this message had been saved.
-      Optional<Content> earlier = sentUnder(options.id().get(), action, device, conversation);
+      Optional<Content> earlier = sentUnder(options.id().get(), action, device, named);
       if (earlier.isEmpty() || !isSame(earlier.get(), content, attached)) {
         throw new CommandFailure("That id belongs to another message, so this one was not sent.");
       }
@@ -100,7 +99,9 @@ record Composition(
     // The outbox first, because a send may leave it at any moment by being saved.
     List<Unsent> unsent = conversation.unsent().get();
     if (device.outcome(id).get().orElse(Outcome.PENDING) instanceof Outcome.Saved saved) {
-      return action.await(conversation.from(saved.index(), 1)).stream()
+      return action
+          .await(device.conversation(saved.receipt().conversation()).from(saved.index(), 1))
+          .stream()
           .filter(item -> item.hash().equals(saved.hash()))
           .findAny()
           .flatMap(item -> ((Message) item).content());

@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import com.google.common.base.Joiner;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import org.chainmail.client.Conversation;
@@ -10,6 +11,7 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
 
 /**
  * Finds the conversation that a user means. Anyone can put anyone into a conversation of any title,
@@ -20,6 +22,7 @@ final class ConversationFinder {
       Pattern.compile("\\p{XDigit}{" + 2 * ConversationId.BYTES + "}");
   private static final int SHORTEST_PREFIX = 8;
   private static final int RECENT_ENTRIES = 1000;
+  private static final int ROLE_CHARS = 255;
   private static final String WROTE = "cli.wrote.";
   private static final String READ = "cli.shown.";
 
@@ -65,6 +68,10 @@ final class ConversationFinder {
     } else {
       boolean _ = DeviceAction.finishes(device.catchUp(), action.patience);
     }
+    Optional<Duty> role = isUnclaimed(name) ? roleNamed(name) : Optional.empty();
+    if (role.isPresent()) {
+      return action.await(device.onCall().writeTo(role.get().role()));
+    }
     Summary found = only(name, matching(name));
     if (writes && !startsId(name, found) && !isChosen(found)) {
       throw new CommandFailure(
@@ -76,6 +83,20 @@ final class ConversationFinder {
               .formatted(name, Joiner.on(", ").join(found.members().keySet()), found.id()));
     }
     return device.conversation(found.id());
+  }
+
+  /** Whether no conversation that the user has taken part in or read has that name. */
+  private boolean isUnclaimed(String name) {
+    return matching(name).stream()
+        .noneMatch(summary -> startsId(name, summary) || isChosen(summary));
+  }
+
+  private Optional<Duty> roleNamed(String name) throws InterruptedException, ExecutionException {
+    return !device.isOnline() || name.length() > ROLE_CHARS
+        ? Optional.empty()
+        : action.await(device.onCall().search(name, 1)).stream()
+            .filter(duty -> org.chainmail.wire.directory.Names.same(duty.name(), name))
+            .findAny();
   }
 
   private Summary only(String name, List<Summary> found) {

@@ -188,6 +188,9 @@ abstract class DeviceAction extends Action {
 
   /** Says who will not get what is written there. What was saved is saved whatever this finds. */
   final void tellOfAudience(Conversation conversation) {
+    stored(conversation)
+        .flatMap(Summary::duty)
+        .ifPresent(duty -> tell("Now " + Wording.of(duty) + "."));
     cautionsAbout(conversation).forEach(this::tell);
   }
 

@@ -50,25 +50,20 @@ final class ExportCommand extends DeviceAction {
 
   @Override
   int run(Device device) throws Exception {
-    if (Files.exists(file)) {
-      throw new FileAlreadyExistsException(file.toString());
-    }
+
     Conversation conversation = find(device, name);
     boolean current = form.evidence || catchesUp(conversation);
     Summary summary = conversation.summary().get();
     if (!current && summary.oldest() > 0) {
       throw new CommandFailure(noAnswer() + " The older history is not on this device.");
     }
-    // A file with the wanted name is always whole.
-    Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".export", null);
-    try {
-      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {
-        write(device, summary, out);
-      }
-      Files.move(draft, file);
-    } finally {
-      Files.deleteIfExists(draft);
-    }
+    var _ =
+        writeWhole(
+            file,
+            out -> {
+              write(device, summary, out);
+              return file;
+            });
     print(
         "Wrote " + file + ".",
         new JsonObject().put("conversation", summary.id()).put("file", file));
@@ -78,6 +73,28 @@ final class ExportCommand extends DeviceAction {
     return form.evidence
         ? Exit.DONE
         : concludeShowing(conversation, current ? Exit.DONE : Exit.PENDING);
+  }
+
+  interface Writing<T> {
+    T to(OutputStream out) throws Exception;
+  }
+
+  /** A file with the wanted name is always whole. */
+  static <T> T writeWhole(Path file, Writing<T> writing) throws Exception {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".export", null);
+    try {
+      T result;
+      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {
+        result = writing.to(out);
+      }
+      Files.move(draft, file);
+      return result;
+    } finally {
+      Files.deleteIfExists(draft);
+    }
   }
 
   private void write(Device device, Summary summary, OutputStream out) throws IOException {

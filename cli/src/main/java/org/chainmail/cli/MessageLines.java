@@ -65,7 +65,8 @@ final class MessageLines {
             .put("urgent", content.filter(Content::urgent).isPresent())
             .put("cites", cites.map(Citation::index).orElse(null))
             .put("file", content.flatMap(Content::file).map(MessageLines::json).orElse(null))
-            .put("corrected_by", annotations.successorOf(message).map(Message::index).orElse(null));
+            .put("corrected_by", annotations.successorOf(message).map(Message::index).orElse(null))
+            .put("conversation", message.conversation());
     putExceptions(line, message, annotations);
     return line;
   }
@@ -82,6 +83,9 @@ final class MessageLines {
       Acknowledgements answers = annotations.acknowledgementsOf(message);
       List<UserId> given = answers.given().stream().map(Message::author).toList();
       line.put("acknowledged_by", given).put("outstanding", answers.outstanding());
+    }
+    if (annotations.isEscalated(message)) {
+      line.put("escalated", true);
     }
     if (message.timing() != Message.Timing.ON_TIME) {
       line.put("timing", Wording.name(message.timing()))

@@ -47,9 +47,7 @@ final class NewCommand extends DeviceAction {
     if (outcome.equals(new Outcome.Refused(Refusal.UNKNOWN_USER))) {
       tell(unenrolled(device, members));
     }
-    if (outcome instanceof Outcome.Saved && !allAdmins && members.size() > 1) {
-      tell("You are its only admin. So that it outlasts you, name another: add CONV USER --admin.");
-    }
+
     return reportFounding(founding, outcome);
   }
 

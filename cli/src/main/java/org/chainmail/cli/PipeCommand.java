@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -72,7 +73,7 @@ final class PipeCommand extends DeviceAction {
       @Nullable Long index,
       long from) {}
 
-  private final Map<ConversationId, Shown> shown = new HashMap<>();
+  private final Map<ConversationId, Shown> shown = new ConcurrentHashMap<>();
   private final Map<ConversationId, Supplier<List<String>>> audiences = new HashMap<>();
   private final Semaphore window = new Semaphore(WINDOW);
 
@@ -116,9 +117,8 @@ final class PipeCommand extends DeviceAction {
       throws IOException, InterruptedException, ExecutionException {
     Conversation conversation =
         device.conversation(ConversationId.parse(required(request.conversation, "conversation")));
-    Shown given = shown.computeIfAbsent(conversation.id(), _ -> new Shown(device, conversation));
     switch (required(request.op, "op")) {
-      case "send" -> answerOnceSettled(device, request, send(device, conversation, given, request));
+      case "send" -> answerOnceSettled(device, request, send(device, conversation, request));
       case "acknowledge" ->
           answerOnceSettled(
               device, request, Messages.acknowledge(device, messageIn(conversation, request)));
@@ -134,12 +134,12 @@ final class PipeCommand extends DeviceAction {
                 .put("ref", request.ref));
       }
       case "follow" ->
-          Thread.startVirtualThread(() -> follow(device, conversation, given, request));
+          Thread.startVirtualThread(() -> follow(device, conversation, request.from, request));
       default -> throw new CommandFailure("\"op\" is send, acknowledge, save or follow.");
     }
   }
 
-  private Send send(Device device, Conversation conversation, Shown given, Request request)
+  private Send send(Device device, Conversation conversation, Request request)
       throws IOException, InterruptedException, ExecutionException {
     SendOptions options = SendOptions.DEFAULT.withStrict(request.strict);
     if (request.id != null) {
@@ -148,7 +148,12 @@ final class PipeCommand extends DeviceAction {
     if (request.expiry != null) {
       options = options.withExpiry(Duration.ofSeconds(request.expiry));
     }
-    options = request.feed ? options.asFeed() : given.sight().declareIn(options);
+    options =
+        request.feed
+            ? options.asFeed()
+            : shown(device, Successors.onFrom(device, conversation).getLast())
+                .sight()
+                .declareIn(options);
     Path file = request.file == null ? null : Path.of(request.file);
     return new Composition(
             required(request.text, "text"), request.urgent, request.reply, request.correct, file)
@@ -199,9 +204,14 @@ final class PipeCommand extends DeviceAction {
         .get();
   }
 
-  private void follow(Device device, Conversation conversation, Shown given, Request request) {
+  private Shown shown(Device device, Conversation conversation) {
+    return shown.computeIfAbsent(conversation.id(), _ -> new Shown(device, conversation));
+  }
+
+  private void follow(Device device, Conversation conversation, long from, Request request) {
+    Shown given = shown(device, conversation);
     Playback playback = new Playback(this, conversation, given.reading());
-    playback.startAt(Math.max(0, request.from));
+    playback.startAt(Math.max(0, from));
     try (Subscription _ = device.listen(playback)) {
       conversation.catchUp().get();
       playback.follow(
@@ -221,7 +231,18 @@ final class PipeCommand extends DeviceAction {
                   new JsonObject()
                       .put("event", "warning")
                       .put("ref", request.ref)
-                      .put("text", warning)));
+                      .put("text", warning)),
+          successor -> {
+            emit(
+                new JsonObject()
+                    .put("event", "restored")
+                    .put("ref", request.ref)
+                    .put("conversation", conversation.id())
+                    .put("successor", successor));
+            Thread.startVirtualThread(
+                () -> follow(device, device.conversation(successor), 0, request));
+            return true;
+          });
       emit(error(request.ref, "TAMPER ALARM: the conversation is forked, and so frozen."));
     } catch (InterruptedException | ExecutionException | RuntimeException e) {
       emit(error(request.ref, FailureReporter.explain(e)));

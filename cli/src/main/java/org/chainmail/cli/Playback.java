@@ -10,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
@@ -94,9 +95,15 @@ final class Playback implements DeviceListener {
     void run() throws InterruptedException, ExecutionException;
   }
 
-  /** Takes a step after each change, and gives each new warning, until the conversation forks. */
-  void follow(Step step, Consumer<String> warn) throws InterruptedException, ExecutionException {
+  /**
+   * Takes a step after each change, and gives each new warning, until the conversation forks. After
+   * a restore, {@code onSuccessor} is told once where it goes on. The rest can still be handed
+   * back, so this one is followed further unless that returns false.
+   */
+  void follow(Step step, Consumer<String> warn, Predicate<ConversationId> onSuccessor)
+      throws InterruptedException, ExecutionException {
     List<String> warned = List.of();
+    boolean ledOn = false;
     int disowning = conversation.summary().join().disowning();
     while (true) {
       if (action.lastingTrouble().isPresent()) {
@@ -117,6 +124,12 @@ final class Playback implements DeviceListener {
         warned = warnings;
       }
       step.run();
+      if (!ledOn
+          && summary.successor().isPresent()
+          && !onSuccessor.test(summary.successor().get())) {
+        return;
+      }
+      ledOn = summary.successor().isPresent();
       changes.acquire();
       changes.drainPermits();
     }

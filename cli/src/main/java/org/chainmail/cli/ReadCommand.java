@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,6 +14,7 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Status;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,17 +51,37 @@ final class ReadCommand extends DeviceAction {
       throw misuse("Give --last or --from, not both");
     }
     Conversation conversation = find(device, name);
+    boolean caughtUp = catchesUp(conversation);
+    if (from != null) {
+      return read(device, conversation, caughtUp, from);
+    }
+    // After a restore the history lies in several conversations, which are shown as one.
+    conversation = Successors.onFrom(device, conversation).getLast();
+    long start = 0;
+    int left = Objects.requireNonNullElse(last, Integer.MAX_VALUE);
+    for (Optional<Conversation> part = Optional.of(conversation);
+        part.isPresent();
+        part = left > 0 ? Successors.before(device, conversation) : Optional.empty()) {
+      conversation = part.get();
+      if (last != null && stored(conversation).isPresent()) {
+        start = startOfLast(conversation, left);
+        left -= start > 0 ? left : Item.messagesIn(await(conversation.from(0, left))).size();
+      }
+    }
+    return read(device, conversation, caughtUp, start);
+  }
+
+  private int read(Device device, Conversation conversation, boolean caughtUp, long start)
+      throws Exception {
     Shown shown = new Shown(device, conversation);
     Playback playback = new Playback(this, conversation, shown.reading());
     device.listen(playback);
-    boolean caughtUp = catchesUp(conversation);
     if (stored(conversation).isEmpty()) {
       throw new CommandFailure(noAnswer() + " This device has nothing of that conversation yet.");
     }
     boolean hasKeys = awaitKeys(conversation, playback);
     device.heads().check(conversation.id()).get(); // A fork freezes it before anything is shown.
-    playback.startAt(
-        last == null ? Objects.requireNonNullElse(from, 0L) : startOfLast(conversation, last));
+    playback.startAt(start);
     printNew(playback, shown);
     if (printedMessage) {
       new ConversationFinder(this, device).onRead(conversation);
@@ -71,6 +93,10 @@ final class ReadCommand extends DeviceAction {
       share(device, shown);
     }
     new Reminders(this, device, conversation).tellReader(shown.reading());
+    Optional<ConversationId> successor = conversation.summary().join().successor();
+    if (successor.isPresent()) {
+      return Math.max(conclude(conversation, Exit.DONE), readOn(device, successor.get()));
+    }
     return follow
         ? follow(device, conversation, playback, shown)
         : concludeShowing(conversation, caughtUp && hasKeys ? Exit.DONE : Exit.PENDING);
@@ -135,7 +161,15 @@ final class ReadCommand extends DeviceAction {
             share(device, shown);
           }
         });
-    playback.follow(() -> printNew(playback, shown), this::tell);
-    return conclude(conversation, Exit.ALARM);
+    playback.follow(() -> printNew(playback, shown), this::tell, _ -> false);
+    Optional<ConversationId> successor = conversation.summary().join().successor();
+    return successor.isPresent()
+        ? readOn(device, successor.get())
+        : conclude(conversation, Exit.ALARM);
+  }
+
+  private int readOn(Device device, ConversationId successor) throws Exception {
+    Conversation next = device.conversation(successor);
+    return read(device, next, catchesUp(next), 0);
   }
 }

@@ -90,13 +90,14 @@ final class SendCommand extends DeviceAction {
       throw misuse("Unknown option '%s'. To send it as text, put '--' before it.".formatted(text));
     }
     SendOptions chosen = options();
-    Conversation conversation = findToWrite(device, name);
+    Conversation named = findToWrite(device, name);
+    Conversation conversation = Successors.onFrom(device, named).getLast();
     SendOptions options =
         feed ? chosen.asFeed() : new Shown(device, conversation).sight().declareIn(chosen);
     int status;
     if (!text.equals("-")) {
       Composition message = new Composition(text, urgent, reply, correct, file);
-      status = reportWithin(patience, message.send(this, device, conversation, options));
+      status = reportWithin(patience, message.send(this, device, named, options));
     } else {
       Lines lines = new Lines(System.in, Limits.TEXT_BYTES);
       status =
@@ -108,6 +109,7 @@ final class SendCommand extends DeviceAction {
     if (status == Exit.REFUSED && id != null) {
       tell("That id stays refused. If the message still applies, send it under a new one.");
     }
+    conversation = Successors.onFrom(device, conversation).getLast();
     new Reminders(this, device, conversation).tellAuthor();
     if (lastSaved >= 0) {
       checkCrossing(conversation);

@@ -11,7 +11,9 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,7 +52,8 @@ final class StatusCommand extends DeviceAction {
           .println(
               all.isEmpty()
                   ? "No conversations yet. 'chainmail new' starts one."
-                  : Wording.table(all));
+                  : Wording.table(
+                      all.stream().filter(each -> each.successor().isEmpty()).toList()));
     }
     for (Summary summary : all) {
       Wording.ownWarnings(summary.status())
@@ -117,8 +120,16 @@ final class StatusCommand extends DeviceAction {
                 member ->
                     member.getKey()
                         + (member.getValue().admin() ? " (admin)" : "")
+                        + (summary.charter().isKeeper(member.getKey()) ? " (records keeper)" : "")
                         + (summary.unconfirmed().contains(member.getKey()) ? " (unconfirmed)" : ""))
             .collect(joining(", ", "Members:  ", "")));
+    if (summary.charter().held()) {
+      lines.add("Hold:     a legal hold forbids erasure");
+    }
+    summary.duty().ifPresent(duty -> lines.add("On call:  " + Wording.of(duty)));
+    summary
+        .restore()
+        .ifPresent(notice -> lines.add("Restored: " + Wording.time(notice.atMillis())));
     summary.predecessor().ifPresent(before -> lines.add("Follows:  " + before.conversation()));
     successors.forEach(next -> lines.add("Goes on:  " + next.id()));
     if (!status.checkpointSigners().isEmpty()) {
@@ -128,7 +139,7 @@ final class StatusCommand extends DeviceAction {
     return String.join("\n", lines);
   }
 
-  private static JsonObject json(Summary summary) {
+  static JsonObject json(Summary summary) {
     Status status = summary.status();
     return new JsonObject()
         .put("conversation", summary.id())
@@ -138,6 +149,10 @@ final class StatusCommand extends DeviceAction {
         .put("hash", summary.head().hash())
         .put("members", summary.members().keySet())
         .put("admins", summary.members().keySet().stream().filter(summary::isAdmin).toList())
+        .put("keeper", summary.charter().keeper().map(Charter.Keeper::user).orElse(null))
+        .put("held", summary.charter().held())
+        .put("role", summary.duty().map(Duty::role).orElse(null))
+        .put("successor", summary.successor().orElse(null))
         .put("unconfirmed_members", summary.unconfirmed())
         .put("confirmed_through", status.confirmation().map(c -> c.throughIndex()).orElse(null))
         .put("confirmed_by", status.confirmation().map(c -> c.by()).orElse(null))

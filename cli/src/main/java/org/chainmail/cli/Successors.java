@@ -1,17 +1,20 @@
 package org.chainmail.cli;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.ConversationId;
 
 /**
  * Which conversations continue which. Anyone can cite a predecessor, so a citation counts only if
- * that conversation has stopped, and one of its admins made it.
+ * that conversation has stopped and one of its admins made it, or if it follows a restore.
  */
 final class Successors {
   private final Device device;
@@ -21,14 +24,49 @@ final class Successors {
   Successors(Device device, List<Summary> all) {
     this.device = device;
     Map<ConversationId, Summary> stopped = new HashMap<>();
-    all.stream().filter(Successors::isStopped).forEach(old -> stopped.put(old.id(), old));
+    all.stream()
+        .filter(old -> isStopped(old) || old.restore().isPresent())
+        .forEach(old -> stopped.put(old.id(), old));
+    Map<ConversationId, Summary> byId = Maps.uniqueIndex(all, Summary::id);
+    for (Summary old : all) {
+      old.successor().map(byId::get).ifPresent(next -> link(old, next));
+    }
     for (Summary next : all) {
       Summary old = next.predecessor().map(cited -> stopped.get(cited.conversation())).orElse(null);
-      if (old != null && isFoundedByAdmin(next, old)) {
-        predecessors.put(next.id(), old);
-        successors.computeIfAbsent(old.id(), _ -> new ArrayList<>()).add(next);
+      if (old != null && next.charter().restored().isEmpty() && isFoundedByAdmin(next, old)) {
+        link(old, next);
       }
     }
+  }
+
+  private void link(Summary old, Summary next) {
+    predecessors.put(next.id(), old);
+    successors.computeIfAbsent(old.id(), _ -> new ArrayList<>()).add(next);
+  }
+
+  /** The conversation, and those that it leads on to after restores, the newest last. */
+  static List<Conversation> onFrom(Device device, Conversation first) {
+    return Stream.iterate(
+            Optional.of(first),
+            Optional::isPresent,
+            last ->
+                last.flatMap(DeviceAction::stored)
+                    .flatMap(Summary::successor)
+                    .map(device::conversation))
+        .map(Optional::orElseThrow)
+        .toList();
+  }
+
+  /** The restored conversation that leads on to this one, if the device has it. */
+  static Optional<Conversation> before(Device device, Conversation next) {
+    return DeviceAction.stored(next)
+        .flatMap(summary -> summary.charter().restored())
+        .map(restored -> device.conversation(restored.predecessor()))
+        .filter(
+            old ->
+                DeviceAction.stored(old)
+                    .flatMap(Summary::successor)
+                    .equals(Optional.of(next.id())));
   }
 
   static boolean isStopped(Summary summary) {

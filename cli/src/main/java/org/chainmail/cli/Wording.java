@@ -16,6 +16,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
 import org.jspecify.annotations.Nullable;
 
 /** How outcomes and states are put, for people and for scripts. */
@@ -47,6 +48,13 @@ final class Wording {
       case Outcome.Refused(Refusal reason) ->
           line.put("outcome", "refused").put("reason", name(reason));
     };
+  }
+
+  static String of(Duty duty) {
+    return duty.holder()
+            .map(holder -> holder + " holds " + duty.name())
+            .orElse("nobody holds " + duty.name() + ", so everyone on its rota is called")
+        + duty.backup().map(backup -> ", with " + backup + " as the backup").orElse("");
   }
 
   static String shortId(ConversationId id) {

@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,13 +19,22 @@ class RestoreIT {
       throws IOException {
     try (Ward ward = new Ward(folder)) {
       ward.up();
-      ward.enroll("alice", "bob");
+      ward.enroll("alice", "bob", "lab");
       String chat = ward.create("alice", "Ward 7", "bob");
       ward.as("alice", "send", chat, "before the backup").succeeds();
+      String results = ward.create("alice", "Results", "bob,lab");
+      Files.writeString(folder.resolve("results.txt"), "A1|Bed 9|potassium 6.4|critical\n");
+      String[] bot = {
+        Path.of("../examples/lab_bot.py").toAbsolutePath().toString(),
+        results,
+        "results.txt",
+        "position.txt"
+      };
       List<String> nodes = List.of("n1", "n2", "n3");
       nodes.forEach(node -> ward.onCluster("cluster", "backup", node, node + "-backup").succeeds());
       ward.as("alice", "send", chat, "after the backup").succeeds();
 
+      ward.as("alice", "send", results, "result A1").succeeds();
       ward.onCluster("down").succeeds();
       for (String node : nodes) {
         Path data = ward.dir().resolve(node).resolve("data");
@@ -38,12 +48,32 @@ class RestoreIT {
       assertThat(ward.as("alice", "read", chat).exitsWith(Exit.PENDING).out())
           .containsSubsequence("before the backup", "after the backup");
       ward.as("alice", "status").exitsWith(Exit.PENDING);
+      Typed waiting = ward.bot("lab", bot);
       ward.onCluster("cluster", "grow", "--shards=4").succeeds();
-      String successor = ward.as("alice", "continue", "--all").succeeds().out().strip();
-      assertThat(ward.as("alice", "continue", "--all").succeeds().out()).isEmpty();
+      String successor = ward.as("alice", "continue", chat).succeeds().out().strip();
       ward.as("bob", "send", successor, "we go on").succeeds();
-      ward.as("alice", "status").succeeds();
       assertThat(Ward.texts(ward.read("alice", "Ward 7"))).containsExactly("we go on");
+
+      assertThat(ward.onCluster("cluster", "resume").succeeds().err())
+          .contains("shard 2 go on in shard");
+      assertThat(ward.onCluster("cluster", "resume").succeeds().err())
+          .contains("No closed shard waits");
+      assertThat(ward.as("alice", "continue", "--all").succeeds().out()).isEmpty();
+      await().atMost(Typed.PATIENCE).until(() -> ward.read("alice", "Results").size() == 3);
+      waiting.kill();
+      ward.as("alice", "send", results, "result A2").succeeds();
+      ward.bot("lab", bot);
+      await().atMost(Typed.PATIENCE).until(() -> ward.read("bob", results).size() == 5);
+      assertThat(ward.as("bob", "read", "Results").succeeds().out())
+          .containsSubsequence(
+              "result A1",
+              "restored from a backup",
+              "[urgent] A1 Bed 9",
+              "result A2",
+              "No result yet for A2");
+      assertThat(ward.as("bob", "read", "Results", "--last=5", "--json").succeeds().lines())
+          .hasSize(5);
+      ward.as("alice", "status").succeeds();
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.chainmail.client;
 
+import java.io.OutputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,18 @@ public interface Conversation
   Send changeRights(List<Control.Seat> seats);
 
   Send leave();
+
+  /** For an admin. Nobody who was removed before it can read the new title. */
+  Send rename(String title);
+
+  /** For the records keeper: places or lifts a legal hold, under which nothing can be erased. */
+  Send hold(boolean held);
+
+  /**
+   * Writes the messages of some dates, with their files, as an extract that {@link Device#audit}
+   * checks. The stream is written on the device's thread, and left open.
+   */
+  CompletableFuture<Extracted> extract(Instant from, Instant until, OutputStream out);
 
   /** An admin's order that the relay may erase the bodies of the messages before an index. */
   Send eraseBefore(long index);

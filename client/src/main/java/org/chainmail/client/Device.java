@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.heads.Heads;
 import org.chainmail.client.people.Colleagues;
+import org.chainmail.client.people.OnCall;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.SpareKeys;
@@ -118,6 +119,14 @@ public interface Device extends AutoCloseable {
 
   /** Names, and who can be reached. */
   Colleagues colleagues();
+
+  OnCall onCall();
+
+  /**
+   * For the records keeper: the conversations that have had a title with all these words and, if
+   * one is given, this person as a member. It goes through all that the device has.
+   */
+  CompletableFuture<List<Summary>> findRecords(String titleWords, Optional<UserId> person);
 
   /** What the user has yet to be told, oldest first. */
   CompletableFuture<List<Notice>> notices();

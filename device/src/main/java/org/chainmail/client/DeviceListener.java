@@ -37,6 +37,9 @@ public interface DeviceListener {
   /** What {@code Device.colleagues} gives for somebody is different now. */
   default void onPeopleChanged() {}
 
+  /** A role has been handed over or has a new rota, or the authority has decreed something else. */
+  default void onRolesChanged() {}
+
   /** Such as of a new device in this user's name. It comes at each opening until dismissed. */
   default void onNotice(Notice notice) {}
 

@@ -1,18 +1,80 @@
 package org.chainmail.client;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.chainmail.client.content.Legible;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 
-/** The founding of a conversation (index 0), or a later change of its members or admins. */
+/**
+ * The founding of a conversation (index 0), or a later change of its members, its title or its
+ * legal hold.
+ *
+ * @param detail the new title if this device can read it, or the new keeper's login, or nothing
+ */
 public record MembershipChange(
     ConversationId conversation,
     long index,
     Hash hash,
     Certificate sender,
     List<UserId> removed,
-    List<Control.Seat> added)
-    implements Item {}
+    List<Control.Seat> added,
+    Cause cause,
+    String detail)
+    implements Item {
+
+  public enum Cause {
+    /** By its sender, who is an admin or is leaving. */
+    CHOSEN,
+    DEPARTURE,
+    VACANCY,
+    RECORDS_POLICY,
+    /** The founding that follows a restore, or a removal that the restore had lost. */
+    RESTORE,
+    RENAMED,
+    HELD,
+    RELEASED
+  }
+
+  public MembershipChange(
+      ConversationId conversation,
+      long index,
+      Hash hash,
+      Certificate sender,
+      List<UserId> removed,
+      List<Control.Seat> added) {
+    this(conversation, index, hash, sender, removed, added, Cause.CHOSEN, "");
+  }
+
+  /** What its sender did, to follow their name. Empty if they chose whom to add or remove. */
+  public Optional<String> describeCause(Function<UserId, String> nameOf) {
+    String gone = String.join(", ", removed.stream().map(nameOf).toList());
+    return Optional.ofNullable(
+        switch (cause) {
+          case CHOSEN -> null;
+          case DEPARTURE -> "recorded that %s left the hospital".formatted(gone);
+          case VACANCY ->
+              "recorded that no admin was left, so %s is now one"
+                  .formatted(nameOf.apply(added.getFirst().user()));
+          case RECORDS_POLICY ->
+              detail.isEmpty()
+                  ? "recorded that the hospital no longer has a records keeper"
+                  : "recorded that the hospital's records keeper is %s, who can read everything here"
+                      .formatted(nameOf.apply(new UserId(detail)));
+          case RESTORE ->
+              index == 0
+                  ? "carried this conversation on after the relay was restored from a backup"
+                  : "repeated the removal of %s, which the restore had lost".formatted(gone);
+          case RENAMED ->
+              detail.isEmpty()
+                  ? "changed the title"
+                  : "changed the title to “%s”".formatted(Legible.line(detail));
+          case HELD -> "placed a legal hold: nothing here can be erased";
+          case RELEASED -> "lifted the legal hold";
+        });
+  }
+}

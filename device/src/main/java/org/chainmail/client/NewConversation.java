@@ -14,10 +14,14 @@ public record NewConversation(
   public static final int TITLE_BYTES = 1024;
 
   public NewConversation {
+    requireTitle(title);
+    members = List.copyOf(members);
+  }
+
+  public static void requireTitle(String title) {
     if (title.getBytes(StandardCharsets.UTF_8).length > TITLE_BYTES) {
       throw new MalformedException("a title is " + TITLE_BYTES + " bytes at most");
     }
-    members = List.copyOf(members);
   }
 
   /** The founder will be the only admin. */

@@ -59,12 +59,12 @@ public record Status(
     CONFIRMATION(
         "the witness, a colleague's code or another of your devices to confirm the checkpoint"),
     ADMIN("an admin to confirm you, since only a revoked device added you"),
+    REMOVAL("an admin's device to repeat a removal that a restore lost"),
     ROSTER("the history of who was added and removed to be verified"),
     REVOCATION_LIST("a current list of revoked devices"),
     DISK_SPACE("room on the relay's disks"),
     SUCCESSOR(
-        "an admin to continue the conversation in a successor, because the relay says that it may"
-            + " lack saved entries and takes no more");
+        "the operator to announce a restore, or an admin to continue the conversation in a successor, because the relay says that it may lack saved entries and takes no more");
 
     private final String explanation;
 

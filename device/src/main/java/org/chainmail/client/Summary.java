@@ -1,13 +1,17 @@
 package org.chainmail.client;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -16,12 +20,17 @@ import org.chainmail.protocol.UserId;
  * @param title empty until this device has a key
  * @param partner the colleague, if this is a one-to-one chat: it has no title, and nobody else has
  *     ever been in it. Either may have left
+ * @param lastLeavers if nobody else is left, those who last dropped out by leaving the hospital
  * @param unconfirmed members whom only a revoked device admitted. They get no key until an admin
  *     adds them again
  * @param disowning changes when other messages may be {@linkplain Message#disowned disowned}
  * @param head the verified head, whose index is -1 before anything has arrived
  * @param shown the last index that reads return; it trails the head only while a key is on its way
  * @param oldest the first index on this device; anything earlier is fetched when it is read
+ * @param charter its records keeper, and whether it is under a legal hold
+ * @param duty the on-call role that it is with, if any
+ * @param restore the authority's word that the relay was restored, if that closed this conversation
+ * @param successor where it then goes on, once anybody has written. Sends and changes lead there
  */
 public record Summary(
     ConversationId id,
@@ -30,12 +39,28 @@ public record Summary(
     Set<UserId> unconfirmed,
     int disowning,
     Optional<UserId> partner,
+    List<UserId> lastLeavers,
     Head head,
     Optional<Receipt> receipt,
     long shown,
     long oldest,
     Optional<Control.Predecessor> predecessor,
+    Charter charter,
+    Optional<Duty> duty,
+    Optional<RestoreNotice> restore,
+    Optional<ConversationId> successor,
     Status status) {
+
+  /** Whether the user is a member only as the records keeper, and so owes no answer. */
+  public boolean isOnlyKeeper(UserId user) {
+    return charter.guest().equals(Optional.of(user));
+  }
+
+  /** Whether a new message here should call for the user's attention. */
+  public boolean calls(UserId user) {
+    return !isOnlyKeeper(user)
+        && (isAdmin(user) || duty.map(it -> it.firstCalled().contains(user)).orElse(true));
+  }
 
   public boolean isAdmin(UserId user) {
     Access.Member member = members.get(user);

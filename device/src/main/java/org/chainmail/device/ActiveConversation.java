@@ -2,7 +2,9 @@ package org.chainmail.device;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.Arrival;
+import org.chainmail.client.Message;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
@@ -25,6 +27,7 @@ import org.chainmail.device.syncing.Fetcher;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.KeysWanted;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * that it concerns. All that must last is in the store, so it is dropped as soon as it is idle.
  */
 final class ActiveConversation
-    implements Intake.Events, Announcer.Events, KeyFinder.Events, Fetcher.Detours {
+    implements Outbox.Events, Intake.Events, Announcer.Events, KeyFinder.Events, Fetcher.Detours {
   final ConversationState state;
   final Gap gap;
   final Waiters waiters;
@@ -93,6 +96,9 @@ final class ActiveConversation
     receiving |= verifyRoster();
     receiving |= keys.seek();
     announcer.announce();
+    if (state.isRestored()) {
+      device.restoration().get().review(this);
+    }
     catchingUp =
         gap.isClosing() || keys.isWorthAwaiting() || keys.isAsking() || announcer.isPaused();
     if (outbox != null) {
@@ -127,17 +133,57 @@ final class ActiveConversation
       }
     }
     if (previousIndex < 0 && entries.getFirst().index() == 0) {
-      state.view().origin().predecessor().ifPresent(cited -> Succession.review(this, cited, all));
+      state
+          .view()
+          .origin()
+          .predecessor()
+          .filter(cited -> cited.notice().isEmpty())
+          .ifPresent(cited -> Succession.review(this, cited, all));
+    }
+    if (previousIndex < 0) {
+      state
+          .view()
+          .origin()
+          .predecessor()
+          .filter(cited -> cited.notice().isPresent())
+          .ifPresent(cited -> device.restoration().get().onSuccessorMet(cited));
     }
     announcer.onVerified(entries);
     device.findings().onAdvanced(state, previousIndex);
     considerUpkeep();
+    if (entries.getLast().changesRoster()) {
+      inspect();
+    }
+  }
+
+  /** Has whatever the authority's word calls for posted, without waiting for a send. */
+  void inspect() {
+    if (device.sending().warrants().areDue(state)) {
+      outbox().inspect();
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    if (state.view().access().role().isPresent()) {
+      device.escalations().get().watch(message);
+    }
   }
 
   private void considerUpkeep() {
     if (RosterUpkeep.isUrgent(state)) {
       outbox().startUpkeep();
     }
+  }
+
+  @Override
+  public void onAdded(Set<UserId> users) {
+    grants().welcome(users);
+  }
+
+  @Override
+  public void carryOn() {
+    device.restoration().get().carryOn(this);
   }
 
   @Override
@@ -203,8 +249,7 @@ final class ActiveConversation
 
   Outbox outbox() {
     if (outbox == null) {
-      outbox =
-          new Outbox(state, gap, waiters, keys, added -> grants().welcome(added), device.sending());
+      outbox = new Outbox(state, gap, waiters, keys, this, device.sending());
     }
     return outbox;
   }

@@ -1,6 +1,5 @@
 package org.chainmail.device;
 
-import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,9 +7,11 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Extracted;
 import org.chainmail.client.Item;
 import org.chainmail.client.Mark;
 import org.chainmail.client.Message;
@@ -51,10 +52,12 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.receiving.ArrivalTimes;
 import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -87,7 +90,7 @@ public final class ConversationCore {
   }
 
   public SendId send(Payload payload, SendOptions options, SendWatcher watcher) {
-    ActiveConversation conversation = active();
+    ActiveConversation conversation = options.id().map(this::holding).orElseGet(this::active);
     long shown = conversation.state.shownBeforeStep();
     long seen = Math.max(0, Math.min(options.seen().orElse(shown), shown));
     Spans skipped = options.skipped().through(seen).joinedTo(Letter.MOST_SKIPPED_SPANS);
@@ -108,7 +111,7 @@ public final class ConversationCore {
     change(
         Seats.asMeant(
             new Control.Members(removed, added),
-            active().state.view().access(),
+            conversations.get(line().getLast()).state.view().access(),
             store.pending(id, Integer.MAX_VALUE)),
         send,
         watcher);
@@ -128,15 +131,47 @@ public final class ConversationCore {
         .enqueue(send, new Outgoing.Change(control), SendOptions.DEFAULT.expiry(), watcher);
   }
 
+  /** For an admin. Only members from now on can read the new title. */
+  public void rename(String title, SendId send, SendWatcher watcher) {
+    NewConversation.requireTitle(title);
+    if (title.isBlank()) {
+      throw new MalformedException("a new title cannot be blank");
+    }
+    active()
+        .outbox()
+        .enqueue(send, new Outgoing.Retitle(title), SendOptions.DEFAULT.expiry(), watcher);
+  }
+
+  /** Gives {@code file} the bytes of an extract of these dates, which {@code Audit} checks. */
+  public void extract(
+      long fromMillis, long untilMillis, Consumer<byte[]> file, Callback<Extracted> result) {
+    new Extraction(
+            this,
+            conversations,
+            services,
+            device.callerRequests(),
+            fromMillis,
+            untilMillis,
+            file,
+            steps.deferred(result))
+        .start();
+  }
+
   public void cancel(SendId send) {
-    active().outbox().cancel(send);
+    holding(send).outbox().cancel(send);
   }
 
   /** This device's pending and refused messages, oldest first. */
   public List<Unsent> unsent() {
     List<Unsent> unsent = new ArrayList<>();
     for (Outgoing send :
-        Iterables.concat(store.setbacks(id), store.pending(id, Integer.MAX_VALUE))) {
+        line().stream()
+            .flatMap(
+                each ->
+                    Stream.concat(
+                        store.setbacks(each).stream(),
+                        store.pending(each, Integer.MAX_VALUE).stream()))
+            .toList()) {
       if (send.intent() instanceof Outgoing.Post post && !send.isOverruled()) {
         boolean stopping = send.stopReason() != null && send.isPending();
         unsent.add(
@@ -210,7 +245,7 @@ public final class ConversationCore {
   }
 
   /** A remark is as true after an outage as before it, so it waits for longer than a message. */
-  private void remark(Citation cited, SendWatcher watcher) {
+  void remark(Citation cited, SendWatcher watcher) {
     send(
         Content.of("").citing(cited).toPayload(),
         SendOptions.DEFAULT.withId(cited.remarkId()).withExpiry(RecentMessages.SHIFT),
@@ -235,7 +270,12 @@ public final class ConversationCore {
                     found.after(
                         summary ->
                             Succession.describe(
-                                active().state, summary.status(), removals, hasWitness, found))));
+                                active().state,
+                                summary.status(),
+                                removals,
+                                hasWitness,
+                                leavers(),
+                                found))));
   }
 
   /** Empty if the device has not heard of this conversation. */
@@ -257,10 +297,20 @@ public final class ConversationCore {
    * Once the device has verified all that the relay has, and has asked for any key that it lacks.
    */
   public void catchUp(Callback<Summary> result) {
-    whenCaughtUp(steps.deferred(result));
+    Callback<Summary> caller = steps.deferred(result);
+    whenCaughtUp(
+        caller.after(
+            summary -> {
+              if (summary.restore().isPresent() && summary.successor().isEmpty()) {
+                // Its successor, if it has one, is known only from the relay's list.
+                device.whenCaughtUp(() -> summarize(caller));
+              } else {
+                caller.accept(summary);
+              }
+            }));
   }
 
-  private void whenCaughtUp(Callback<Summary> result) {
+  void whenCaughtUp(Callback<Summary> result) {
     ActiveConversation conversation = active();
     long ticket = conversation.gap.refresh();
     if (conversation.state.view().chain().isEmpty()) {
@@ -275,6 +325,7 @@ public final class ConversationCore {
             return false;
           }
           services.foreground().leave(id);
+          conversation.inspect();
           summarize(result);
           return true;
         });
@@ -301,11 +352,24 @@ public final class ConversationCore {
    * once it is not.
    */
   public void follow(long index, Consumer<Message> reader, BooleanSupplier open) {
-    active().timeline().follow(bounded(index), reader, open);
+    boolean[] ledOn = {false};
+    Runnable leadOn =
+        () ->
+            services
+                .restoration()
+                .get()
+                .successorOf(id)
+                .filter(_ -> !ledOn[0])
+                .ifPresent(
+                    next -> {
+                      ledOn[0] = true;
+                      device.conversation(next).follow(0, reader, open);
+                    });
+    active().timeline().follow(bounded(index), reader, open, leadOn);
   }
 
   public void review() {
-    conversations.review(id);
+    line().forEach(conversations::review);
   }
 
   public List<Long> crossedBy(Message message) {
@@ -414,8 +478,14 @@ public final class ConversationCore {
     return new StoredSource();
   }
 
-  private Chunks chunks() {
-    return new Chunks(id, steps, device.callerRequests());
+  private List<UserId> leavers() {
+    return services.sending().revocations().departuresIn(active().state.view().access()).stream()
+        .map(Revocation::subject)
+        .toList();
+  }
+
+  Chunks chunks() {
+    return new Chunks(id, predecessor(id), steps, device.callerRequests());
   }
 
   private SealedMarks sealedMarks() {
@@ -425,6 +495,27 @@ public final class ConversationCore {
         services.verifier(),
         device.callerRequests(),
         each -> conversations.get(each).state);
+  }
+
+  private List<ConversationId> line() {
+    return services.restoration().get().line(id);
+  }
+
+  private Optional<ConversationId> predecessor(ConversationId of) {
+    return Optional.ofNullable(conversations.view(of))
+        .flatMap(view -> view.access().charter().restored())
+        .map(Charter.Restored::predecessor);
+  }
+
+  /** A send that is known stays one send, on whichever side of a restore it is repeated. */
+  private ActiveConversation holding(SendId send) {
+    Outgoing known = store.outgoing(send);
+    boolean related =
+        known != null
+            && !known.conversation().equals(id)
+            && (line().contains(known.conversation())
+                || services.restoration().get().line(known.conversation()).contains(id));
+    return known != null && related ? conversations.get(known.conversation()) : active();
   }
 
   private ActiveConversation active() {

@@ -19,6 +19,7 @@ import org.chainmail.client.DeviceTime;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
@@ -38,6 +39,7 @@ import org.chainmail.device.directory.AddressBook;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.ColleagueLookups;
 import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.NewDevices;
 import org.chainmail.device.directory.RevocationWatch;
 import org.chainmail.device.directory.Revocations;
@@ -58,17 +60,19 @@ import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.RunWindow;
 import org.chainmail.device.sending.SendingServices;
 import org.chainmail.device.sending.Wakes;
+import org.chainmail.device.sending.Warrants;
 import org.chainmail.device.spare.KeptHeads;
 import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
-import org.chainmail.device.syncing.LostErasures;
 import org.chainmail.device.syncing.ShardSync;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
@@ -107,6 +111,8 @@ public final class DeviceCore {
   private final Revocations revocations;
   private final NewDevices newDevices;
   private final DirectoryLookups directory;
+  private final KnownDecrees decrees;
+  private final Sweep warrantSweep;
   private final RevocationWatch revocationWatch;
   private final ActiveConversations conversations;
   private final HeadFindings findings;
@@ -116,7 +122,10 @@ public final class DeviceCore {
   private final SpareKeys spareKeys;
   private @Nullable AuthorityConnection authority;
   private @Nullable Wakes wakes;
-  private @Nullable LostErasures lostErasures;
+  private @Nullable HandBack handBack;
+  private @Nullable Sweep handBackSweep;
+  private @Nullable Escalations escalations;
+  private @Nullable Restoration restoration;
 
   public DeviceCore(Setup setup, Host host) {
     this.host = host;
@@ -135,7 +144,14 @@ public final class DeviceCore {
     revocations = new Revocations(setup.trust(), store, clock::onSigned);
     newDevices =
         new NewDevices(self, store, steps, notice -> listeners.tell(it -> it.onNotice(notice)));
-    directory = new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices);
+    decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, this::onDecrees);
+    directory =
+        new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);
+    Warrants warrants = new Warrants(revocations, decrees, clock, nodes);
+    warrantSweep =
+        new Sweep(
+            "swept/warrants", steps, store, 1, new WarrantSweep(warrants, conversations, steps));
+    revocations.onLearned(this::sweep);
     revocationWatch =
         new RevocationWatch(
             steps, revocations, directory, clock, setup.oldestRevocations(), events);
@@ -160,7 +176,8 @@ public final class DeviceCore {
             revocationWatch,
             clock,
             new KeyWrapper(steps, revocations, clock),
-            this::wake);
+            this::wakeWhoIsCalled,
+            warrants);
     spareKeys =
         new SpareKeys(
             setup,
@@ -179,7 +196,8 @@ public final class DeviceCore {
             relay,
             requests,
             listeners,
-            () -> revocations.news(clock.nowMillis()));
+            () -> revocations.news(clock.nowMillis()),
+            id -> decrees.notice(id).isPresent());
     Foreground foreground = new Foreground(steps, requests, conversations::reviewAll);
     services =
         new DeviceServices(
@@ -194,7 +212,9 @@ public final class DeviceCore {
             () -> new Arrival(clock.now().hospitalMillis(), readiness.hasCaughtUp()),
             shared,
             sending,
-            spareKeys);
+            spareKeys,
+            this::escalations,
+            this::restoration);
     colleagues = Suppliers.memoize(this::newColleagues);
   }
 
@@ -225,6 +245,7 @@ public final class DeviceCore {
     nodes.load();
     clock.load();
     revocations.load();
+    decrees.load();
     findings.load();
     listeners.load(steps.wallMillis());
     newDevices.tell();
@@ -240,6 +261,9 @@ public final class DeviceCore {
       if (copied) {
         outbox.stopInherited();
       }
+    }
+    if (Escalations.areWatched(store)) {
+      escalations().review();
     }
     store.unfinished().forEach(id -> findings.watchIfProvisional(conversations.get(id).state));
     if (store.isShared()) {
@@ -350,6 +374,10 @@ public final class DeviceCore {
     readiness.whenCaughtUp(() -> steps.deferred(result).accept(Done.DONE));
   }
 
+  void whenCaughtUp(Runnable then) {
+    readiness.whenCaughtUp(() -> steps.task(then).in(0));
+  }
+
   public SendId newSendId() {
     return SendId.random(steps.secrets());
   }
@@ -381,10 +409,20 @@ public final class DeviceCore {
       afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
       return;
     }
-    Control.Found first =
-        founding.draft().with(revocations.ofNewAdmins(founding.draft().members(), Access.NONE));
+    var _ =
+        queue(
+            founding,
+            revocations.ofNewcomers(founding.draft().members(), Access.NONE),
+            shard.getAsInt(),
+            send,
+            watcher);
+  }
+
+  ConversationId queue(
+      Founding founding, List<Revocation> carried, int shard, SendId send, SendWatcher watcher) {
+    Control.Found first = founding.draft().with(carried);
     ActiveConversation conversation =
-        conversations.review(ConversationId.foundedBy(shard.getAsInt(), first.encode()));
+        conversations.review(ConversationId.foundedBy(shard, first.encode()));
     ConversationState state = conversation.state;
     Keyring.Opener founder = new Keyring.Opener(state.user(), state.device(), 0);
     state.put(
@@ -394,6 +432,7 @@ public final class DeviceCore {
     conversation
         .outbox()
         .enqueue(send, new Outgoing.Change(first), SendOptions.DEFAULT.expiry(), watcher);
+    return state.id();
   }
 
   /** The user's one chat with a colleague, which is started if there is none. */
@@ -437,6 +476,17 @@ public final class DeviceCore {
     return colleagues.get().book();
   }
 
+  public OnCallRoles roles() {
+    return new OnCallRoles(this, services, decrees);
+  }
+
+  /** For the records keeper. Each conversation that matches, in no order. */
+  public void findRecords(
+      String titleWords, Optional<UserId> person, Callback<List<Summary>> result) {
+    new RecordSearch(this, conversations, services, titleWords, person, steps.deferred(result))
+        .advance();
+  }
+
   public List<Notice> notices() {
     return Notices.in(store);
   }
@@ -469,7 +519,7 @@ public final class DeviceCore {
     askInStep(request, steps.deferred(result));
   }
 
-  private void askInStep(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
+  void askInStep(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
     readiness.whenClusterKnown(() -> authority().ask(request, result));
   }
 
@@ -493,6 +543,18 @@ public final class DeviceCore {
         AuthorityRequest.newBuilder().setPushEndpoint(endpoint), result.from(_ -> Done.DONE));
   }
 
+  private void wakeWhoIsCalled(Access access, Payload saved) {
+    UserId self = signer().certificate().subject();
+    Optional<Duty> duty = access.role().flatMap(decrees::duty);
+    List<UserId> called =
+        Wakes.calledBy(saved, self, access, duty).stream()
+            .filter(user -> !user.equals(self))
+            .toList();
+    if (!called.isEmpty()) {
+      wake(called);
+    }
+  }
+
   private Wakes wakes() {
     wakes = wakes == null ? new Wakes(steps, store, this::askInStep) : wakes;
     return wakes;
@@ -507,7 +569,15 @@ public final class DeviceCore {
   }
 
   Summaries summaries() {
-    return new Summaries(steps, relay, nodes, revocationWatch, heads());
+    return new Summaries(
+        steps,
+        relay,
+        nodes,
+        revocationWatch,
+        heads(),
+        decrees,
+        restoration(),
+        services.sending().warrants());
   }
 
   CallerRequests callerRequests() {
@@ -536,6 +606,42 @@ public final class DeviceCore {
   private void onFork(Evidence evidence) {
     findings.forked(evidence);
     heads().rounds().announce(evidence.conversation());
+  }
+
+  private void onDecrees() {
+    conversations.reviewAll();
+    listeners.tell(DeviceListener::onRolesChanged);
+    sweep();
+  }
+
+  private void sweep() {
+    if (readiness.hasCaughtUp() && revocations.isCurrent(clock.nowMillis())) {
+      warrantSweep.review();
+    }
+    if (decrees.newestNoticeMillis() > 0) {
+      handBackSweep =
+          handBackSweep == null
+              ? new Sweep("swept/restores", steps, store, HandBack.AT_ONCE, handBack())
+              : handBackSweep;
+      handBackSweep.review();
+    }
+  }
+
+  private HandBack handBack() {
+    handBack = handBack == null ? new HandBack(conversations, requests, decrees) : handBack;
+    return handBack;
+  }
+
+  private Restoration restoration() {
+    restoration =
+        restoration == null ? new Restoration(this, conversations, services, decrees) : restoration;
+    return restoration;
+  }
+
+  private Escalations escalations() {
+    escalations =
+        escalations == null ? new Escalations(this, conversations, services) : escalations;
+    return escalations;
   }
 
   private void onClockChecked() {
@@ -589,6 +695,7 @@ public final class DeviceCore {
               .anyMatch(Certificate::isSpareKey)) {
             spareKeys.refresh();
           }
+          decrees.learn(frame.getDirectory());
           revocationWatch.onPush(frame.getDirectory());
         }
         case RETRY -> onRetry(frame.getRetry().getShard());
@@ -628,8 +735,7 @@ public final class DeviceCore {
         ActiveConversation ahead = conversations.get(id);
         ahead.state.showReceipt();
         ahead.gap.refresh(); // A push may have overtaken the listing, and a read will tell.
-        lostErasures = lostErasures == null ? new LostErasures(store, requests) : lostErasures;
-        lostErasures.onRelayBehind(ahead.state.view(), listed);
+        handBack().onRelayBehind(id, listed);
       }
       if (head.getKeysWanted()) {
         conversations.get(id).keys.fetchAgain();
@@ -655,6 +761,7 @@ public final class DeviceCore {
       conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::repeat));
       sync.onConnected();
       readiness.onConnected();
+      readiness.whenCaughtUp(DeviceCore.this::sweep);
       listeners.tell(listener -> listener.onConnection(true));
     }
 

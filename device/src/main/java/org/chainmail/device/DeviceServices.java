@@ -24,4 +24,6 @@ record DeviceServices(
     Supplier<Arrival> now,
     ConversationState.Shared shared,
     SendingServices sending,
-    SpareKeys spareKeys) {}
+    SpareKeys spareKeys,
+    Supplier<Escalations> escalations,
+    Supplier<Restoration> restoration) {}

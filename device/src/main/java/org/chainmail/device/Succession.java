@@ -42,6 +42,7 @@ final class Succession {
       Status status,
       Optional<List<RosterChange>> removals,
       boolean hasWitness,
+      List<UserId> leavers,
       Callback<NewConversation> result) {
 
     View view = state.view();
@@ -67,9 +68,10 @@ final class Succession {
           .members()
           .minusAll(removed)
           .minusAll(view.roster().cutoffs().unconfirmed())
+          .minusAll(view.access().charter().guest().stream().toList())
+          .minusAll(leavers)
           .forEach((user, member) -> seats.add(new Control.Seat(user, member.admin())));
-      result.accept(
-          new NewConversation(view.keyring().title(), seats, Optional.of(citation(state))));
+      result.accept(new NewConversation(view.title(), seats, Optional.of(citation(state))));
     }
   }
 

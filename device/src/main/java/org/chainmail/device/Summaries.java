@@ -2,8 +2,10 @@ package org.chainmail.device;
 
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.heads.Confirmation;
@@ -11,6 +13,7 @@ import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.content.Partners;
+import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.RevocationWatch;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.joining.RosterCheck;
@@ -18,7 +21,11 @@ import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.sending.Warrants;
 import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
 
 /** Describes a conversation to its user. */
 record Summaries(
@@ -26,24 +33,50 @@ record Summaries(
     RelayConnection relay,
     RelayNodes nodes,
     RevocationWatch revocationWatch,
-    HeadChecks heads) {
+    HeadChecks heads,
+    KnownDecrees decrees,
+    Restoration restoration,
+    Warrants warrants) {
 
   Summary of(ActiveConversation conversation) {
     ConversationState state = conversation.state;
     View view = state.view();
+    Optional<UserId> role = view.access().role();
+    role.ifPresent(decrees::refresh);
+    Optional<Duty> duty = role.flatMap(decrees::duty);
     return new Summary(
         state.id(),
-        view.keyring().title(),
-        view.access().members(),
+        view.title(),
+        duty.map(it -> view.access().members().minus(it.role())).orElse(view.access().members()),
         state.roster().cutoffs().unconfirmed(),
         state.roster().cutoffs().revision(),
         Partners.in(state),
+        lastLeavers(view),
         view.head(),
         Optional.ofNullable(view.receipt()),
         view.shown(),
         view.origin().oldest(),
         view.origin().predecessor(),
+        view.access().charter(),
+        duty,
+        restoration.noticeFor(view),
+        restoration.successorOf(view.id()),
         status(conversation, view));
+  }
+
+  private static List<UserId> lastLeavers(View view) {
+    if (view.access().members().size() > (view.access().charter().guest().isPresent() ? 2 : 1)) {
+      return List.of();
+    }
+    return view.roster().steps().reversed().stream()
+        .flatMap(step -> step.warrant().stream())
+        .flatMap(
+            warrant ->
+                warrant instanceof Warrant.Departures gone
+                    ? Stream.of(gone.change().removed())
+                    : Stream.empty())
+        .findFirst()
+        .orElse(List.of());
   }
 
   private Status status(ActiveConversation conversation, View view) {
@@ -110,9 +143,14 @@ record Summaries(
     if (outbox.filter(Outbox::lacksDiskSpace).isPresent()) {
       waits.add(Status.Wait.DISK_SPACE);
     }
-    if (outbox.filter(Outbox::isFrozen).isPresent()
-        || conversation.gap.isRolledBack()
-        || nodes.isClosed(state.id().shard())) {
+    if (warrants.awaitAdmin(state)) {
+      waits.add(Status.Wait.REMOVAL);
+    }
+    boolean closed =
+        outbox.filter(Outbox::isFrozen).isPresent()
+            || conversation.gap.isRolledBack()
+            || nodes.isClosed(state.id().shard());
+    if (restoration.noticeFor(view).isPresent() ? restoration.isRefuted(view.id()) : closed) {
       waits.add(Status.Wait.SUCCESSOR);
     }
     return Collections.unmodifiableSet(waits);

@@ -5,10 +5,12 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.relay.RoleDuty;
 
 /** Converts between protocol values and the byte fields of frames. */
 public final class Protos {
@@ -58,5 +60,11 @@ public final class Protos {
       entries.add(Entry.decode(conversation, entry.toByteArray()));
     }
     return entries;
+  }
+
+  public static RoleDuty duty(Duty duty) {
+    RoleDuty.Builder encoded = RoleDuty.newBuilder().setRota(bytes(duty.rota().encode()));
+    duty.handover().ifPresent(it -> encoded.setHandover(bytes(it.encode())));
+    return encoded.build();
   }
 }

@@ -42,6 +42,8 @@ public record Access(
   /** So that one who has no device does not leave a ward stuck. */
   private static final int HEIRS = 3;
 
+  private static final UserId FIRST_ROLE = new UserId("@");
+
   /** A member since the entry at {@code admittedAt}, without a break. */
   public record Member(boolean admin, long admittedAt) {}
 
@@ -52,6 +54,11 @@ public record Access(
   public boolean isAdmin(UserId user) {
     Member member = members.get(user);
     return member != null && member.admin;
+  }
+
+  /** The on-call role that the conversation is with, if any. */
+  public Optional<UserId> role() {
+    return Optional.ofNullable(members.ceilingKey(FIRST_ROLE)).filter(UserId::isRole);
   }
 
   public boolean isFoundingMember(UserId user) {

@@ -12,11 +12,11 @@ public sealed interface Control {
 
   /** A user, and whether they may change the membership. */
   record Seat(UserId user, boolean admin) {
-    private static Seat read(Decoder in) {
+    public static Seat read(Decoder in) {
       return new Seat(UserId.read(in), in.bool());
     }
 
-    private void write(Encoder out) {
+    public void write(Encoder out) {
       out.name(user.name()).bool(admin);
     }
   }

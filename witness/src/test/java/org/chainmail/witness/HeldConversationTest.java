@@ -219,7 +219,7 @@ class HeldConversationTest {
             Kind.MEMBERS,
             Hash.ZERO,
             change.encode());
-    posted.put(index, new RosterChange(entry, new Head(index, Hash.ZERO), change));
+    posted.put(index, new RosterChange(entry, new Head(index - 1, Hash.ZERO), change));
     held.seating().add(List.of(posted.get(index)), at -> Optional.of(posted.get(at)), _ -> {});
   }
 

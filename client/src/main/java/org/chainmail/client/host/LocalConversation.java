@@ -1,5 +1,8 @@
 package org.chainmail.client.host;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -7,7 +10,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Conversation;
+import org.chainmail.client.Extracted;
 import org.chainmail.client.Item;
 import org.chainmail.client.Mark;
 import org.chainmail.client.Message;
@@ -74,6 +79,39 @@ record LocalConversation(CoreThread thread, ConversationId id) implements Conver
   @Override
   public Send eraseBefore(long index) {
     return change(new Control.Erase(Protos.index(index)));
+  }
+
+  @Override
+  public Send rename(String title) {
+    return Ticket.issue(
+        thread,
+        SendId.random(),
+        id,
+        (core, ticket) -> core.conversation(id).rename(title, ticket.id(), ticket));
+  }
+
+  @Override
+  public Send hold(boolean held) {
+    return change(new Control.Hold(held));
+  }
+
+  @Override
+  public CompletableFuture<Extracted> extract(Instant from, Instant until, OutputStream out) {
+    return ask(
+        (core, result) ->
+            core.extract(
+                from.toEpochMilli(),
+                until.toEpochMilli(),
+                bytes -> {
+                  try {
+                    out.write(bytes);
+                  } catch (IOException e) {
+                    result.fail(
+                        new ChainmailException(
+                            "the extract was not written: " + e.getMessage(), e));
+                  }
+                },
+                result));
   }
 
   private Send change(Control control) {

@@ -24,6 +24,7 @@ import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.heads.Heads;
 import org.chainmail.client.people.Colleagues;
+import org.chainmail.client.people.OnCall;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.SpareKeys;
@@ -135,6 +136,16 @@ public final class LocalDevice implements Device {
   @Override
   public Heads heads() {
     return new Heads(thread);
+  }
+
+  @Override
+  public OnCall onCall() {
+    return new LocalOnCall(thread);
+  }
+
+  @Override
+  public CompletableFuture<List<Summary>> findRecords(String titleWords, Optional<UserId> person) {
+    return thread.ask((core, result) -> core.findRecords(titleWords, person, result));
   }
 
   @Override

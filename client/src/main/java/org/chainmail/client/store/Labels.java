@@ -33,7 +33,7 @@ final class Labels {
   }
 
   static boolean differ(View one, View other) {
-    return !one.keyring().title().equals(other.keyring().title())
+    return !one.title().equals(other.title())
         || !one.origin().predecessor().equals(other.origin().predecessor());
   }
 
@@ -44,7 +44,7 @@ final class Labels {
       View view = views.apply(id);
       if (view != null) {
         boolean succeeds = view.origin().predecessor().isPresent();
-        byte[] label = label(succeeds, view.keyring().title(), keyed);
+        byte[] label = label(succeeds, view.title(), keyed);
         db.run("INSERT INTO parts VALUES (?, 'label', ?)", id.encode(), label);
       }
     }

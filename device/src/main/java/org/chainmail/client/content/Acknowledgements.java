@@ -48,6 +48,18 @@ public record Acknowledgements(List<Message> given, List<UserId> outstanding) {
             .toList());
   }
 
+  /** For a message to an on-call role, which the first answer settles. */
+  static Acknowledgements ofAnyOne(
+      Message urgent, Collection<Message> answers, List<UserId> called) {
+    List<Message> given = of(urgent, answers, Map.of(), false).given;
+    return new Acknowledgements(
+        given,
+        called.stream()
+            .filter(user -> given.isEmpty() && !user.equals(urgent.author()))
+            .sorted()
+            .toList());
+  }
+
   /** The index at which somebody, and all of its first readers, had answered. */
   private static long answeredAt(
       Message urgent, Map<UserId, Message> first, Map<UserId, Access.Member> members) {

@@ -2,6 +2,7 @@ package org.chainmail.client.content;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,6 +12,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -24,6 +26,7 @@ public final class Annotations {
   private final NavigableMap<Long, Message> urgent = new TreeMap<>();
   private Map<UserId, Access.Member> members = Map.of();
   private long oldThrough = -1;
+  private Optional<Duty> duty = Optional.empty();
 
   /** {@code messageAt} finds the originals of corrections, wherever they lie. */
   public Annotations(LongFunction<Optional<Message>> messageAt) {
@@ -45,6 +48,13 @@ public final class Annotations {
 
   /** Sets the present members, and the last index that is over a shift old. */
   public synchronized void update(Map<UserId, Access.Member> members, long oldThrough) {
+    update(members, oldThrough, Optional.empty());
+  }
+
+  /** The same, for a conversation that may be with an on-call role. */
+  public synchronized void update(
+      Map<UserId, Access.Member> members, long oldThrough, Optional<Duty> duty) {
+    this.duty = duty;
     this.members = members;
     this.oldThrough = oldThrough;
   }
@@ -73,11 +83,46 @@ public final class Annotations {
     if (!urgent.containsKey(message.index())) {
       return Acknowledgements.NONE;
     }
+    List<Message> answers = remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, message));
+    if (successorOf(message).isPresent()) {
+      return Acknowledgements.of(message, answers, Map.of(), false);
+    }
+    if (callsRole(message)) {
+      return Acknowledgements.ofAnyOne(message, answers, called(message, duty.orElseThrow()));
+    }
     return Acknowledgements.of(
         message,
-        remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, message)),
-        successorOf(message).isPresent() ? Map.of() : members,
+        answers,
+        duty.isPresent() ? Maps.filterValues(members, Access.Member::admin) : members,
         message.index() > oldThrough);
+  }
+
+  /** Whether it has gone on from a role's holder to the backup. */
+  public synchronized boolean isEscalated(Message message) {
+    return callsRole(message) && remarks.containsKey(Citation.of(Citation.Kind.ESCALATED, message));
+  }
+
+  /** Whether it is an urgent message to a role that stands, and that only the holder has had. */
+  public synchronized boolean awaitsHolder(Message message) {
+    return callsRole(message)
+        && successorOf(message).isEmpty()
+        && !isEscalated(message)
+        && acknowledgementsOf(message).given().isEmpty();
+  }
+
+  /** Those who wrote to a role are the admins there. What the others write calls them instead. */
+  private boolean callsRole(Message message) {
+    Access.Member author = members.get(message.author());
+    return duty.isPresent()
+        && urgent.containsKey(message.index())
+        && (author == null || author.admin());
+  }
+
+  private List<UserId> called(Message message, Duty role) {
+    return Stream.concat(
+            role.firstCalled().stream(),
+            isEscalated(message) ? role.nextCalled().stream() : Stream.empty())
+        .toList();
   }
 
   /** This shift's urgent messages that a user has yet to acknowledge, oldest first. */

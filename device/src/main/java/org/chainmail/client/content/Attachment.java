@@ -1,6 +1,7 @@
 package org.chainmail.client.content;
 
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Bytes;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.chainmail.client.Carrier;
 import org.chainmail.client.crypto.Aead;
 import org.chainmail.protocol.Decoder;
@@ -105,6 +107,21 @@ public final class Attachment {
   /** One of the {@link #pieces} of the file, checked as {@link #download} checks the whole. */
   public <D> D piece(Carrier<?, ?, D> conversation, int number) {
     return conversation.piece(this, Objects.checkIndex(number, pieces()));
+  }
+
+  /** The file, if these are exactly its chunks as the relay stores them. */
+  public Optional<byte[]> assemble(List<byte[]> boxes) {
+    if (!boxes.stream().map(Hash::digest).toList().equals(chunks())) {
+      return Optional.empty();
+    }
+    List<byte[]> pieces =
+        IntStream.range(0, boxes.size())
+            .mapToObj(n -> open(n, boxes.get(n)))
+            .flatMap(Optional::stream)
+            .toList();
+    return pieces.size() == boxes.size()
+        ? Optional.of(Bytes.concat(pieces.toArray(byte[][]::new)))
+        : Optional.empty();
   }
 
   /** As the sender gave it: never use it as a path. */

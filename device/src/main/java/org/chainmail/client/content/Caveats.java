@@ -47,6 +47,9 @@ public final class Caveats {
     if (answers.expected() > 0) {
       caveats.add(acknowledged(answers));
     }
+    if (annotations.isEscalated(message)) {
+      caveats.add("not acknowledged in time, so it went on to the backup");
+    }
     return caveats;
   }
 

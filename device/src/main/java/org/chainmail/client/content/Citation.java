@@ -18,7 +18,9 @@ public record Citation(Kind kind, long index, Hash hash) {
     /** Its author's word that the original landed although they had cancelled it. */
     CANCELLED,
     /** Its author's word that the original turned out to have landed only after it had expired. */
-    EXPIRED;
+    EXPIRED,
+    /** Nobody on call has acknowledged the original in time, so it goes on to the backup. */
+    ESCALATED;
 
     boolean isRemark() {
       return this != REPLY && this != CORRECTION;

@@ -148,6 +148,7 @@ public record Content(
       case ACKNOWLEDGEMENT -> "acknowledges";
       case CANCELLED -> "had tried to cancel";
       case EXPIRED -> "had given up on";
+      case ESCALATED -> "calls the backup to";
     };
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.NewConversation;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -22,6 +23,7 @@ import org.chainmail.protocol.MalformedException;
 public final class Sealing {
   private static final byte[] EPOCH = tag("epoch");
   private static final byte[] MARK = tag("mark");
+  private static final byte[] TITLE = tag("title");
 
   /**
    * What the entry that opens an epoch tells the holders of its key.
@@ -63,6 +65,23 @@ public final class Sealing {
       throw in.malformed("has a title that is too long, or not UTF-8");
     }
     return new String(title, StandardCharsets.UTF_8);
+  }
+
+  public static Control.Rename sealTitle(
+      EpochKey key, long closings, String title, RandomGenerator random) {
+    byte[] plain = new Encoder().blob(title.getBytes(StandardCharsets.UTF_8)).toBytes();
+    return new Control.Rename(
+        key.commitment(), closings, Aead.seal(key.secret(), TITLE, plain, random));
+  }
+
+  public static Optional<String> openTitle(Map<Hash, EpochKey> keys, Control.Rename rename) {
+    try {
+      return Optional.ofNullable(keys.get(rename.epoch()))
+          .flatMap(key -> Aead.open(key.secret(), TITLE, rename.sealed()))
+          .map(plain -> Decoder.whole(plain, "plaintext", Sealing::title));
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
   }
 
   /** A read mark: the key's commitment, then a box. */

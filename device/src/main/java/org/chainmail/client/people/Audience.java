@@ -1,5 +1,6 @@
 package org.chainmail.client.people;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +26,9 @@ public record Audience(
 
   /** The people given must include every member who is absent or unconfirmed. */
   public static Audience of(UserId self, Summary conversation, List<Person> people) {
-    Map<UserId, Access.Member> members = conversation.members();
+    Map<UserId, Access.Member> members =
+        Maps.filterKeys(
+            conversation.members(), user -> user.equals(self) || !conversation.isOnlyKeeper(user));
     if (!members.containsKey(self)) {
       return new Audience(List.of(), List.of(), false, false);
     }
@@ -40,8 +43,16 @@ public record Audience(
     return new Audience(
         absent,
         unconfirmed,
-        members.size() > 1 && Set.of(self).containsAll(able),
-        able.stream().noneMatch(conversation::isAdmin) && conversation.partner().isEmpty());
+        (members.size() > 1
+                || !conversation.lastLeavers().isEmpty()
+                || conversation.duty().isPresent())
+            && Set.of(self).containsAll(able),
+        able.stream().noneMatch(conversation::isAdmin)
+            // An heir takes over from admins who have left, but not from one who lacks a device.
+            && absent.stream()
+                .anyMatch(
+                    it -> it.reach() == Person.Reach.NO_DEVICE && conversation.isAdmin(it.user()))
+            && conversation.partner().isEmpty());
   }
 
   /** Whole sentences, and none if all is well. */
@@ -63,7 +74,7 @@ public record Audience(
                     names
                         + " been added only by a revoked device, and will get nothing new unless an admin adds them again."));
     if (leaderless) {
-      sentences.add("No admin is left with a device, so nobody can add or remove members.");
+      sentences.add("No admin has a device, so nobody can add or remove members until one enrols.");
     }
     return sentences;
   }

@@ -36,7 +36,8 @@ public final class Chats {
   }
 
   private static boolean isOpen(Summary summary) {
-    return summary.status().state() != Status.State.FORKED
+    return summary.successor().isEmpty()
+        && summary.status().state() != Status.State.FORKED
         && !summary.status().waitingFor().contains(Status.Wait.SUCCESSOR);
   }
 }

@@ -34,6 +34,9 @@ public record Outgoing(
 
   public record Change(Control control) implements Intent {}
 
+  /** It is sealed only as it leaves, since a removal may change the key first. */
+  public record Retitle(String title) implements Intent {}
+
   public boolean isPending() {
     return outcome instanceof Outcome.Pending;
   }

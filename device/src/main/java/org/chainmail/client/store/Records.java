@@ -2,7 +2,6 @@ package org.chainmail.client.store;
 
 import com.google.common.collect.ImmutableSet;
 import java.nio.charset.StandardCharsets;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Outcome;
@@ -15,7 +14,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Frontier;
-import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
@@ -27,6 +25,7 @@ public final class Records {
   private static final int CHANGE = 0;
   private static final int POST = 1;
   private static final int POST_THAT_SKIPS = 2;
+  private static final int RETITLE = 3;
 
   private Records() {}
 
@@ -88,10 +87,7 @@ public final class Records {
   private static void write(Origin origin, Encoder out) {
     out.u64(origin.joined().size()).hashes(origin.joined().peaks()).u64(origin.oldest());
     out.list(origin.signers(), UserId::write);
-    optional(
-        out,
-        origin.predecessor().orElse(null),
-        (p, o) -> p.lastAgreed().write(p.conversation().write(o)).hash(p.evidence()));
+    Control.Predecessor.write(origin.predecessor(), out);
   }
 
   private static Origin origin(Decoder in) {
@@ -99,10 +95,7 @@ public final class Records {
         new Frontier(in.u64(), in.hashes()),
         in.u64(),
         ImmutableSet.copyOf(in.list(UserId::read)),
-        in.bool()
-            ? Optional.of(
-                new Control.Predecessor(ConversationId.read(in), Head.read(in), in.hash()))
-            : Optional.empty());
+        Control.Predecessor.read(in));
   }
 
   public static byte[] encode(Outgoing send) {
@@ -119,6 +112,7 @@ public final class Records {
         }
         payload.write(out).u64(post.seen()).bool(post.strict()).hashes(post.chunks());
       }
+      case Outgoing.Retitle(String title) -> out.u8(RETITLE).blob(utf8(title));
       case Outgoing.Change(Control control) ->
           out.u8(CHANGE).name(control.kind().name()).blob(control.encode());
     }
@@ -152,6 +146,7 @@ public final class Records {
   private static Outgoing.Intent intent(Decoder in) {
     return switch (in.u8()) {
       case CHANGE -> new Outgoing.Change(Control.decode(Kind.valueOf(in.name()), in.blob()));
+      case RETITLE -> new Outgoing.Retitle(text(in));
       case POST -> post(Spans.NONE, in);
       case POST_THAT_SKIPS -> post(Spans.read(in), in);
       default -> throw in.malformed("has an unknown intent");

@@ -1,8 +1,11 @@
 package org.chainmail.client.store;
 
+import java.util.Optional;
+import org.chainmail.client.crypto.Sealing;
 import org.chainmail.device.roster.RosterLog;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
@@ -40,6 +43,21 @@ public record View(
 
   public Head head() {
     return chain.head();
+  }
+
+  /** The newest that an admin gave it, or until this device can read that, the first. */
+  public String title() {
+    return rename().flatMap(it -> Sealing.openTitle(keyring.keys(), it)).orElse(keyring.title());
+  }
+
+  public Optional<Control.Rename> rename() {
+    return roster.lastRename().map(step -> (Control.Rename) step.control());
+  }
+
+  /** Whether it has no title and two members at most, besides a records keeper. */
+  public boolean isChat() {
+    int guests = access().charter().guest().isPresent() ? 1 : 0;
+    return access().members().size() - guests <= 2 && title().isEmpty();
   }
 
   public Access access() {

@@ -3,6 +3,7 @@ package org.chainmail.device.chain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.store.DeviceStore;
@@ -18,6 +19,7 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Link;
@@ -45,7 +47,8 @@ public final class ConversationState {
       RelayConnection relay,
       Requests requests,
       Listeners listeners,
-      Supplier<RevocationNews> revocationNews) {}
+      Supplier<RevocationNews> revocationNews,
+      Predicate<ConversationId> isRestored) {}
 
   private final ConversationId id;
   private final Shared shared;
@@ -197,6 +200,21 @@ public final class ConversationState {
 
   public void putNote(String prefix, byte[] value) {
     shared.store.putNote(prefix + id, value);
+  }
+
+  /** For the founding record, however it was verified. */
+  public void onFounded(Control.Found found) {
+    Sequel.onFounded(id, found, shared.store);
+  }
+
+  /** For what lies in the conversation that this one continues, or that continues it. */
+  public DeviceStore store() {
+    return shared.store;
+  }
+
+  /** Whether the authority has said that it goes on in a successor. A proved fork never does. */
+  public boolean isRestored() {
+    return shared.isRestored.test(id) && !view().standing().isForked();
   }
 
   public boolean isMember() {

@@ -27,7 +27,8 @@ import org.chainmail.wire.relay.RelayFrame;
  * The pieces of one conversation's files, which the relay keeps under their SHA-256. They move one
  * at a time: chat shares the connection, and waits behind one chunk at most.
  */
-public record Chunks(ConversationId id, Steps steps, CallerRequests requests) {
+public record Chunks(
+    ConversationId id, Optional<ConversationId> predecessor, Steps steps, CallerRequests requests) {
   public static void requireValid(byte[] data) {
     MalformedException.requireAtMost(data.length, Limits.CHUNK_BYTES, "a chunk's size in bytes");
   }
@@ -55,7 +56,17 @@ public record Chunks(ConversationId id, Steps steps, CallerRequests requests) {
         result);
   }
 
+  /** A message that waited through a restore left its file in the conversation's predecessor. */
   public void get(Hash digest, Callback<byte[]> result) {
+    get(
+        id,
+        digest,
+        predecessor
+            .map(old -> Callback.<byte[]>of(result::accept, _ -> get(old, digest, result)))
+            .orElse(result));
+  }
+
+  private void get(ConversationId id, Hash digest, Callback<byte[]> result) {
     GetChunk.Builder get =
         GetChunk.newBuilder().setConversation(Protos.bytes(id)).setDigest(Protos.bytes(digest));
     requests.ask(

@@ -180,8 +180,11 @@ public class ConversationReading {
     annotator
         .annotations()
         .update(
-            Maps.filterKeys(summary.members(), user -> !summary.unconfirmed().contains(user)),
-            annotator.recent().oldThrough(nowMillis));
+            Maps.filterKeys(
+                summary.members(),
+                user -> !summary.unconfirmed().contains(user) && !summary.isOnlyKeeper(user)),
+            annotator.recent().oldThrough(nowMillis),
+            summary.duty());
     return annotator.annotations();
   }
 }

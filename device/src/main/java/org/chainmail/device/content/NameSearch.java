@@ -22,7 +22,7 @@ public final class NameSearch {
       if (view != null && view.origin().predecessor().isPresent()) {
         found.add(view.origin().predecessor().get().conversation());
         found.add(id);
-      } else if (view != null && view.keyring().title().equals(name)) {
+      } else if (view != null && view.title().equals(name)) {
         found.add(id);
       }
     }

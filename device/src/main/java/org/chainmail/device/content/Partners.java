@@ -6,6 +6,7 @@ import java.util.Set;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Seats;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 
 /** Tells a one-to-one chat from a group. */
@@ -15,19 +16,25 @@ public final class Partners {
   /** The other user, if it has no title and nobody but the two has ever been a member. */
   public static Optional<UserId> in(ConversationState state) {
     View view = state.view();
-    Set<UserId> members = view.access().members().keySet();
+    Set<UserId> members =
+        view.access()
+            .members()
+            .minusAll(view.access().charter().guest().stream().toList())
+            .keySet();
     // Without a key there is no knowing the title. Without the beginning, none who has left.
     if (view.keyring().keys().isEmpty()
-        || !view.keyring().title().isEmpty()
-        || members.size() > 2
+        || !view.isChat()
         || (members.size() < 2 && view.origin().oldest() > 0)) {
       return Optional.empty();
     }
     Set<UserId> everyone = new HashSet<>(members);
     for (long index : state.rosterIndexes()) {
-      state
-          .entries(index, index)
-          .forEach(stored -> everyone.addAll(Seats.usersAddedBy(Seats.controlOf(stored.entry()))));
+      state.entries(index, index).stream()
+          .map(stored -> Seats.controlOf(stored.entry()))
+          .filter(
+              control ->
+                  !(control instanceof Control.Members change && change.warrant().isPresent()))
+          .forEach(control -> everyone.addAll(Seats.usersAddedBy(control)));
     }
     return everyone.remove(state.user()) && everyone.size() == 1
         ? everyone.stream().findAny()

@@ -95,14 +95,18 @@ public final class Timeline {
         : Optional.of(items(state.entries(from, Math.min(through, view.shown()))));
   }
 
-  public void follow(long index, Consumer<Message> reader, BooleanSupplier open) {
+  public void follow(long index, Consumer<Message> reader, BooleanSupplier open, Runnable onLevel) {
     Scan scan = new Scan(index, 0);
     waiters.until(
         () -> {
           View view = state.view();
           long through = Math.min(view.shown(), scan.next + SCAN_ENTRIES - 1);
-          if (!open.getAsBoolean() || scan.next > through) {
-            return !open.getAsBoolean();
+          if (!open.getAsBoolean()) {
+            return true;
+          }
+          if (scan.next > through) {
+            onLevel.run();
+            return false;
           }
           if (scan.next < view.origin().oldest()) {
             backfill.want(scan.next);
@@ -114,6 +118,8 @@ public final class Timeline {
             scan.next = through + 1;
             if (through < view.shown()) {
               waiters.wakeInNextStep();
+            } else {
+              onLevel.run();
             }
           }
           return false;

@@ -4,6 +4,7 @@ import com.google.common.base.Joiner;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -143,7 +144,11 @@ public final class TranscriptParts implements Parts {
   public static String describeInFull(MembershipChange change, Function<UserId, String> nameOf) {
     List<String> others =
         change.added().stream()
-            .filter(seat -> change.index() == 0 && !seat.user().equals(change.sender().subject()))
+            .filter(
+                seat ->
+                    change.index() == 0
+                        && change.cause() == MembershipChange.Cause.CHOSEN
+                        && !seat.user().equals(change.sender().subject()))
             .map(seat -> nameOf.apply(seat.user()) + (seat.admin() ? " (admin)" : ""))
             .toList();
     return describe(change, nameOf)
@@ -153,6 +158,10 @@ public final class TranscriptParts implements Parts {
   /** What a change did, such as "added Bob", with its author left for the caller to name. */
   public static String describe(MembershipChange change, Function<UserId, String> nameOf) {
     UserId author = change.sender().subject();
+    Optional<String> cause = change.describeCause(nameOf);
+    if (cause.isPresent()) {
+      return cause.get();
+    }
     if (change.index() == 0) {
       return "started this conversation";
     }

@@ -1,5 +1,7 @@
 package org.chainmail.device.directory;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.HashSet;
@@ -109,7 +111,9 @@ public final class ColleagueLookups {
 
   /** Who in a conversation would not get a message. */
   public void audience(Summary conversation, Callback<Audience> result) {
-    List<UserId> members = List.copyOf(conversation.members().keySet());
+    List<UserId> members =
+        ImmutableList.copyOf(
+            Iterables.concat(conversation.members().keySet(), conversation.lastLeavers()));
     ask(
         DirectoryLookups.lookup(members, Lookup.Detail.ABSENT),
         reply -> {

@@ -34,6 +34,7 @@ public final class DirectoryLookups {
   private final Trust trust;
   private final Revocations revocations;
   private final NewDevices newDevices;
+  private final KnownDecrees decrees;
 
   /** Those who were last found to be on the staff, without a device. */
   private final Set<UserId> awaited = new HashSet<>(0);
@@ -42,7 +43,13 @@ public final class DirectoryLookups {
   private long revocationsSeen;
 
   public DirectoryLookups(
-      Steps steps, Requests requests, Trust trust, Revocations revocations, NewDevices newDevices) {
+      Steps steps,
+      Requests requests,
+      Trust trust,
+      Revocations revocations,
+      NewDevices newDevices,
+      KnownDecrees decrees) {
+    this.decrees = decrees;
     this.steps = steps;
     this.requests = requests;
     this.trust = trust;
@@ -52,7 +59,7 @@ public final class DirectoryLookups {
   }
 
   /** Asks for no revocations. */
-  static DeviceFrame.Builder lookup(Collection<UserId> users, Lookup.Detail detail) {
+  public static DeviceFrame.Builder lookup(Collection<UserId> users, Lookup.Detail detail) {
     Lookup.Builder lookup =
         Lookup.newBuilder().setDetail(detail).setRevocationsFrom(Long.MAX_VALUE);
     users.forEach(user -> lookup.addUsers(user.name()));
@@ -71,6 +78,7 @@ public final class DirectoryLookups {
   public void onConnected(UserId self, Consumer<List<Certificate>> onOwnDevices) {
     lookUp(
         Set.of(self),
+        true,
         found ->
             found.ifPresent(
                 own -> {
@@ -85,14 +93,20 @@ public final class DirectoryLookups {
       List<Revocation> learned = revocations.since(revocationsSeen);
       revocationsSeen = revocations.size();
       newDevices.onRevoked(learned);
+      learned.forEach(decrees::onRevoked);
       learned.forEach(revocation -> onRevoked.accept(revocation.subject()));
     }
   }
 
   /** Brings the revocations up to date, and gives the users' devices, or nothing on a refusal. */
   public Requests.Request lookUp(Set<UserId> users, Consumer<Optional<List<Certificate>>> onReply) {
+    return lookUp(users, false, onReply);
+  }
+
+  private Requests.Request lookUp(
+      Set<UserId> users, boolean withDecrees, Consumer<Optional<List<Certificate>>> onReply) {
     long from = revocations.nextWanted();
-    Lookup.Builder lookup = Lookup.newBuilder().setRevocationsFrom(from);
+    Lookup.Builder lookup = Lookup.newBuilder().setRevocationsFrom(from).setDecrees(withDecrees);
     users.forEach(user -> lookup.addUsers(user.name()));
     return requests.ask(
         Requests.NO_SHARD,
@@ -115,6 +129,7 @@ public final class DirectoryLookups {
     if (revocations.nextWanted() > Math.max(from, revocations.size())) {
       lookUp(Set.of(), _ -> {}); // The rest of a long list.
     }
+    decrees.learn(directory);
     awaited.removeAll(users);
     directory.getCardsList().stream()
         .flatMap(card -> listing(card).stream())

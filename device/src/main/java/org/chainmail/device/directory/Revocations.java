@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.roster.RevocationNews;
 import org.chainmail.protocol.Access;
@@ -18,6 +19,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Trust;
@@ -33,6 +35,8 @@ public final class Revocations {
   private final LongConsumer onSigned;
   private final Map<Hash, Revocation> byCertificate = new HashMap<>();
   private final Multimap<UserId, Revocation> byUser =
+      MultimapBuilder.hashKeys(0).arrayListValues(1).build();
+  private final Multimap<UserId, Revocation> departures =
       MultimapBuilder.hashKeys(0).arrayListValues(1).build();
   private final List<Revocation> unproven = new ArrayList<>(0);
   private final List<Revocation> list = new ArrayList<>(0);
@@ -53,7 +57,7 @@ public final class Revocations {
   }
 
   /** Runs after each new head or part of the list. */
-  void onLearned(Runnable listener) {
+  public void onLearned(Runnable listener) {
     onLearned.add(listener);
   }
 
@@ -108,19 +112,40 @@ public final class Revocations {
       return List.of();
     }
     return access.members().keySet().stream()
+        .filter(user -> !user.isRole())
         .flatMap(user -> byUser.get(user).stream())
         .filter(revocation -> !access.revoked().contains(revocation.certificate()))
         .limit(limit)
         .toList();
   }
 
+  /** The departures of members that a chain has not acted on. */
+  public List<Revocation> departuresIn(Access access) {
+    return departures.isEmpty()
+        ? List.of()
+        : access.members().keySet().stream()
+            .flatMap(user -> departures.get(user).stream())
+            .filter(access::awaitsDeparture)
+            .limit(Limits.CARRIED_REVOCATIONS)
+            .toList();
+  }
+
+  public int departureCount() {
+    return departures.size();
+  }
+
   /**
-   * What an entry must carry if it admits these seats to a roster. Only an admin can seat others.
+   * What an entry must carry if it admits these seats to a roster: the devices of new admins, since
+   * only an admin can seat others, and anyone's departures, so that none can drop them again.
    */
-  public List<Revocation> ofNewAdmins(List<Control.Seat> seats, Access before) {
+  public List<Revocation> ofNewcomers(List<Control.Seat> seats, Access before) {
     return seats.stream()
-        .filter(seat -> seat.admin() && !before.isMember(seat.user()))
-        .flatMap(seat -> byUser.get(seat.user()).stream())
+        .filter(seat -> !before.isMember(seat.user()))
+        .flatMap(
+            seat ->
+                Stream.concat(
+                    seat.admin() ? byUser.get(seat.user()).stream() : Stream.empty(),
+                    departures.get(seat.user()).stream()))
         .filter(revocation -> !before.revoked().contains(revocation.certificate()))
         .toList();
   }
@@ -176,7 +201,7 @@ public final class Revocations {
   private void add(Revocation revocation) {
     list.add(revocation);
     byCertificate.put(revocation.certificate(), revocation);
-    byUser.put(revocation.subject(), revocation);
+    (revocation.isDeparture() ? departures : byUser).put(revocation.subject(), revocation);
     listHash = revocation.appendTo(listHash);
   }
 

@@ -269,6 +269,7 @@ public final class Join {
       throw new BrokenChain(
           checkpoint, "its checkpoint's signer cannot be traced to the founding record");
     }
+    state.onFounded(founding.get());
     View view = state.view();
     Origin origin =
         new Origin(

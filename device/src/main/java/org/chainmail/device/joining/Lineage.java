@@ -30,7 +30,9 @@ final class Lineage {
 
   /** Whether the proofs show that a user has been an admin. */
   static boolean traceAdmin(UserId user, List<EntryProof> proofs, Statement chain, Trust trust) {
+    // An heir's seat rests on the roster as it then stood, which a lineage does not show.
     return trace(user, proofs, chain, trust).isPresent()
+        && proofs.stream().noneMatch(proof -> isWarranted(Control.of(proof.entry())))
         && seats(Control.of(proofs.getFirst().entry()), user, true);
   }
 
@@ -53,13 +55,17 @@ final class Lineage {
           return entry.isFounding() && proven.index() == 0 ? Optional.of(found) : Optional.empty();
         }
         admitted = entry.sender().subject();
-        mustBeAdmin = true;
+        mustBeAdmin = !isWarranted(control);
         before = proven.index();
       }
     } catch (MalformedException e) {
       return Optional.empty();
     }
     return Optional.empty();
+  }
+
+  private static boolean isWarranted(Control control) {
+    return control instanceof Control.Members change && change.warrant().isPresent();
   }
 
   private static boolean seats(Control control, UserId user, boolean asAdmin) {

@@ -7,7 +7,9 @@ import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryProof;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Statement;
@@ -43,6 +45,15 @@ final class EpochReader {
       put(KeyProof.search(state));
     }
     keyring().founding().filter(first -> first.sealed().length > 0).ifPresent(this::seekTitle);
+    state.view().roster().lastRename().ifPresent(this::seekKeyOf);
+  }
+
+  /** Each epoch passes it on, so it is asked for only if none has. */
+  private void seekKeyOf(RosterStep rename) {
+    Hash epoch = ((Control.Rename) rename.control()).epoch();
+    if (!keyring().has(epoch) && keyring().unopened().isEmpty()) {
+      put(keyring().withUnopened(epoch, rename.index()));
+    }
   }
 
   private void read(EpochKey key, long index) {

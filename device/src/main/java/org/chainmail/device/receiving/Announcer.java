@@ -30,6 +30,9 @@ public final class Announcer {
 
     JoinBacklog newBacklog(long checkpoint);
 
+    /** As listeners are told of it. */
+    void onMessage(Message message);
+
     /** There is more to announce than fits in a step. Call {@link #resume} in the next. */
     void onPaused();
   }
@@ -135,7 +138,10 @@ public final class Announcer {
 
   private void tell(Item item) {
     switch (item) {
-      case Message message -> listeners.tell(listener -> listener.onMessage(message));
+      case Message message -> {
+        events.onMessage(message);
+        listeners.tell(listener -> listener.onMessage(message));
+      }
       case MembershipChange change ->
           listeners.tell(listener -> listener.onMembershipChange(change));
     }

@@ -321,6 +321,7 @@ public final class Intake {
     View view = state.view();
     if (control instanceof Control.Found found) {
       view = view.with(view.origin().withPredecessor(found.predecessor()));
+      state.onFounded(found);
     }
     state.put(view.with(Epochs.afterNewest(view.keyring(), control, index, steps.wallMillis())));
     if (control instanceof Control.Members change

@@ -1,10 +1,8 @@
 package org.chainmail.device.receiving;
 
-import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.Item;
-import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
@@ -14,8 +12,6 @@ import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.chain.Seats;
-import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
@@ -50,21 +46,10 @@ public final class ItemReader {
     }
     Entry entry = stored.entry();
     if (entry.header().kind() == Kind.MESSAGE) {
-      return message(stored);
+      Message message = message(stored);
+      return Repeats.isRepeat(state, message, entry) ? null : message;
     }
-    return switch (Seats.controlOf(entry)) {
-      case Control.Found found -> change(stored, List.of(), found.members());
-      case Control.Members members when members.removed().isEmpty() && members.added().isEmpty() ->
-          null;
-      case Control.Members members -> change(stored, members.removed(), members.added());
-      default -> null;
-    };
-  }
-
-  private MembershipChange change(
-      StoredEntry stored, List<UserId> removed, List<Control.Seat> added) {
-    return new MembershipChange(
-        state.id(), stored.index(), stored.hash(), stored.entry().sender(), removed, added);
+    return Changes.of(stored, state.view().keyring()).orElse(null);
   }
 
   private Message message(StoredEntry stored) {

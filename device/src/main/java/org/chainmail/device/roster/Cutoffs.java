@@ -14,6 +14,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
 
 /**
  * Where each revoked device's powers ended, and whom it seated after that. Devices that hold the
@@ -33,6 +34,10 @@ public final class Cutoffs {
 
   private final Set<UserId> unconfirmedAdmins = new HashSet<>();
   private final Multimap<UserId, Range<Long>> neverConfirmed = ArrayListMultimap.create(0, 1);
+
+  /** With the index at which a successor caught up with that. Nothing they did there stands. */
+  private final Map<UserId, Long> removedBeforeRestore = new HashMap<>(0);
+
   private long lastLoweredAt = -1;
   private long doubtedFrom = Long.MAX_VALUE;
 
@@ -45,7 +50,14 @@ public final class Cutoffs {
     Cutoffs cutoffs = new Cutoffs();
     cutoffs.lowerToClaims(steps);
     own.forEach((device, claim) -> cutoffs.lastSeqs.merge(device, claim.stands(), Math::min));
-    if (cutoffs.lastSeqs.isEmpty()) {
+    for (RosterStep step : steps) {
+      if (step.warrant().orElse(null) instanceof Warrant.LostRemoval lost) {
+        lost.removed()
+            .forEach(user -> cutoffs.removedBeforeRestore.putIfAbsent(user, step.index()));
+        cutoffs.lastLoweredAt = Math.max(cutoffs.lastLoweredAt, step.index());
+      }
+    }
+    if (cutoffs.isEmpty()) {
       return NONE;
     }
     boolean raised;
@@ -67,7 +79,7 @@ public final class Cutoffs {
   /** Whether an entry came after its device's cut-off, or from someone whom nobody confirmed. */
   public boolean disowns(Entry entry, long index) {
     UserId sender = entry.sender().subject();
-    return !lastSeqs.isEmpty()
+    return !isEmpty()
         && (entry.header().seq() > lastSeq(entry.header().device())
             || index > unconfirmed.getOrDefault(sender, Long.MAX_VALUE)
             || neverConfirmed.get(sender).stream().anyMatch(seat -> seat.contains(index)));
@@ -75,12 +87,27 @@ public final class Cutoffs {
 
   /** Changes when what is disowned may have. */
   public int revision() {
-    return lastSeqs.isEmpty() ? 0 : Objects.hash(lastSeqs, unconfirmed, neverConfirmed);
+    return isEmpty() ? 0 : Objects.hash(lastSeqs, unconfirmed, neverConfirmed);
   }
 
   /** A key that was wrapped on an earlier base may have reached someone who is now unconfirmed. */
   public long firstSafeBase() {
     return unconfirmed.isEmpty() ? 0 : lastLoweredAt;
+  }
+
+  /** Whether only a revoked device made them an admin. */
+  public boolean isUnconfirmedAdmin(UserId user) {
+    return unconfirmedAdmins.contains(user);
+  }
+
+  boolean stands(RosterStep step) {
+    return step.seq() <= lastSeq(step.device())
+        && !isUnconfirmed(step.sender())
+        && step.index() > removedBeforeRestore.getOrDefault(step.sender(), -1L);
+  }
+
+  private boolean isEmpty() {
+    return lastSeqs.isEmpty() && removedBeforeRestore.isEmpty();
   }
 
   long doubtedFrom() {
@@ -117,7 +144,10 @@ public final class Cutoffs {
     neverConfirmed.clear();
     boolean raised = false;
     for (RosterStep step : steps) {
-      boolean stands = step.seq() <= lastSeq(step.device()) && !isUnconfirmed(step.sender());
+      boolean stands = stands(step);
+      if (step.warrant().orElse(null) instanceof Warrant.Vacancy) {
+        continue; // The rule chose the heir, and whoever posted it vouches for nobody.
+      }
       if (step.control() instanceof Control.Members change) {
         apply(step, change, stands && !unconfirmedAdmins.contains(step.sender()));
       } else if (stands && step.control() instanceof Control.Revoke revoke) {

@@ -51,6 +51,7 @@ public final class RosterLog {
   private volatile @Nullable Cutoffs cutoffs;
   private volatile @Nullable Cutoffs agreed;
   private volatile @Nullable Set<Hash> recorded;
+  private volatile @Nullable List<RosterStep> renames;
 
   private RosterLog(Head start, TreePVector<RosterStep> steps, Proof proof, Sightings sightings) {
     this.start = start;
@@ -122,6 +123,29 @@ public final class RosterLog {
       }
     }
     return false;
+  }
+
+  public List<RosterStep> steps() {
+    return steps;
+  }
+
+  /** Whether its steps go back to the founding. */
+  public boolean isFromFounding() {
+    return start.index() == 0;
+  }
+
+  /** The newest change of title that stands. */
+  public Optional<RosterStep> lastRename() {
+    List<RosterStep> known = renames;
+    if (known == null) {
+      known = steps.stream().filter(step -> step.control() instanceof Control.Rename).toList();
+      renames = known;
+    }
+    return known.isEmpty()
+        ? Optional.empty()
+        : known.reversed().stream()
+            .filter(step -> cutoffs().stands(step) && !cutoffs().isUnconfirmedAdmin(step.sender()))
+            .findFirst();
   }
 
   public boolean hasAdminStepAfter(long index) {

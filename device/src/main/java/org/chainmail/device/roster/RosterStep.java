@@ -1,6 +1,7 @@
 package org.chainmail.device.roster;
 
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
@@ -9,6 +10,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
 
 /**
  * What a device keeps of one verified entry that changed the roster.
@@ -26,6 +28,8 @@ public record RosterStep(
     Control control,
     List<UserId> admitted,
     List<UserId> promoted) {
+
+  private static final List<Kind> KINDS = List.of(Kind.MEMBERS, Kind.REVOKE, Kind.RENAME);
 
   public static RosterStep of(Entry entry, long index, Access before, Access after) {
     Control control = Control.of(entry);
@@ -57,12 +61,23 @@ public record RosterStep(
 
   /** Whether the rules allow it only from an admin. */
   public boolean needsAdmin() {
-    return control instanceof Control.Members change && !change.isLeavingOf(sender);
+    return control instanceof Control.Members change && change.needsAdmin(sender);
+  }
+
+  public Optional<Warrant> warrant() {
+    return control instanceof Control.Members change ? change.warrant() : Optional.empty();
+  }
+
+  /** Whether it seats or removes the user. */
+  public boolean names(UserId user) {
+    return control instanceof Control.Members change
+        && (change.removed().contains(user)
+            || change.added().stream().anyMatch(seat -> seat.user().equals(user)));
   }
 
   void write(Encoder out) {
     out.u64(index).hash(rosterHash).name(sender.name()).hash(device).u64(seq);
-    out.bool(control.kind() == Kind.REVOKE).blob(control.encode());
+    out.u8(KINDS.indexOf(control.kind())).blob(control.encode());
     out.list(admitted, UserId::write).list(promoted, UserId::write);
   }
 
@@ -73,7 +88,7 @@ public record RosterStep(
         UserId.read(in),
         in.hash(),
         in.u64(),
-        Control.decode(in.bool() ? Kind.REVOKE : Kind.MEMBERS, in.blob()),
+        Control.decode(in.choice(KINDS), in.blob()),
         in.list(UserId::read),
         in.list(UserId::read));
   }

@@ -67,7 +67,8 @@ record Sightings(TreePMap<Hash, Sighting> byDevice, boolean following) {
         (known == null ? Sighting.through(header.seq() - 1, index, revoked, following) : known)
             .withEntry(header.seq(), index);
     // A newcomer cannot tell a founder's old phone from a thief, and must lock nobody out.
-    boolean foundInPlace = !following && header.kind() == Kind.MEMBERS;
+    boolean foundInPlace =
+        !following && (header.kind() == Kind.MEMBERS || header.kind() == Kind.RENAME);
     return with(header.device(), foundInPlace ? sighting.allStanding() : sighting);
   }
 

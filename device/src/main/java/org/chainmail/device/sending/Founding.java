@@ -19,7 +19,10 @@ public record Founding(String title, EpochKey key, Control.Found draft) {
   public static Founding of(
       NewConversation conversation, Certificate founder, RandomGenerator secrets) {
     Map<UserId, Control.Seat> seats = new LinkedHashMap<>();
-    seats.put(founder.subject(), new Control.Seat(founder.subject(), true));
+    // After a restore the founder is whoever came first, and gains nothing by it.
+    if (conversation.predecessor().flatMap(Control.Predecessor::notice).isEmpty()) {
+      seats.put(founder.subject(), new Control.Seat(founder.subject(), true));
+    }
     conversation.members().forEach(seat -> seats.putIfAbsent(seat.user(), seat));
     EpochKey key = EpochKey.generate(secrets);
     byte[] sealed =

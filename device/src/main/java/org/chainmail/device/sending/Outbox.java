@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.EpochKey;
@@ -35,11 +34,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves one conversation's sends along, in order, with one run in flight. */
 public final class Outbox {
+  /** The rest of the conversation. */
+  public interface Events {
+    /** This device has added these users. */
+    void onAdded(Set<UserId> users);
+
+    /** Sends wait in a restored conversation. */
+    void carryOn();
+  }
+
   private final ConversationState state;
   private final Gap gap;
   private final Waiters waiters;
   private final KeyFinder keys;
-  private final Consumer<Set<UserId>> onAdded;
+  private final Events events;
   private final SendingServices services;
 
   private final Steps steps;
@@ -61,20 +69,20 @@ public final class Outbox {
       Gap gap,
       Waiters waiters,
       KeyFinder keys,
-      Consumer<Set<UserId>> onAdded,
+      Events events,
       SendingServices services) {
     this.state = state;
     this.gap = gap;
     this.waiters = waiters;
     this.keys = keys;
-    this.onAdded = onAdded;
+    this.events = events;
     this.services = services;
     steps = services.steps();
     store = services.store();
     window = services.window();
     task = state.task(this::flush);
     outcomes =
-        new SendOutcomes(state, task, steps, store, services.listeners(), services.onUrgent());
+        new SendOutcomes(state, task, steps, store, services.listeners(), services.onPosted());
   }
 
   private Sealer sealer() {
@@ -90,7 +98,8 @@ public final class Outbox {
               services.wrapper(),
               directory,
               revocations,
-              services.relay());
+              services.relay(),
+              services.warrants());
       sealer =
           new Sealer(
               state,
@@ -117,6 +126,12 @@ public final class Outbox {
   /** Others need a roster entry from this device, even if it has nothing to send. */
   public void startUpkeep() {
     var _ = sealer();
+    task.soon();
+  }
+
+  /** The authority's word calls for an entry, which need not wait for a send. */
+  public void inspect() {
+    sealer().rekeyer.inspect();
     task.soon();
   }
 
@@ -229,10 +244,12 @@ public final class Outbox {
   }
 
   public void onOwnEntry(StoredEntry stored, Receipt receipt) {
-    outcomes.onOwnEntry(stored, receipt);
+    if (flight == null || !flight.run.isChore(stored.entry())) {
+      outcomes.onOwnEntry(stored, receipt, state.isRestored());
+    }
     Kind kind = stored.entry().header().kind();
     if (kind == Kind.MEMBERS && stored.index() > state.view().head().index() - Limits.BASE_REACH) {
-      onAdded.accept(Seats.usersAddedBy(Control.of(stored.entry())));
+      events.onAdded(Seats.usersAddedBy(Control.of(stored.entry())));
     }
     EpochKey key = flight == null ? null : flight.run.opens;
     if (key != null && state.view().keyring().unopened().containsKey(key.commitment())) {
@@ -252,6 +269,10 @@ public final class Outbox {
       List<Outgoing> sends = pending();
       if (sends.isEmpty() && !hasChores()) {
         rest();
+        return;
+      }
+      if (state.isRestored()) {
+        divert(sends);
         return;
       }
       if (state.view().standing().isForked()) {
@@ -276,6 +297,54 @@ public final class Outbox {
     busy = true;
   }
 
+  /** Nothing more can land here, so sends only wait, or expire, until they can move on. */
+  private void divert(List<Outgoing> sends) {
+    flight = null;
+    sealer = null;
+    window.onEnded(state.id(), steps.nowMillis());
+    if (stopAny(sends) || sends.isEmpty()) {
+      task.soon();
+    } else if (SendOutcomes.isFounding(sends.getFirst())) {
+      abandonFounding();
+    } else if (!state.isMember() && !state.view().chain().isEmpty()) {
+      refuseOutsider();
+    } else if (adopted || outcomes.hasTicket(sends.getFirst().id())) {
+      events.carryOn();
+    }
+    if (nextExpiryMillis != Long.MAX_VALUE) {
+      task.in(nextExpiryMillis - steps.wallMillis());
+    }
+    busy = true;
+  }
+
+  public void wakeIn(long millis) {
+    task.in(millis);
+  }
+
+  public boolean hasExposed() {
+    return pending().stream().anyMatch(Outgoing::exposed);
+  }
+
+  /** Hands every pending send, in order, to the outbox of this conversation's successor. */
+  public void moveTo(Outbox next) {
+    store
+        .pending(state.id(), Integer.MAX_VALUE)
+        .forEach(send -> outcomes.moveTo(next.outcomes, send));
+    next.mustReview = true;
+    next.adopt();
+    task.soon();
+  }
+
+  /** For a founding that can never land, since its shard is closed or has taken a rival's. */
+  public void abandonFounding() {
+    flight = null;
+    window.onEnded(state.id(), steps.nowMillis());
+    pending().stream()
+        .filter(SendOutcomes::isFounding)
+        .forEach(send -> outcomes.refuse(send, Refusal.RESTORED));
+    task.soon();
+  }
+
   private void rest() {
     flight = null;
     sealer = null;
@@ -290,6 +359,7 @@ public final class Outbox {
     View view = state.view();
     return steps.wallMillis() < nextExpiryMillis
         && !view.standing().isForked()
+        && !state.isRestored()
         && run.fits(view.chain());
   }
 
@@ -349,7 +419,7 @@ public final class Outbox {
   private boolean isListFreshFor(List<Outgoing> sends) {
     return sends.isEmpty()
         || sends.getFirst().stopReason() != null
-        || !(sends.getFirst().intent() instanceof Outgoing.Post)
+        || sends.getFirst().intent() instanceof Outgoing.Change
         || services.revocationWatch().allowsSealing();
   }
 

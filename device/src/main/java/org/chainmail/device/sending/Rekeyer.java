@@ -1,6 +1,7 @@
 package org.chainmail.device.sending;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,7 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Keyring;
@@ -50,6 +51,7 @@ final class Rekeyer {
   private final KeyWrapper wrapper;
   private final DirectoryLookups directory;
   private final Revocations revocations;
+  private final Warrants warrants;
   private final RandomTurn rosterTurn;
   private final RandomTurn epochTurn;
   private final Backoff lookups;
@@ -57,6 +59,7 @@ final class Rekeyer {
   private boolean lookingUp;
   private boolean lacksRevocations;
   private boolean rotating;
+  private boolean inspecting;
   private long closeAtMillis = NEVER;
 
   Rekeyer(
@@ -67,7 +70,9 @@ final class Rekeyer {
       KeyWrapper wrapper,
       DirectoryLookups directory,
       Revocations revocations,
-      RelayConnection relay) {
+      RelayConnection relay,
+      Warrants warrants) {
+    this.warrants = warrants;
     this.state = state;
     this.task = task;
     this.steps = steps;
@@ -82,7 +87,20 @@ final class Rekeyer {
 
   /** Whether it has something to write even if the outbox is empty. */
   boolean hasChores() {
-    return rotating || (owesEpoch() && !lacksRevocations) || RosterUpkeep.isUrgent(state);
+    return rotating
+        || (owesEpoch() && !lacksRevocations)
+        || RosterUpkeep.isUrgent(state)
+        || isInspecting();
+  }
+
+  /** Posts what the authority's word calls for, without waiting for a send. */
+  void inspect() {
+    inspecting = true;
+  }
+
+  private boolean isInspecting() {
+    inspecting = inspecting && warrants.areDue(state);
+    return inspecting;
   }
 
   /** Those who closed the epochs open the next at once, and the fastest of them wins. */
@@ -173,7 +191,18 @@ final class Rekeyer {
     if (!due.isEmpty() && rosterTurn.hasComeFor(run.access().rosterHash())) {
       due.forEach(run::add);
     }
-    return due.isEmpty();
+    return due.isEmpty() && isWarranted(run);
+  }
+
+  private boolean isWarranted(Run run) {
+    if (run.access().members().isEmpty()) {
+      return true;
+    }
+    Optional<Supplier<Optional<Control>>> due = warrants.due(state, this::devicesOf);
+    if (due.isPresent() && rosterTurn.hasComeFor(run.access().rosterHash())) {
+      due.get().get().ifPresent(run::add);
+    }
+    return due.isEmpty() && !warrants.awaitsRota(state);
   }
 
   /** Null if messages must wait. The run may then hold what has to land before them. */
@@ -223,7 +252,7 @@ final class Rekeyer {
     return true;
   }
 
-  /** The founding key goes with every epoch, so that a joiner is one step from the title. */
+  /** The keys of the first and the newest title go with every epoch, one step from a joiner. */
   private List<EpochKey> earlierKeys(Keyring keyring) {
     Optional<Hash> founding =
         keyring
@@ -234,7 +263,10 @@ final class Rekeyer {
                     state.entries(0, 0).stream()
                         .findFirst()
                         .flatMap(first -> Epochs.of(first.entry())));
-    return Stream.concat(founding.stream(), keyring.recent().stream())
+    return Streams.concat(
+            founding.stream(),
+            state.view().rename().map(Control.Rename::epoch).stream(),
+            keyring.recent().stream())
         .distinct()
         .map(keyring::proved)
         .filter(Objects::nonNull)

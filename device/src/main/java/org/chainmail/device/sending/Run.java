@@ -76,6 +76,13 @@ final class Run {
     return after.access();
   }
 
+  /** Whether this run holds the entry, and nothing from the outbox. */
+  boolean isChore(Entry landed) {
+    return sends.isEmpty()
+        && victims.isEmpty()
+        && entries.stream().anyMatch(entry -> entry.headerDigest().equals(landed.headerDigest()));
+  }
+
   boolean hasRoomFor(int bytes) {
     return entries.size() < Limits.RUN_ENTRIES && bodyBytes + bytes <= Limits.BODY_BYTES;
   }

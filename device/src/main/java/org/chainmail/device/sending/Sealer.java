@@ -7,6 +7,7 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.directory.AuthorityClock;
@@ -74,7 +75,10 @@ final class Sealer {
       }
     } else {
       EpochKey key = rekeyer.keyForSending(run);
-      if (key != null) {
+      if (key != null && first.intent() instanceof Outgoing.Retitle(String title)) {
+        addChange(
+            run, sends, Sealing.sealTitle(key, run.access().closings(), title, steps.secrets()));
+      } else if (key != null) {
         addMessages(run, key, sends);
       }
     }
@@ -88,7 +92,7 @@ final class Sealer {
     Fault fault =
         run.add(
             control instanceof Control.Members change
-                ? change.with(revocations.ofNewAdmins(change.added(), before))
+                ? change.with(revocations.ofNewcomers(change.added(), before))
                 : control);
     if (fault != null) {
       reject(send, refusalFor(fault));
@@ -113,8 +117,12 @@ final class Sealer {
       EpochKey key = Objects.requireNonNull(state.view().keyring().keys().get(found.commitment()));
       if (!rekeyer.wrapFounding(run, key, devices)) {
         run.entries.clear();
-      } else if (revocations.ofNewAdmins(found.members(), before).size()
-          <= found.revoked().size()) {
+      } else if (revocations.ofNewcomers(found.members(), before).stream()
+          .allMatch(
+              each ->
+                  each.isDeparture()
+                      || found.revoked().stream()
+                          .anyMatch(carried -> carried.certificate().equals(each.certificate())))) {
         // Otherwise the record was made on an old list, and its key must seal nothing more.
         addMessages(run, key, sends.subList(1, sends.size()));
       }
@@ -147,6 +155,9 @@ final class Sealer {
     return switch (fault) {
       case NOT_AN_ADMIN -> Refusal.NOT_AN_ADMIN;
       case NO_LONGER_A_MEMBER -> Refusal.NO_LONGER_A_MEMBER;
+      case REMOVES_KEEPER -> Refusal.REMOVES_KEEPER;
+      case NOT_THE_KEEPER -> Refusal.NOT_THE_KEEPER;
+      case ON_HOLD -> Refusal.ON_HOLD;
       case TOO_MANY_MEMBERS -> Refusal.TOO_MANY_MEMBERS;
       default -> Refusal.BREAKS_RULES;
     };

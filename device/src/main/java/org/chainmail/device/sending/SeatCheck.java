@@ -22,6 +22,12 @@ record SeatCheck(UserId self, Access before, Control control, Access after) {
 
   @Nullable Refusal objection(List<Certificate> devices, Predicate<UserId> isOnStaffList) {
     Set<UserId> enrolled = devices.stream().map(Certificate::subject).collect(Collectors.toSet());
+    if (before.role().isPresent()
+        && control instanceof Control.Members change
+        && !change.isLeavingOf(self)
+        && changesPlainMembers(change)) {
+      return Refusal.SET_BY_ROTA;
+    }
     // Whoever later enrolled under a mistyped name would read everything.
     if (!newcomers().stream().allMatch(isOnStaffList.or(enrolled::contains))) {
       return Refusal.UNKNOWN_USER;
@@ -36,7 +42,14 @@ record SeatCheck(UserId self, Access before, Control control, Access after) {
   private Set<UserId> newcomers() {
     return control instanceof Control.Found found && found.predecessor().isPresent()
         ? Set.of()
-        : Sets.difference(Seats.usersAddedBy(control), before.members().keySet());
+        : Sets.filter(
+            Sets.difference(Seats.usersAddedBy(control), before.members().keySet()),
+            user -> !(control instanceof Control.Found && user.isRole()));
+  }
+
+  private boolean changesPlainMembers(Control.Members change) {
+    return change.added().stream().anyMatch(seat -> !seat.admin() && !before.isMember(seat.user()))
+        || change.removed().stream().anyMatch(user -> !before.isAdmin(user));
   }
 
   private boolean stepsDown() {

@@ -4,20 +4,19 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
-import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
@@ -27,12 +26,12 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Receipt;
-import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +52,7 @@ final class SendOutcomes {
   private final Steps steps;
   private final Listeners listeners;
   private final DeviceStore store;
-  private final Consumer<Collection<UserId>> onUrgent;
+  private final BiConsumer<Access, Payload> onPosted;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
   private @Nullable SendId lastTrace;
 
@@ -63,8 +62,8 @@ final class SendOutcomes {
       Steps steps,
       DeviceStore store,
       Listeners listeners,
-      Consumer<Collection<UserId>> onUrgent) {
-    this.onUrgent = onUrgent;
+      BiConsumer<Access, Payload> onPosted) {
+    this.onPosted = onPosted;
     this.state = state;
     this.task = task;
     this.steps = steps;
@@ -214,10 +213,30 @@ final class SendOutcomes {
   }
 
   /** The verified chain holds an entry of this device. */
-  void onOwnEntry(StoredEntry stored, Receipt receipt) {
+  void onOwnEntry(StoredEntry stored, Receipt receipt, boolean handedBack) {
     Entry entry = stored.entry();
     Kind kind = entry.header().kind();
-    if (kind == Kind.EPOCH || kind == Kind.REVOKE) {
+    if (kind == Kind.EPOCH
+        || kind == Kind.REVOKE
+        || (kind == Kind.MEMBERS && ((Control.Members) Control.of(entry)).warrant().isPresent())) {
+      return;
+    }
+    Outgoing moved =
+        kind == Kind.MESSAGE && handedBack
+            ? Optional.ofNullable(MessageBody.sendId(entry)).map(store::outgoing).orElse(null)
+            : null;
+    if (moved != null && moved.outcome() instanceof Outcome.Refused(Refusal reason)) {
+      // It was voided in the successor, and had landed here in entries that only now came back.
+      store.put(
+          new Outgoing(
+              moved.id(),
+              state.id(),
+              moved.intent(),
+              moved.writtenAtMillis(),
+              moved.expiresAtMillis(),
+              true,
+              reason,
+              new Outcome.Saved(stored.index(), stored.hash(), receipt)));
       return;
     }
     Outgoing first = store.pending(state.id(), 1).stream().findFirst().orElse(null);
@@ -230,11 +249,9 @@ final class SendOutcomes {
     }
     if (landed != null) {
       settle(landed, new Outcome.Saved(stored.index(), stored.hash(), receipt));
-      if (landed.intent() instanceof Outgoing.Post post && Content.isUrgent(post.payload())) {
-        onUrgent.accept(
-            state.view().access().members().keySet().stream()
-                .filter(user -> !user.equals(state.user()))
-                .toList());
+      if (landed.intent() instanceof Outgoing.Post post
+          && !post.payload().type().equals(Payload.TEXT)) {
+        onPosted.accept(state.view().access(), post.payload());
       }
     }
   }
@@ -258,6 +275,8 @@ final class SendOutcomes {
   private boolean isCarriedBy(Outgoing send, Entry entry) {
     return switch (send.intent()) {
       case Outgoing.Post _ -> send.id().equals(MessageBody.sendId(entry));
+      case Outgoing.Retitle _ ->
+          (send.exposed() || isInherited(send)) && entry.header().kind() == Kind.RENAME;
       case Outgoing.Change(Control control) ->
           (send.exposed() || isInherited(send))
               && control.kind() == entry.header().kind()
@@ -267,6 +286,39 @@ final class SendOutcomes {
 
   private static Control asQueued(Control sealed) {
     return sealed instanceof Control.Members change ? change.with(List.of()) : sealed;
+  }
+
+  /**
+   * Indexes mean nothing in the successor, so a message there claims to have seen none of it, and
+   * what rests on one is refused.
+   */
+  void moveTo(SendOutcomes next, Outgoing send) {
+    if (isTrace(send) || send.intent() instanceof Outgoing.Change(Control.Erase _)) {
+      refuse(send, Refusal.RESTORED);
+      return;
+    }
+    Outgoing.Intent intent =
+        send.intent() instanceof Outgoing.Post post
+            ? new Outgoing.Post(
+                post.payload(), 0, post.skipped().through(0), post.strict(), post.chunks())
+            : send.intent();
+    store.forget(send.id());
+    store.put(
+        new Outgoing(
+            send.id(),
+            next.state.id(),
+            intent,
+            send.writtenAtMillis(),
+            send.expiresAtMillis(),
+            send.exposed(),
+            send.stopReason(),
+            Outcome.PENDING));
+    for (Ticket ticket : tickets.removeAll(send.id())) {
+      next.tickets.put(send.id(), ticket);
+      steps.afterCommit(() -> ticket.watcher.onQueued(next.state.id()));
+    }
+    state.markChanged();
+    next.state.markChanged();
   }
 
   /** Every run that held these sends competed for the seq that a void has now taken. */

@@ -1,7 +1,7 @@
 package org.chainmail.device.sending;
 
-import java.util.Collection;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import org.chainmail.client.Payload;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
@@ -12,8 +12,8 @@ import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Signer;
-import org.chainmail.protocol.UserId;
 
 /**
  * What all of a device's outboxes have in common. An outbox hands each of its parts what that
@@ -32,4 +32,5 @@ public record SendingServices(
     RevocationWatch revocationWatch,
     AuthorityClock clock,
     KeyWrapper wrapper,
-    Consumer<Collection<UserId>> onUrgent) {}
+    BiConsumer<Access, Payload> onPosted,
+    Warrants warrants) {}

@@ -6,14 +6,20 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.chainmail.client.Payload;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.AuthorityAsker;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
@@ -118,5 +124,27 @@ public final class Wakes {
   private void save(Due due) {
     store.putNote(
         NOTE, new Encoder().u64(due.sinceMillis).list(due.users, UserId::write).toBytes());
+  }
+
+  /** Whose phones a message is to wake. Only an urgent one does, or its going on to a backup. */
+  public static List<UserId> calledBy(
+      Payload message, UserId author, Access access, Optional<Duty> duty) {
+    if (!Content.isUrgent(message)) {
+      boolean escalates =
+          Content.citationIn(message)
+              .filter(cited -> cited.kind() == Citation.Kind.ESCALATED)
+              .isPresent();
+      return duty.filter(_ -> escalates).map(Duty::nextCalled).orElse(List.of());
+    }
+    if (duty.isPresent() && access.isAdmin(author)) {
+      return duty.get().firstCalled();
+    }
+    return access.members().keySet().stream()
+        .filter(
+            user ->
+                duty.isPresent()
+                    ? access.isAdmin(user)
+                    : !access.charter().guest().equals(Optional.of(user)))
+        .toList();
   }
 }

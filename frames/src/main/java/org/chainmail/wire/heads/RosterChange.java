@@ -19,7 +19,11 @@ import org.chainmail.wire.witness.RosterProof;
  *
  * @param change for a founding, its first members
  */
-public record RosterChange(Entry entry, Head head, Control.Members change) {
+public record RosterChange(Entry entry, Head previous, Head head, Control.Members change) {
+  public RosterChange(Entry entry, Head previous, Control.Members change) {
+    this(entry, previous, entry.headAfter(previous), change);
+  }
+
   /**
    * Reads a proof. The caller checks the signature on its receipt, if it has one.
    *
@@ -31,15 +35,15 @@ public record RosterChange(Entry entry, Head head, Control.Members change) {
     Control control = Control.of(entry);
     if (control instanceof Control.Found found
         && conversation.equals(ConversationId.foundedBy(conversation.shard(), entry.body()))) {
-      return new RosterChange(
-          entry, entry.headAfter(Head.NONE), new Control.Members(List.of(), found.members()));
+      return new RosterChange(entry, Head.NONE, new Control.Members(List.of(), found.members()));
     }
     if (control instanceof Control.Members members && proven.getIndex() > 0) {
-      Head head = entry.headAfter(Protos.headBefore(proven.getIndex(), proven.getPrevious()));
+      Head previous = Protos.headBefore(proven.getIndex(), proven.getPrevious());
+      Head head = entry.headAfter(previous);
       Statement statement = Receipt.decode(proof.getReceipt().toByteArray()).statement();
       if (statement.conversation().equals(conversation)
           && statement.includes(head, Protos.hashes(proven.getPathList()))) {
-        return new RosterChange(entry, head, members);
+        return new RosterChange(entry, previous, head, members);
       }
     }
     throw new MalformedException("the entry is not proved to set this conversation's members");

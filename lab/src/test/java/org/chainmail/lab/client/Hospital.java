@@ -34,6 +34,7 @@ import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
+import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.DeviceStore;
@@ -95,14 +96,23 @@ final class Hospital implements BeforeEachCallback, AfterEachCallback {
   private final Queue<Device> devices = new ConcurrentLinkedQueue<>();
   private final Queue<Alarm> alarms = new ConcurrentLinkedQueue<>();
   private Servers servers;
+  private final Object sharedBy;
+
+  Hospital() {
+    this(Servers.class);
+  }
+
+  /** With a cluster of its own, for tests that change the whole hospital. */
+  Hospital(Class<?> tests) {
+    sharedBy = tests;
+  }
 
   @Override
   public void beforeEach(ExtensionContext context) {
     servers =
-        context
-            .getRoot()
+        (sharedBy == Servers.class ? context.getRoot() : context.getParent().orElseThrow())
             .getStore(ExtensionContext.Namespace.GLOBAL)
-            .getOrComputeIfAbsent(Servers.class, _ -> Servers.start(), Servers.class);
+            .getOrComputeIfAbsent(sharedBy, _ -> Servers.start(), Servers.class);
     // An earlier test may have only just restarted it.
     await()
         .pollDelay(Duration.ZERO)
@@ -130,6 +140,23 @@ final class Hospital implements BeforeEachCallback, AfterEachCallback {
 
   LocalCluster cluster() {
     return servers.cluster;
+  }
+
+  interface Order {
+    void give(AuthorityClient authority) throws IOException;
+  }
+
+  void order(Order order) {
+    try (AuthorityClient authority = cluster().connectToAuthority()) {
+      order.give(authority);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** What the device knows of a conversation once it has caught up. */
+  static Summary summary(Device device, Conversation conversation) {
+    return get(device.conversation(conversation.id()).catchUp());
   }
 
   /** A user of this test alone. */

@@ -54,7 +54,7 @@ class PeopleTest {
   }
 
   @Test
-  void membersAreToldOfALeaverAndThatNoAdminIsLeft() throws IOException {
+  void membersAreToldOfALeaverAndOfAnAdminWhoHasNoDevice() throws IOException {
     Device admin = hospital.device("admin");
     Device ben = hospital.device("ben");
     order(named("admin", "Ada Onlyadmin"));
@@ -63,13 +63,15 @@ class PeopleTest {
     assertThat(get(ben.colleagues().audience(summary)).cautions()).isEmpty();
     eventually(() -> ben.colleagues().of(admin.user()).label().equals("Ada Onlyadmin"));
 
+    hospital.order(authority -> authority.revoke(admin.user(), admin.certificate().id()));
+    assertThat(get(ben.colleagues().audience(summary)).cautions())
+        .endsWith("No admin has a device, so nobody can add or remove members until one enrols.");
     order(named("admin", "").setLeaves(true));
 
     assertThat(get(ben.colleagues().audience(summary)).cautions())
         .containsExactly(
             "Nobody else can receive messages here.",
-            "Ada Onlyadmin has left the hospital, and will get nothing.",
-            "No admin is left with a device, so nobody can add or remove members.");
+            "Ada Onlyadmin has left the hospital, and will get nothing.");
     assertThat(ben.colleagues().of(admin.user()).label()).isEqualTo("Ada Onlyadmin (has left)");
     eventually(() -> admin.trouble().equals(Optional.of(Trouble.REVOKED)));
     assertThat(

@@ -301,7 +301,7 @@ final class Sequencer {
       run.reject(
           Failures.of(
               Failure.Reason.FROZEN,
-              "the relay may have lost saved entries here; an admin can continue in a successor"));
+              "the relay may have lost saved entries here; it can go on in a successor"));
     } else if (first.kind() != Kind.FOUND && !state.access().isMember(sender(run))) {
       run.reject(RequestRefused.noSuchConversation().failure());
     } else if (run.frame().getChunksCount() > 0 && discarding.contains(first.conversation())) {

@@ -92,7 +92,7 @@ final class ChainEdit {
             .addAllEntries(lost.getEntriesList().subList((int) held, lost.getEntriesCount()))
             .build(),
         null,
-        false);
+        true);
   }
 
   private List<Entry> extend(Append run, @Nullable JudgedRun judged, boolean push) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.RestoreNotice;
@@ -23,7 +24,6 @@ import org.chainmail.wire.Folding;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.relay.Directory;
-import org.chainmail.wire.relay.RoleDuty;
 
 /**
  * What the authority has decreed and not replaced: the records policy, restore notices, and each
@@ -84,9 +84,7 @@ public final class Decrees {
   synchronized Directory duties(List<Rota> of) {
     Directory.Builder found = Directory.newBuilder();
     for (Rota rota : of) {
-      RoleDuty.Builder duty = RoleDuty.newBuilder().setRota(Protos.bytes(rota.encode()));
-      newestHandover(rota.role()).ifPresent(it -> duty.setHandover(Protos.bytes(it.encode())));
-      found.addDuties(duty);
+      found.addDuties(Protos.duty(new Duty(rota, newestHandover(rota.role()))));
     }
     return found.build();
   }

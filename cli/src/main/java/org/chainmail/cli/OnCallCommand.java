@@ -1,0 +1,156 @@
+package org.chainmail.cli;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.chainmail.client.Device;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "oncall",
+    description = "Show who is on call, take a role, or show who held it when.")
+final class OnCallCommand extends DeviceAction {
+  private static final int MOST_ROLES = 200;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "ROLE",
+      description = "Words of its name. Default: every role.")
+  String name = "";
+
+  @ArgGroup What what = new What();
+
+  static final class What {
+    @Option(names = "--take", description = "Hold it from now on.")
+    boolean take;
+
+    @Option(
+        names = "--give",
+        paramLabel = "USER",
+        description = "Hand it to someone else on its rota.")
+    @Nullable UserId holder;
+
+    @Option(names = "--record", description = "Every handover, newest first.")
+    boolean record;
+  }
+
+  @Option(
+      names = "--backup",
+      paramLabel = "USER",
+      description =
+          "With --take or --give: who gets an urgent message that the holder does not acknowledge. Default: everyone on the rota.")
+  @Nullable UserId backup;
+
+  @Override
+  int run(Device device) throws Exception {
+    UserId holder = what.take ? device.user() : what.holder;
+    if (backup != null && holder == null) {
+      throw misuse("--backup goes with --take or --give");
+    }
+    List<Duty> found = await(device.onCall().search(name, MOST_ROLES));
+    if (holder != null) {
+      show(
+          device,
+          List.of(
+              await(
+                  device
+                      .onCall()
+                      .handOver(only(found).role(), holder, Optional.ofNullable(backup)))));
+    } else if (what.record) {
+      showRecord(device, only(found));
+    } else if (found.isEmpty() && !name.isEmpty()) {
+      throw noSuchRole();
+    } else {
+      show(device, found);
+      if (found.size() == MOST_ROLES) {
+        tell("These are the first " + MOST_ROLES + ". Give words of a name to see others.");
+      }
+    }
+    return Exit.DONE;
+  }
+
+  private Duty only(List<Duty> found) {
+    List<Duty> exact =
+        found.stream()
+            .filter(duty -> org.chainmail.wire.directory.Names.same(duty.name(), name))
+            .toList();
+    if (found.isEmpty()) {
+      throw noSuchRole();
+    }
+    if (exact.isEmpty() && (found.size() > 1 || name.isEmpty())) {
+      throw new CommandFailure("Name one role, such as '%s'.".formatted(found.getFirst().name()));
+    }
+    return (exact.isEmpty() ? found : exact).getFirst();
+  }
+
+  private CommandFailure noSuchRole() {
+    return new CommandFailure(
+        "There is no on-call role '%s'. 'chainmail oncall' lists them.".formatted(name));
+  }
+
+  private void show(Device device, List<Duty> duties) throws Exception {
+    var _ =
+        await(
+            device
+                .colleagues()
+                .lookUp(
+                    duties.stream()
+                        .flatMap(
+                            duty -> Stream.concat(duty.holder().stream(), duty.backup().stream()))
+                        .distinct()
+                        .toList()));
+    TextTable table = new TextTable("ROLE", "HOLDER", "BACKUP", "SINCE");
+    for (Duty duty : duties) {
+      long since = duty.holder().flatMap(_ -> duty.handover()).map(Handover::atMillis).orElse(0L);
+      table.add(
+          duty.name(),
+          duty.holder().map(user -> device.colleagues().of(user).label()).orElse("NOBODY"),
+          duty.backup().map(user -> device.colleagues().of(user).label()).orElse("-"),
+          since == 0 ? "" : Wording.time(since));
+      if (json) {
+        out()
+            .println(
+                RoleCommand.fields(duty.rota())
+                    .put("holder", duty.holder().orElse(null))
+                    .put("backup", duty.backup().orElse(null))
+                    .put("since", Wording.instant(since)));
+      }
+    }
+    if (!json) {
+      out().println(duties.isEmpty() ? "The hospital has no on-call roles." : table);
+    }
+  }
+
+  private void showRecord(Device device, Duty duty) throws Exception {
+    for (long before = Long.MAX_VALUE; before > 1; ) {
+      List<Handover> page = await(device.onCall().record(duty.role(), before));
+      for (Handover handover : page) {
+        Handover.Request request = handover.request();
+        print(
+            "%d  %s  %s, backup %s, signed by %s"
+                .formatted(
+                    handover.head().index(),
+                    Wording.time(handover.atMillis()),
+                    request.holder(),
+                    request.backup().map(UserId::name).orElse("none"),
+                    request.signer().subject()),
+            new JsonObject()
+                .put("number", handover.head().index())
+                .put("time", Wording.instant(handover.atMillis()))
+                .put("holder", request.holder())
+                .put("backup", request.backup().orElse(null))
+                .put("signed_by", request.signer().subject())
+                .put("entry", HexFormat.of().formatHex(handover.encode())));
+      }
+      before = page.isEmpty() ? 0 : page.getLast().head().index();
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package org.chainmail.device;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.content.RecentMessages;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.step.Task;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.UserId;
+
+/**
+ * Passes an urgent message on to a role's backup if its holder has not acknowledged it in time. The
+ * backup's own device does that, so the sender's may be off. Any other does it a little later.
+ */
+final class Escalations {
+  private static final String NOTE = "escalations";
+  private static final long OTHERS_LATER_MILLIS = 5000;
+  private static final long RETRY_MILLIS = 2000;
+
+  private record Watched(ConversationId conversation, long index, long atMillis) {}
+
+  private final DeviceCore device;
+  private final ActiveConversations conversations;
+  private final DeviceStore store;
+  private final Task task;
+
+  Escalations(DeviceCore device, ActiveConversations conversations, DeviceServices services) {
+    this.device = device;
+    this.conversations = conversations;
+    store = services.setup().store();
+    task = services.steps().task(this::review);
+  }
+
+  static boolean areWatched(DeviceStore store) {
+    return !stored(store).isEmpty();
+  }
+
+  /** For each new message in a conversation with a role. One that lacks its key may be urgent. */
+  void watch(Message message) {
+    Watched watched =
+        new Watched(
+            message.conversation(),
+            message.index(),
+            isLocked(message) ? device.time().hospitalMillis() : message.atMillis());
+    boolean mayCall = isLocked(message) || message.content().filter(Content::urgent).isPresent();
+    if (mayCall && !isOld(watched)) {
+      Set<Watched> all = new LinkedHashSet<>(stored(store));
+      all.add(watched);
+      save(all);
+      task.in(0);
+    }
+  }
+
+  void review() {
+    List<Watched> all = stored(store);
+    List<Watched> open =
+        all.stream().filter(watched -> !isOld(watched) && !settle(watched)).toList();
+    if (open.size() < all.size()) {
+      save(open);
+    }
+  }
+
+  /** False if it must be looked at again, for which the timer is set. */
+  private boolean settle(Watched watched) {
+    ActiveConversation conversation = conversations.get(watched.conversation);
+    Summary summary = device.summaries().of(conversation);
+    UserId self = conversation.state.user();
+    Duty duty = summary.duty().orElse(null);
+    if (!conversation.state.isMember() || summary.isOnlyKeeper(self)) {
+      return true;
+    }
+    long left =
+        duty == null
+            ? RETRY_MILLIS
+            : dueMillis(watched, duty, self) - device.time().hospitalMillis();
+    List<Message> since =
+        left > 0
+            ? List.of()
+            : Item.messagesIn(
+                conversation.timeline().stored(watched.index, summary.shown()).orElse(List.of()));
+    // Until it has caught up, the device cannot know that nobody has answered.
+    if (duty == null
+        || since.isEmpty()
+        || isLocked(since.getFirst())
+        || !conversation.gap.isCurrent()) {
+      task.in(left > 0 ? Math.min(left, OTHERS_LATER_MILLIS) : RETRY_MILLIS);
+      return false;
+    }
+    Annotations annotations =
+        new Annotations(index -> since.stream().filter(it -> it.index() == index).findAny());
+    since.forEach(annotations::add);
+    annotations.update(summary.members(), -1, summary.duty());
+    if (annotations.awaitsHolder(since.getFirst()) && !duty.nextCalled().isEmpty()) {
+      device
+          .conversation(watched.conversation)
+          .remark(Citation.of(Citation.Kind.ESCALATED, since.getFirst()), SendWatcher.NONE);
+    }
+    return true;
+  }
+
+  private static long dueMillis(Watched watched, Duty duty, UserId self) {
+    return watched.atMillis
+        + 1000L * duty.rota().patienceSeconds()
+        + (duty.nextCalled().contains(self) ? 0 : OTHERS_LATER_MILLIS);
+  }
+
+  private static boolean isLocked(Message message) {
+    return message.legibility() == Message.Legibility.AWAITING_KEY;
+  }
+
+  private boolean isOld(Watched watched) {
+    return device.time().hospitalMillis() - watched.atMillis > RecentMessages.SHIFT.toMillis();
+  }
+
+  private static List<Watched> stored(DeviceStore store) {
+    byte[] note = store.note(NOTE);
+    return note == null
+        ? List.of()
+        : Decoder.whole(
+            note,
+            "list of urgent messages",
+            in -> in.list(d -> new Watched(ConversationId.read(d), d.u64(), d.u64())));
+  }
+
+  private void save(Collection<Watched> all) {
+    store.putNote(
+        NOTE,
+        new Encoder()
+            .list(all, (it, out) -> it.conversation.write(out).u64(it.index).u64(it.atMillis))
+            .toBytes());
+  }
+}

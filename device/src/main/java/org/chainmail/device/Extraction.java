@@ -1,0 +1,294 @@
+package org.chainmail.device;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.chainmail.client.Extracted;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Status;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Letter;
+import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.EntryProof;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.link.CallerRequests;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Header;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Purpose;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.evidence.Disclosure;
+import org.chainmail.protocol.evidence.ExportWriter;
+import org.chainmail.protocol.evidence.Extent;
+import org.chainmail.protocol.evidence.PrefixProof;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.FetchCheckpoint;
+import org.chainmail.wire.relay.RelayFrame;
+
+/**
+ * Writes an extract: every entry from the first message of some dates to the last, with what opens
+ * those messages and their files. Senders date their own messages, so all are read to find them.
+ */
+final class Extraction {
+  private static final int PAGE_ENTRIES = 1024;
+
+  private final ConversationCore conversation;
+  private final ActiveConversations conversations;
+  private final DeviceServices services;
+  private final CallerRequests requests;
+  private final long fromMillis;
+  private final long untilMillis;
+  private final Consumer<byte[]> file;
+  private final Callback<Extracted> result;
+  private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
+  private final List<Long> disowned = new ArrayList<>();
+  private final Deque<StoredEntry> page = new ArrayDeque<>();
+  private long first = -1;
+  private long last = -1;
+  private long messages;
+  private long unreadable;
+  private long files;
+  private long missingFiles;
+
+  private interface Writing {
+    void run() throws IOException;
+  }
+
+  Extraction(
+      ConversationCore conversation,
+      ActiveConversations conversations,
+      DeviceServices services,
+      CallerRequests requests,
+      long fromMillis,
+      long untilMillis,
+      Consumer<byte[]> file,
+      Callback<Extracted> result) {
+    this.conversation = conversation;
+    this.conversations = conversations;
+    this.services = services;
+    this.requests = requests;
+    this.fromMillis = Math.max(0, fromMillis);
+    this.untilMillis = Math.clamp(untilMillis, 0, Long.MAX_VALUE / 4);
+    this.file = file;
+    this.result = result;
+  }
+
+  void start() {
+    conversation.whenCaughtUp(
+        result.after(
+            summary -> {
+              if (summary.status().waitingFor().contains(Status.Wait.KEY)) {
+                result.fail(
+                    "this device has yet to be given the conversation's key: a member's device must come online");
+              } else {
+                later(() -> findRange(0, summary.shown()));
+              }
+            }));
+  }
+
+  private void findRange(long from, long through) {
+    active()
+        .timeline()
+        .from(
+            from,
+            PAGE_ENTRIES,
+            result.after(
+                items -> {
+                  for (Message message : Item.messagesIn(items)) {
+                    if (message.letter().isPresent()
+                        && message.atMillis() >= fromMillis
+                        && message.atMillis() < untilMillis) {
+                      first = first < 0 ? message.index() : first;
+                      last = message.index();
+                    }
+                    if (first >= 0 && message.disowned()) {
+                      disowned.add(message.index());
+                    }
+                  }
+                  if (!items.isEmpty() && items.getLast().index() < through) {
+                    later(() -> findRange(items.getLast().index() + 1, through));
+                  } else if (first < 0) {
+                    result.fail("no message there is of those dates");
+                  } else {
+                    prove(Objects.requireNonNull(active().state.view().receipt()));
+                  }
+                }));
+  }
+
+  private void prove(Receipt receipt) {
+    ConversationId id = conversation.id();
+    requests.ask(
+        id.shard(),
+        EntryProof.request(id, last, receipt.head().index()),
+        RelayFrame.KindCase.PROOFS,
+        reply ->
+            EntryProof.first(id, reply)
+                .map(EntryProof::proof)
+                .filter(
+                    proof ->
+                        proof.earlier().index() == last
+                            && receipt.statement().includes(proof.earlier(), proof.path())),
+        result.after(
+            (PrefixProof proof) ->
+                fetchSnapshot(result.after(snapshot -> open(receipt, snapshot, proof)))));
+  }
+
+  private void fetchSnapshot(Callback<byte[]> then) {
+    long checkpoint = Extent.checkpointFor(first);
+    if (checkpoint < 0) {
+      then.accept(new byte[0]);
+      return;
+    }
+    // It is the right one if an entry that this device has verified cites it.
+    List<Hash> cited =
+        active().state.entries(checkpoint + 1, first).stream()
+            .map(stored -> stored.entry().header())
+            .filter(header -> ChainState.checkpointIndex(header.base().index()) == checkpoint)
+            .map(Header::checkpoint)
+            .limit(1)
+            .toList();
+    requests.ask(
+        conversation.id().shard(),
+        DeviceFrame.newBuilder()
+            .setFetchCheckpoint(
+                FetchCheckpoint.newBuilder()
+                    .setConversation(Protos.bytes(conversation.id()))
+                    .setIndex(checkpoint)),
+        RelayFrame.KindCase.CHECKPOINT,
+        reply ->
+            Optional.of(reply.getCheckpoint().getSnapshot().toByteArray())
+                .filter(
+                    snapshot -> cited.stream().allMatch(Purpose.CHECKPOINT.hash(snapshot)::equals)),
+        then);
+  }
+
+  private void open(Receipt receipt, byte[] snapshot, PrefixProof proof) {
+    disowned.removeIf(index -> index > last);
+    Extent extent =
+        new Extent(
+            snapshot,
+            first,
+            proof,
+            active().state.view().title(),
+            fromMillis,
+            untilMillis,
+            disowned);
+    write(
+        () ->
+            copy(
+                new ExportWriter(
+                    receipt, Optional.of(extent), services.setup().signer(), unwritten),
+                Extent.checkpointFor(first) + 1));
+  }
+
+  /** A page in each step, or as far as a message whose file must be fetched. */
+  private void copy(ExportWriter out, long from) throws IOException {
+    if (from > last) {
+      out.finish();
+      flush();
+      result.accept(new Extracted(first, last, messages, unreadable, files, missingFiles));
+      return;
+    }
+    View view = active().state.view();
+    if (page.isEmpty()) {
+      page.addAll(active().state.entries(from, Math.min(last, from + PAGE_ENTRIES - 1)));
+    }
+    long end = page.getLast().index() + 1;
+    for (StoredEntry stored = page.poll(); stored != null; stored = page.poll()) {
+      Entry entry = stored.entry();
+      if (entry.header().kind() != Kind.MESSAGE || stored.index() < first) {
+        out.add(
+            entry.header().kind() == Kind.MESSAGE ? entry.withBodyErased() : entry,
+            Disclosure.NOTHING);
+        continue;
+      }
+      // A key of the first format would open the rest of its epoch, so it is never given.
+      EpochKey key = view.keyring().keys().get(entry.header().epoch());
+      Disclosure disclosure =
+          key == null ? Disclosure.NOTHING : MessageBody.disclose(key, false, entry);
+      Optional<Letter> letter = MessageBody.open(disclosure, entry);
+      List<Hash> chunks = letter.map(it -> Content.chunksIn(it.payload())).orElse(List.of());
+      messages++;
+      unreadable += letter.isPresent() ? 0 : 1;
+      if (!chunks.isEmpty()) {
+        long next = stored.index() + 1;
+        fetchFile(
+            chunks,
+            new ArrayList<>(),
+            got ->
+                write(
+                    () -> {
+                      out.add(entry, disclosure, got);
+                      copy(out, next);
+                    }));
+        return;
+      }
+      out.add(entry, disclosure);
+    }
+    later(() -> write(() -> copy(out, end)));
+  }
+
+  private void fetchFile(List<Hash> chunks, List<byte[]> got, Consumer<List<byte[]>> then) {
+    if (got.size() == chunks.size()) {
+      files++;
+      then.accept(got);
+      return;
+    }
+    conversation
+        .chunks()
+        .get(
+            chunks.get(got.size()),
+            Callback.of(
+                chunk -> {
+                  got.add(chunk);
+                  fetchFile(chunks, got, then);
+                },
+                why -> {
+                  if (services.relay().isOnline()) {
+                    missingFiles++;
+                    then.accept(List.of());
+                  } else {
+                    result.fail(why);
+                  }
+                }));
+  }
+
+  private void write(Writing writing) {
+    try {
+      writing.run();
+      flush();
+    } catch (IOException e) {
+      throw new IllegalStateException("memory cannot fail to be written", e);
+    }
+  }
+
+  private void flush() {
+    if (unwritten.size() > 0) {
+      byte[] bytes = unwritten.toByteArray();
+      unwritten.reset();
+      services.steps().afterCommit(() -> file.accept(bytes));
+    }
+  }
+
+  private void later(Runnable work) {
+    services.steps().task(work).in(0);
+  }
+
+  private ActiveConversation active() {
+    return conversations.get(conversation.id());
+  }
+}

@@ -1,0 +1,153 @@
+package org.chainmail.device;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.history.RangeFetch;
+import org.chainmail.device.link.Requests;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.Merkle;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.ShowReceipt;
+
+/**
+ * Gives a restored relay the saved entries that its backup lacked, each under a receipt. Until the
+ * authority announces the restore, that is only as far as an order to erase.
+ */
+final class HandBack implements Sweep.Job {
+  static final int AT_ONCE = 8;
+
+  private final ActiveConversations conversations;
+  private final Requests requests;
+  private final KnownDecrees decrees;
+  private final ListMultimap<ConversationId, Runnable> underWay = ArrayListMultimap.create();
+
+  HandBack(ActiveConversations conversations, Requests requests, KnownDecrees decrees) {
+    this.conversations = conversations;
+    this.requests = requests;
+    this.decrees = decrees;
+  }
+
+  @Override
+  public long version() {
+    return decrees.newestNoticeMillis();
+  }
+
+  /** The relay does not list a conversation that was founded, or joined, since its backup. */
+  @Override
+  public void visit(ConversationId id, Runnable then) {
+    long held = decrees.notice(id).isPresent() ? conversations.headIndex(id) : -1;
+    if (held < 0) {
+      then.run();
+      return;
+    }
+    conversations.get(id).state.markChanged();
+    requests.askInBackground(
+        id.shard(),
+        RangeFetch.read(id, held + 1, 1),
+        reply -> start(id, reply.hasDelivery() ? reply.getDelivery().getHead() : -1, then));
+  }
+
+  /** The relay lists a head that is behind the one that the device holds a receipt for. */
+  void onRelayBehind(ConversationId id, long relayHead) {
+    start(id, relayHead, () -> {});
+  }
+
+  private void start(ConversationId id, long relayHead, Runnable then) {
+    ConversationState state = conversations.get(id).state;
+    View view = state.view();
+    Receipt receipt = view.receipt();
+    if (receipt == null || view.standing().isForked() || relayHead >= receipt.head().index()) {
+      then.run();
+      return;
+    }
+    underWay.put(id, then);
+    if (underWay.get(id).size() == 1) {
+      giveBack(id, Math.max(relayHead + 1, state.chain(receipt).firstIndex()), -1);
+    }
+  }
+
+  /** {@code order} is the index of the last order to erase, or -1 if it has not been looked for. */
+  private void giveBack(ConversationId id, long from, long order) {
+    ActiveConversation conversation = conversations.get(id);
+    ConversationState state = conversation.state;
+    Receipt receipt = Objects.requireNonNull(state.view().receipt());
+    long through =
+        decrees.notice(id).isPresent()
+            ? receipt.head().index()
+            : order >= 0 ? order : lastOrder(state, from, receipt.head().index());
+    List<StoredEntry> page = from > through ? List.of() : page(state, from, through);
+    if (page.isEmpty()) {
+      end(conversation);
+      return;
+    }
+    long last = page.getLast().index();
+    Append.Builder lost =
+        Append.newBuilder()
+            .setConversation(Protos.bytes(id))
+            .setIndex(from)
+            .setPrevious(Protos.bytes(page.getFirst().previous()));
+    page.forEach(stored -> lost.addEntries(Protos.bytes(stored.entry().encode())));
+    ShowReceipt.Builder show =
+        ShowReceipt.newBuilder().setReceipt(Protos.bytes(receipt.encode())).setLost(lost);
+    Merkle.path(state.chain(receipt).tree(), last, receipt.head().index() + 1)
+        .forEach(hash -> show.addPath(Protos.bytes(hash)));
+    requests.askInBackground(
+        id.shard(),
+        DeviceFrame.newBuilder().setShowReceipt(show),
+        reply -> {
+          if (reply.hasDone()) {
+            giveBack(id, last + 1, through);
+          } else {
+            end(conversations.get(id));
+          }
+        });
+  }
+
+  private void end(ActiveConversation conversation) {
+    if (decrees.notice(conversation.state.id()).isPresent()) {
+      conversation.gap.refresh();
+    }
+    underWay.removeAll(conversation.state.id()).forEach(Runnable::run);
+  }
+
+  /** The index of the last order to erase in a range, or -1. */
+  private static long lastOrder(ConversationState state, long from, long through) {
+    for (long end = through;
+        end >= from && state.view().access().erasedBefore() > 0;
+        end -= Limits.RUN_ENTRIES) {
+      for (StoredEntry stored :
+          state.entries(Math.max(from, end - Limits.RUN_ENTRIES + 1), end).reversed()) {
+        if (stored.entry().header().kind() == Kind.ERASE) {
+          return stored.index();
+        }
+      }
+    }
+    return -1;
+  }
+
+  private static List<StoredEntry> page(ConversationState state, long from, long through) {
+    List<StoredEntry> page = new ArrayList<>();
+    long bytes = 0;
+    for (StoredEntry stored :
+        state.entries(from, Math.min(through, from + Limits.RUN_ENTRIES - 1))) {
+      bytes += stored.entry().bodyBytes();
+      if (bytes > Limits.BODY_BYTES) {
+        break;
+      }
+      page.add(stored);
+    }
+    return page;
+  }
+}

@@ -1,0 +1,179 @@
+package org.chainmail.device;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Summary;
+import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.link.Requests;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Handovers;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.wire.relay.Search;
+
+/** The commands for on-call roles, under the rules of {@link DeviceCore}. */
+public final class OnCallRoles {
+  private final DeviceCore device;
+  private final DeviceServices services;
+  private final KnownDecrees decrees;
+  private final Steps steps;
+  private final Certificate self;
+
+  OnCallRoles(DeviceCore device, DeviceServices services, KnownDecrees decrees) {
+    this.device = device;
+    this.services = services;
+    this.decrees = decrees;
+    steps = services.steps();
+    self = device.signer().certificate();
+  }
+
+  /** Those whose rotas list this user, as last heard. */
+  public List<Duty> own() {
+    return decrees.listing(self.subject());
+  }
+
+  /** The roles whose names hold every word, and who holds each. */
+  public void search(String text, int limit, Callback<List<Duty>> result) {
+    ask(
+        DeviceFrame.newBuilder()
+            .setSearch(Search.newBuilder().setText(text).setLimit(limit).setRoles(true)),
+        steps.deferred(result));
+  }
+
+  /** The user's one conversation with a role, which is started if there is none. */
+  public void writeTo(UserId role, Callback<ConversationId> result) {
+    Optional<Summary> known =
+        device.conversations().stream()
+            .filter(it -> it.duty().map(Duty::role).equals(Optional.of(role)) && isOwn(it))
+            .min(Comparator.comparing(it -> it.id().toString()));
+    if (known.isPresent()) {
+      steps.deferred(result).accept(known.get().id());
+    } else {
+      lookUp(role, steps.deferred(result).after(duty -> start(duty, result)));
+    }
+  }
+
+  /** Anyone can put anyone into a conversation with a role, and then read along. */
+  private boolean isOwn(Summary thread) {
+    return thread.isAdmin(self.subject())
+        && !thread.status().isStopped()
+        && services.setup().store().entries(thread.id(), 0, 0).stream()
+            .anyMatch(founding -> founding.entry().sender().subject().equals(self.subject()));
+  }
+
+  private void start(Duty duty, Callback<ConversationId> result) {
+    List<UserId> members = new ArrayList<>(duty.rota().people());
+    members.add(duty.role());
+    String title = duty.name() + " · " + self.claims().displayName();
+    device.found(
+        NewConversation.of(title, members),
+        device.newSendId(),
+        SendWatcher.untilSaved("nothing was started", result));
+  }
+
+  /** Anyone on the rota may. It fails if someone else's handover comes first. */
+  public void handOver(UserId role, UserId holder, Optional<UserId> backup, Callback<Duty> result) {
+    Callback<Duty> caller = steps.deferred(result);
+    lookUp(
+        role,
+        caller.after(
+            duty -> {
+              Handover.Request request =
+                  Handover.Request.sign(role, duty.head(), holder, backup, device.signer());
+              askAuthority(
+                  AuthorityRequest.newBuilder().setHandOver(Protos.bytes(request.encode())),
+                  caller.after(
+                      taken -> {
+                        decrees.learn(new Duty(duty.rota(), taken.stream().findFirst()));
+                        caller.accept(decrees.duty(role).orElseThrow());
+                      }));
+            }));
+  }
+
+  /** Who held the role when: up to 1,000 handovers before a number, newest first, each checked. */
+  public void record(UserId role, long before, Callback<List<Handover>> result) {
+    Callback<List<Handover>> caller = steps.deferred(result);
+    askAuthority(
+        AuthorityRequest.newBuilder()
+            .setHandovers(Handovers.newBuilder().setRole(role.name()).setBefore(before)),
+        caller.after(
+            page -> {
+              for (int i = 0; i < page.size(); i++) {
+                Handover.Request request = page.get(i).request();
+                if (!request.role().equals(role)
+                    || (i + 1 < page.size()
+                        && !request.previous().equals(page.get(i + 1).head()))) {
+                  caller.fail(
+                      "the role's record is broken at handover " + page.get(i).head().index());
+                  return;
+                }
+              }
+              caller.accept(page);
+            }));
+  }
+
+  private void askAuthority(AuthorityRequest.Builder request, Callback<List<Handover>> result) {
+    device.askInStep(
+        request,
+        result.after(
+            reply -> {
+              List<Handover> signed =
+                  reply.getSigned().getRecordsList().stream()
+                      .map(it -> Handover.decode(it.toByteArray()))
+                      .toList();
+              if (steps.inBulk(signed).allMatch(it -> it.isAuthentic(services.setup().trust()))) {
+                result.accept(signed);
+              } else {
+                result.fail("a handover is not properly signed");
+              }
+            }));
+  }
+
+  /** The revocation list comes with it, and shows whether the rota has been replaced. */
+  private void lookUp(UserId role, Callback<Duty> result) {
+    device
+        .callerRequests()
+        .<Optional<List<Certificate>>>limited(
+            onReply -> services.sending().directory().lookUp(Set.of(role), onReply),
+            result.after(
+                _ ->
+                    decrees
+                        .rota(role)
+                        .flatMap(_ -> decrees.duty(role))
+                        .filter(duty -> !duty.hasEnded())
+                        .ifPresentOrElse(
+                            result::accept,
+                            () -> result.fail("there is no on-call role " + role))));
+  }
+
+  private void ask(DeviceFrame.Builder request, Callback<List<Duty>> result) {
+    device
+        .callerRequests()
+        .ask(
+            Requests.NO_SHARD,
+            request,
+            RelayFrame.KindCase.DIRECTORY,
+            reply -> {
+              try {
+                return Optional.of(decrees.dutiesIn(reply.getDirectory()));
+              } catch (MalformedException e) {
+                return Optional.empty();
+              }
+            },
+            result);
+  }
+}

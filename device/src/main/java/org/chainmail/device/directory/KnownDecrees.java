@@ -1,0 +1,216 @@
+package org.chainmail.device.directory;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.link.Requests;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.RestoreNotice;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Rota;
+import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Directory;
+import org.chainmail.wire.relay.Lookup;
+import org.chainmail.wire.relay.RoleDuty;
+
+/**
+ * The records policy, the restore notices and the on-call roles, as far as this device has been
+ * told. A relay can hold back a newer policy or rota, but not the revocation of the older.
+ */
+public final class KnownDecrees {
+  private static final String NOTE = "decrees";
+
+  /** Only those on a role's rota are told of its handovers unasked. */
+  private static final long DUTY_FRESH_MILLIS = 30_000;
+
+  private final Trust trust;
+  private final Steps steps;
+  private final DeviceStore store;
+  private final Requests requests;
+  private final Revocations revocations;
+  private final Runnable onNews;
+  private final Map<Integer, RestoreNotice> notices = new TreeMap<>();
+  private final Map<UserId, Duty> duties = new TreeMap<>();
+  private final Map<UserId, Long> answeredAtMillis = new TreeMap<>();
+  private final Set<UserId> asking = new TreeSet<>();
+  private Optional<RecordsPolicy> policy = Optional.empty();
+
+  public KnownDecrees(
+      Trust trust,
+      Steps steps,
+      DeviceStore store,
+      Requests requests,
+      Revocations revocations,
+      Runnable onNews) {
+    this.trust = trust;
+    this.steps = steps;
+    this.store = store;
+    this.requests = requests;
+    this.revocations = revocations;
+    this.onNews = onNews;
+  }
+
+  public void load() {
+    byte[] stored = store.note(NOTE);
+    try {
+      var _ = stored != null && take(Directory.parseFrom(stored));
+    } catch (InvalidProtocolBufferException e) {
+      throw new ChainmailException("the device's copy of the authority's decrees is damaged", e);
+    }
+  }
+
+  public Optional<RecordsPolicy> policy() {
+    return policy.filter(it -> !revocations.isRevoked(it.id()));
+  }
+
+  public Optional<RestoreNotice> notice(ConversationId conversation) {
+    return notices.isEmpty()
+        ? Optional.empty()
+        : Optional.ofNullable(notices.get(conversation.shard()));
+  }
+
+  /** The time of the newest restore notice, or 0. */
+  public long newestNoticeMillis() {
+    return notices.values().stream().mapToLong(RestoreNotice::atMillis).max().orElse(0);
+  }
+
+  /** As last heard. */
+  public Optional<Duty> duty(UserId role) {
+    return Optional.ofNullable(duties.get(role));
+  }
+
+  /** Empty also if the rota that this device holds has been replaced. */
+  public Optional<Rota> rota(UserId role) {
+    return duty(role).map(Duty::rota).filter(rota -> !revocations.isRevoked(rota.id()));
+  }
+
+  public List<Duty> listing(UserId user) {
+    return duties.values().stream()
+        .filter(duty -> duty.lists(user) && rota(duty.role()).isPresent())
+        .toList();
+  }
+
+  /** Whether the relay has yet to answer for a rota that this device lacks. It is asked. */
+  public boolean awaitsRota(UserId role) {
+    return rota(role).isEmpty() && refresh(role);
+  }
+
+  /** Asks the relay unless it has lately answered. True while the answer is on its way. */
+  public boolean refresh(UserId role) {
+    Long answered = answeredAtMillis.get(role);
+    if ((answered == null || steps.nowMillis() - answered > DUTY_FRESH_MILLIS)
+        && asking.add(role)) {
+      requests.ask(
+          Requests.NO_SHARD,
+          DirectoryLookups.lookup(List.of(role), Lookup.Detail.CARDS),
+          reply -> {
+            asking.remove(role);
+            answeredAtMillis.put(role, steps.nowMillis());
+            if (!learn(reply.getDirectory()) && rota(role).isEmpty()) {
+              onNews.run();
+            }
+          });
+    }
+    return asking.contains(role);
+  }
+
+  void onRevoked(Revocation revocation) {
+    answeredAtMillis.remove(revocation.subject());
+  }
+
+  /** Keeps whatever is authentic and newer than what is held. True if anything was. */
+  public boolean learn(Directory news) {
+    boolean changed = take(news);
+    if (changed) {
+      store.putNote(NOTE, encode());
+      onNews.run();
+    }
+    return changed;
+  }
+
+  /** For one that a search has found, or a handover that the authority has just taken. */
+  public void learn(Duty duty) {
+    learn(Directory.newBuilder().addDuties(Protos.duty(duty)).build());
+  }
+
+  /** The authentic duties in an answer, in its order. Nothing is kept. */
+  public List<Duty> dutiesIn(Directory answer) {
+    return answer.getDutiesList().stream().map(this::newer).flatMap(Optional::stream).toList();
+  }
+
+  private boolean take(Directory news) {
+    boolean changed = false;
+    try {
+      if (!news.getRecordsPolicy().isEmpty()) {
+        changed = take(RecordsPolicy.decode(news.getRecordsPolicy().toByteArray()));
+      }
+      for (ByteString notice : news.getRestoreNoticesList()) {
+        changed |= take(RestoreNotice.decode(notice.toByteArray()));
+      }
+      for (Duty duty : dutiesIn(news)) {
+        changed |= !duty.equals(duties.put(duty.role(), duty));
+      }
+    } catch (MalformedException _) {
+      // It is as if the relay had held the rest back.
+    }
+    return changed;
+  }
+
+  private boolean take(RecordsPolicy told) {
+    boolean newer =
+        told.serial() > policy.map(RecordsPolicy::serial).orElse(0L) && told.isAuthentic(trust);
+    policy = newer ? Optional.of(told) : policy;
+    return newer;
+  }
+
+  private boolean take(RestoreNotice told) {
+    RestoreNotice held = notices.get(told.shard());
+    boolean newer = (held == null || told.atMillis() > held.atMillis()) && told.isAuthentic(trust);
+    if (newer) {
+      notices.put(told.shard(), told);
+    }
+    return newer;
+  }
+
+  /** The newer rota and the newer handover, of those told and those held. */
+  private Optional<Duty> newer(RoleDuty told) {
+    Rota rota = Rota.decode(told.getRota().toByteArray());
+    Optional<Duty> held = duty(rota.role());
+    Optional<Handover> handover =
+        Optional.of(told.getHandover())
+            .filter(encoded -> !encoded.isEmpty())
+            .map(encoded -> Handover.decode(encoded.toByteArray()))
+            .filter(it -> it.head().index() > held.map(Duty::head).orElse(Head.ZERO).index())
+            .filter(it -> it.request().role().equals(rota.role()) && it.isAuthentic(trust))
+            .or(() -> held.flatMap(Duty::handover));
+    return held.map(Duty::rota)
+        .filter(it -> it.serial() >= rota.serial())
+        .or(() -> Optional.of(rota).filter(it -> it.isAuthentic(trust)))
+        .map(it -> new Duty(it, handover));
+  }
+
+  private byte[] encode() {
+    Directory.Builder all = Directory.newBuilder();
+    policy.ifPresent(it -> all.setRecordsPolicy(Protos.bytes(it.encode())));
+    notices.values().forEach(it -> all.addRestoreNotices(Protos.bytes(it.encode())));
+    for (Duty duty : duties.values()) {
+      all.addDuties(Protos.duty(duty));
+    }
+    return all.build().toByteArray();
+  }
+}

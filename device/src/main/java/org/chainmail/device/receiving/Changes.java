@@ -1,0 +1,78 @@
+package org.chainmail.device.receiving;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.chainmail.client.MembershipChange;
+import org.chainmail.client.MembershipChange.Cause;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Sealing;
+import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.Seats;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
+import org.jspecify.annotations.Nullable;
+
+/** What readers see of an entry that is no message. */
+public final class Changes {
+  private Changes() {}
+
+  /** Empty for one that only concerns devices. */
+  public static Optional<MembershipChange> of(StoredEntry stored, Keyring keyring) {
+    return of(stored.head(), stored.entry(), keyring.keys());
+  }
+
+  public static Optional<MembershipChange> of(Head head, Entry entry, Map<Hash, EpochKey> keys) {
+    Control control = Seats.controlOf(entry);
+    List<UserId> removed = control instanceof Control.Members change ? change.removed() : List.of();
+    List<Control.Seat> added =
+        Seats.addedBy(control).stream().filter(seat -> !seat.user().isRole()).toList();
+    return Optional.ofNullable(causeOf(control))
+        .filter(cause -> cause != Cause.CHOSEN || !removed.isEmpty() || !added.isEmpty())
+        .filter(cause -> cause != Cause.VACANCY || !added.isEmpty())
+        .map(
+            cause ->
+                new MembershipChange(
+                    entry.header().conversation(),
+                    head.index(),
+                    head.hash(),
+                    entry.sender(),
+                    removed,
+                    added,
+                    cause,
+                    detailOf(control, keys).orElse("")));
+  }
+
+  private static @Nullable Cause causeOf(Control control) {
+    return switch (control) {
+      case Control.Found found -> found.notice().isPresent() ? Cause.RESTORE : Cause.CHOSEN;
+      case Control.Members change ->
+          switch (change.warrant().orElse(null)) {
+            case null -> Cause.CHOSEN;
+            case Warrant.Departures _ -> Cause.DEPARTURE;
+            case Warrant.Vacancy _ -> Cause.VACANCY;
+            case RecordsPolicy _ -> Cause.RECORDS_POLICY;
+            case Warrant.LostRemoval _ -> Cause.RESTORE;
+          };
+      case Control.Rename _ -> Cause.RENAMED;
+      case Control.Hold(boolean held) -> held ? Cause.HELD : Cause.RELEASED;
+      case Control.Epoch _, Control.Revoke _, Control.Voided _, Control.Erase _ -> null;
+    };
+  }
+
+  private static Optional<String> detailOf(Control control, Map<Hash, EpochKey> keys) {
+    if (control instanceof Control.Members change
+        && change.warrant().orElse(null) instanceof RecordsPolicy policy) {
+      return policy.keeper().map(UserId::name);
+    }
+    return control instanceof Control.Rename rename
+        ? Sealing.openTitle(keys, rename)
+        : Optional.empty();
+  }
+}

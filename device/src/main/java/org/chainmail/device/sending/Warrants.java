@@ -1,0 +1,202 @@
+package org.chainmail.device.sending;
+
+import com.google.common.collect.ImmutableSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Seats;
+import org.chainmail.device.chain.Sequel;
+import org.chainmail.device.directory.AuthorityClock;
+import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.link.RelayNodes;
+import org.chainmail.device.roster.Cutoffs;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Charter;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Rota;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of members that the authority's word calls for, and that any member's device makes
+ * before it sends anything else.
+ */
+public record Warrants(
+    Revocations revocations, KnownDecrees decrees, AuthorityClock clock, RelayNodes nodes) {
+  /** Gives users' devices, or null until the directory has answered. */
+  interface Devices {
+    @Nullable List<Certificate> of(Set<UserId> users);
+  }
+
+  /** Whether this device could post one now. It costs a pass over the members. */
+  public boolean areDue(ConversationState state) {
+    return state.isMember()
+        && state.view().isTrusted()
+        && !state.view().standing().isForked()
+        && !nodes.isClosed(state.id().shard())
+        && !state.isRestored()
+        && due(state, _ -> List.of()).flatMap(Supplier::get).isPresent();
+  }
+
+  /** The first that is due. It gives no entry while it waits for the directory, or for an admin. */
+  Optional<Supplier<Optional<Control>>> due(ConversationState state, Devices devices) {
+    if (state.roster().cutoffs().isUnconfirmed(state.user())) {
+      return Optional.empty();
+    }
+    View view = state.view();
+    return losses(state)
+        .or(() -> departures(view).map(Warrants::atOnce))
+        .or(() -> vacancy(state, devices))
+        .or(() -> keeper(view).or(() -> rota(state)).map(Warrants::atOnce));
+  }
+
+  /** Whether a message to a role might go to people who are no longer on its rota. */
+  boolean awaitsRota(ConversationState state) {
+    return state.view().access().role().filter(decrees::awaitsRota).isPresent();
+  }
+
+  private static Supplier<Optional<Control>> atOnce(Control control) {
+    return () -> Optional.of(control);
+  }
+
+  /**
+   * What a restore lost, and the founder of this successor did not know of. While a removal stands
+   * that this device cannot repeat, it sends nothing.
+   */
+  private Optional<Supplier<Optional<Control>>> losses(ConversationState state) {
+    Access access = state.view().access();
+    Charter.Restored restored = access.charter().restored().orElse(null);
+    if (restored == null) {
+      return Optional.empty();
+    }
+    Sequel sequel = Sequel.of(restored.predecessor(), state.store());
+    boolean admin = access.isAdmin(state.user());
+    for (Warrant.LostRemoval lost : sequel.removals()) {
+      Control.Members change = lost.change(access);
+      if (!change.removed().isEmpty() && lost.head().index() >= restored.lastAgreed()) {
+        Optional<Control> plain =
+            Optional.<Control>of(new Control.Members(change.removed(), List.of()))
+                .filter(_ -> admin);
+        return Optional.of(() -> lost.allows(change, access) ? Optional.of(change) : plain);
+      }
+    }
+    if (sequel.held() && access.charter().held()) {
+      sequel.withHeld(false).save(restored.predecessor(), state.store());
+    } else if (sequel.held() && access.charter().isKeeper(state.user())) {
+      return Optional.of(atOnce(new Control.Hold(true)));
+    }
+    List<Control.Seat> seats =
+        sequel.seats().stream()
+            .filter(
+                seat ->
+                    admin
+                        && (!access.isMember(seat.user())
+                            || access.isAdmin(seat.user()) != seat.admin()))
+            .filter(
+                seat -> state.roster().steps().stream().noneMatch(step -> step.names(seat.user())))
+            .toList();
+    return seats.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            atOnce(
+                carrying(
+                    Seats.asMeant(new Control.Members(List.of(), seats), access, List.of()),
+                    access)));
+  }
+
+  /** Whether someone who was removed before a restore is still a member, until an admin acts. */
+  public boolean awaitAdmin(ConversationState state) {
+    return state.isMember() && losses(state).filter(due -> due.get().isEmpty()).isPresent();
+  }
+
+  /** A chat keeps a partner who has left, so that it keeps its name and its sender is told. */
+  private Optional<Control> departures(View view) {
+    List<Revocation> departures = revocations.departuresIn(view.access());
+    return departures.isEmpty() || view.isChat()
+        ? Optional.empty()
+        : Optional.of(new Warrant.Departures(departures).change());
+  }
+
+  private static Optional<Supplier<Optional<Control>>> vacancy(
+      ConversationState state, Devices devices) {
+    Cutoffs cutoffs = state.roster().cutoffs();
+    List<UserId> heirs =
+        state.view().access().heirs().stream()
+            .filter(user -> !cutoffs.isUnconfirmed(user))
+            .toList();
+    if (heirs.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        () ->
+            Optional.ofNullable(devices.of(ImmutableSet.copyOf(heirs)))
+                .map(found -> new Warrant.Vacancy().change(firstWithDevice(heirs, found))));
+  }
+
+  private static UserId firstWithDevice(List<UserId> heirs, List<Certificate> devices) {
+    return heirs.stream()
+        .filter(heir -> devices.stream().anyMatch(device -> device.subject().equals(heir)))
+        .findFirst()
+        .orElse(heirs.getFirst());
+  }
+
+  /** A conversation that has had a keeper gets the next, whatever it has shrunk to. */
+  private Optional<Control> keeper(View view) {
+    Charter charter = view.access().charter();
+    return decrees
+        .policy()
+        .filter(policy -> policy.serial() > charter.policy())
+        .filter(
+            policy ->
+                policy.keeper().isPresent()
+                    ? policy.coversChats() || charter.policy() > 0 || !view.isChat()
+                    : charter.keeper().isPresent())
+        .filter(_ -> revocations.isCurrent(clock.nowMillis()))
+        .map(policy -> policy.change(view.access()))
+        .filter(
+            change ->
+                view.access().members().size() + change.added().size() - change.removed().size()
+                    <= Limits.MEMBERS)
+        .map(change -> carrying(change, view.access()));
+  }
+
+  /** The plain members of a conversation with a role are those on its rota. */
+  private Optional<Control> rota(ConversationState state) {
+    Access access = state.view().access();
+    Rota rota = access.role().flatMap(decrees::rota).orElse(null);
+    if (rota == null
+        || !access.isAdmin(state.user())
+        || !revocations.isCurrent(clock.nowMillis())) {
+      return Optional.empty();
+    }
+    List<UserId> removed =
+        access.members().keySet().stream()
+            .filter(
+                user ->
+                    !user.isRole()
+                        && !access.isAdmin(user)
+                        && !access.charter().isKeeper(user)
+                        && !rota.people().contains(user))
+            .toList();
+    List<Control.Seat> added =
+        rota.people().stream()
+            .filter(user -> !access.isMember(user))
+            .map(user -> new Control.Seat(user, false))
+            .toList();
+    return removed.isEmpty() && added.isEmpty()
+        ? Optional.empty()
+        : Optional.of(carrying(new Control.Members(removed, added), access));
+  }
+
+  private Control carrying(Control.Members change, Access access) {
+    return change.with(revocations.ofNewcomers(change.added(), access));
+  }
+}

@@ -1,0 +1,131 @@
+package org.chainmail.lab.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.chainmail.lab.client.Hospital.eventually;
+import static org.chainmail.lab.client.Hospital.get;
+import static org.chainmail.lab.client.Hospital.messages;
+import static org.chainmail.lab.client.Hospital.refused;
+import static org.chainmail.lab.client.Hospital.saved;
+import static org.chainmail.lab.client.Hospital.summary;
+import static org.chainmail.lab.client.Hospital.texts;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Message;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Reading;
+import org.chainmail.client.content.Remarks;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.ListRole;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class OnCallTest {
+  @RegisterExtension final Hospital hospital = new Hospital();
+
+  private Device nurse;
+  private Device holder;
+  private Device backup;
+  private Device offDuty;
+  private UserId role;
+
+  @BeforeEach
+  void listTheRole() {
+    nurse = hospital.device("nurse");
+    holder = hospital.device("holder");
+    backup = hospital.device("backup");
+    offDuty = hospital.device("off");
+    list(holder, backup, offDuty);
+    role =
+        get(nurse.onCall().search("ON CALL " + hospital.user("cardiologia"), 5)).getFirst().role();
+    get(holder.onCall().handOver(role, holder.user(), Optional.of(backup.user())));
+  }
+
+  @Test
+  void anUrgentMessageGoesOnToTheBackupWhileItsSendersAndItsHoldersDevicesAreOff() {
+    Conversation thread = get(nurse.onCall().writeTo(role));
+    holder.suspend();
+    backup.suspend();
+    offDuty.suspend();
+    saved(Content.of("Bed 9: chest pain").asUrgent().sendTo(thread, SendOptions.DEFAULT));
+    assertThat(
+            annotations(nurse, thread)
+                .acknowledgementsOf(messages(nurse, thread).getFirst())
+                .outstanding())
+        .containsExactly(holder.user());
+    nurse.suspend();
+
+    backup.resume();
+    eventually(() -> !annotations(backup, thread).owedBy(backup.user()).isEmpty());
+    Message urgent = messages(backup, thread).getFirst();
+    assertThat(annotations(backup, thread).acknowledgementsOf(urgent).outstanding())
+        .containsExactly(backup.user(), holder.user());
+    saved(Remarks.acknowledge(backup, urgent));
+
+    nurse.resume();
+    assertThat(annotations(nurse, thread).isEscalated(urgent)).isTrue();
+    assertThat(annotations(nurse, thread).awaitedBy(nurse.user())).isEmpty();
+    assertThat(get(nurse.onCall().writeTo(role)).id()).isEqualTo(thread.id());
+  }
+
+  @Test
+  void aMessageThatTheHolderAcknowledgesGoesNoFurther() {
+    Conversation thread = get(nurse.onCall().writeTo(role));
+    backup.suspend();
+    offDuty.suspend();
+    saved(Content.of("answered").asUrgent().sendTo(thread, SendOptions.DEFAULT));
+    saved(Remarks.acknowledge(holder, messages(holder, thread).getFirst()));
+    saved(Content.of("unanswered").asUrgent().sendTo(thread, SendOptions.DEFAULT));
+    backup.resume();
+    eventually(() -> !annotations(backup, thread).owedBy(backup.user()).isEmpty());
+    assertThat(annotations(backup, thread).isEscalated(messages(backup, thread).getFirst()))
+        .isFalse();
+    assertThat(summary(holder, thread).calls(holder.user())).isTrue();
+    assertThat(summary(holder, thread).calls(offDuty.user())).isFalse();
+  }
+
+  @Test
+  void handoversAreRecordedInOrderAndAThreadFollowsTheRota() {
+    Conversation thread = get(nurse.onCall().writeTo(role));
+    assertThatThrownBy(() -> get(nurse.onCall().handOver(role, nurse.user(), Optional.empty())))
+        .hasMessageContaining("is not listed");
+    Device locum = hospital.device("locum");
+    assertThat(get(thread.add(locum.user()).settled())).isEqualTo(refused(Refusal.SET_BY_ROTA));
+    list(holder, backup, locum);
+    get(holder.onCall().handOver(role, locum.user(), Optional.empty()));
+    eventually(
+        () -> get(backup.onCall().own()).getFirst().holder().equals(Optional.of(locum.user())));
+    assertThat(get(nurse.onCall().record(role, Long.MAX_VALUE)))
+        .map(it -> it.request().holder())
+        .containsExactly(locum.user(), holder.user());
+
+    eventually(() -> summary(nurse, thread).members().containsKey(locum.user()));
+    saved(thread.send("for the locum"));
+    eventually(() -> texts(locum, thread).contains("for the locum"));
+    assertThat(texts(offDuty, thread)).isEmpty();
+    assertThat(summary(nurse, thread).members())
+        .containsOnlyKeys(nurse.user(), holder.user(), backup.user(), locum.user());
+  }
+
+  private void list(Device... people) {
+    ListRole.Builder order =
+        ListRole.newBuilder()
+            .setName(hospital.user("cardiologia") + " on call")
+            .setPatienceSeconds(1);
+    Stream.of(people).forEach(device -> order.addPeople(device.user().name()));
+    hospital.order(authority -> authority.listRoles(List.of(order.build())));
+  }
+
+  private static Annotations annotations(Device device, Conversation thread) {
+    return new Reading(device, device.conversation(thread.id()))
+        .annotationsSince(0, summary(device, thread));
+  }
+}

@@ -1,6 +1,8 @@
 package org.chainmail.storage;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,9 +33,15 @@ public final class RecordCache {
   private static final int RECORD_AT = LENGTH_AT + Integer.BYTES;
 
   /** A record grows and shrinks by a few hashes and addresses with each entry. */
-  private static final int SLACK_BYTES = 96;
+  private static final int SLACK_BYTES = 64;
 
   private static final int LARGEST_BYTES = PAGE_BYTES / 8;
+
+  // Pages are bare arrays, because a buffer around each would be one more place to fetch.
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final Stripe[] stripes = new Stripe[STRIPES];
   private final AtomicInteger owners = new AtomicInteger();
@@ -90,7 +98,7 @@ public final class RecordCache {
 
     private static final long POSITION = (1L << POSITION_BITS) - 1;
 
-    private final @Nullable ByteBuffer[] pages;
+    private final byte[] @Nullable [] pages;
     private long[] index = new long[16];
     private int usedPlaces;
 
@@ -100,7 +108,7 @@ public final class RecordCache {
     private long end = PAGE_BYTES;
 
     Stripe(int pageCount) {
-      pages = new ByteBuffer[pageCount];
+      pages = new byte[pageCount][];
     }
 
     synchronized byte @Nullable [] get(int owner, Hash key, int mostBytes) {
@@ -108,26 +116,25 @@ public final class RecordCache {
       if (cell == 0) {
         return null;
       }
-      ByteBuffer page = pageOf(cell);
-      if (page.getInt(offsetOf(cell) + LENGTH_AT) == 0) {
-        return null;
-      }
-      byte[] record = new byte[Math.min(page.getInt(offsetOf(cell) + LENGTH_AT), mostBytes)];
-      page.get(offsetOf(cell) + RECORD_AT, record);
-      return record;
+      byte[] page = pageOf(cell);
+      int length = (int) INT.get(page, offsetOf(cell) + LENGTH_AT);
+      int start = offsetOf(cell) + RECORD_AT;
+      return length == 0
+          ? null
+          : Arrays.copyOfRange(page, start, start + Math.min(length, mostBytes));
     }
 
     synchronized void put(int owner, Hash key, byte[] record) {
       int place = placeOf(owner, key);
       long cell = index[place] & POSITION;
       boolean isNew = cell == 0;
-      if (isNew || pageOf(cell).getInt(offsetOf(cell) + CAPACITY_AT) < record.length) {
+      if (isNew || (int) INT.get(pageOf(cell), offsetOf(cell) + CAPACITY_AT) < record.length) {
         cell = append(owner, key, record.length + SLACK_BYTES);
         index[place] = tagOf(key) << POSITION_BITS | cell;
       }
-      pageOf(cell)
-          .putInt(offsetOf(cell) + LENGTH_AT, record.length)
-          .put(offsetOf(cell) + RECORD_AT, record);
+      byte[] page = pageOf(cell);
+      INT.set(page, offsetOf(cell) + LENGTH_AT, record.length);
+      System.arraycopy(record, 0, page, offsetOf(cell) + RECORD_AT, record.length);
       if (isNew && ++usedPlaces > index.length / 4 * 3) {
         rebuildIndex();
       }
@@ -149,17 +156,16 @@ public final class RecordCache {
       if (cell < oldest) {
         return false;
       }
-      ByteBuffer page = pageOf(cell);
+      byte[] page = pageOf(cell);
       int at = offsetOf(cell);
-      return page.getInt(at) == owner
-          && page.getLong(at + KEY_AT) == key.a()
-          && page.getLong(at + KEY_AT + 8) == key.b()
-          && page.getLong(at + KEY_AT + 16) == key.c()
-          && page.getLong(at + KEY_AT + 24) == key.d();
+      return (int) INT.get(page, at) == owner
+          && (long) LONG.get(page, at + KEY_AT) == key.a()
+          && (long) LONG.get(page, at + KEY_AT + 8) == key.b()
+          && (long) LONG.get(page, at + KEY_AT + 16) == key.c()
+          && (long) LONG.get(page, at + KEY_AT + 24) == key.d();
     }
 
     private long append(int owner, Hash key, int capacity) {
-
       if (offsetOf(end) + RECORD_AT + capacity > PAGE_BYTES) {
         end += PAGE_BYTES - offsetOf(end);
       }
@@ -170,10 +176,13 @@ public final class RecordCache {
       long cell = end;
       end += RECORD_AT + capacity;
       int at = offsetOf(cell);
-      pageOf(cell)
-          .putInt(at, owner)
-          .put(at + KEY_AT, key.bytes())
-          .putInt(at + CAPACITY_AT, capacity);
+      byte[] page = pageOf(cell);
+      INT.set(page, at, owner);
+      LONG.set(page, at + KEY_AT, key.a());
+      LONG.set(page, at + KEY_AT + 8, key.b());
+      LONG.set(page, at + KEY_AT + 16, key.c());
+      LONG.set(page, at + KEY_AT + 24, key.d());
+      INT.set(page, at + CAPACITY_AT, capacity);
       return cell;
     }
 
@@ -195,11 +204,11 @@ public final class RecordCache {
       return (key.a() * scatter) >>> POSITION_BITS;
     }
 
-    private ByteBuffer pageOf(long cell) {
+    private byte[] pageOf(long cell) {
       int number = (int) (cell / PAGE_BYTES % pages.length);
-      ByteBuffer page = pages[number];
+      byte[] page = pages[number];
       if (page == null) {
-        page = ByteBuffer.allocate(PAGE_BYTES);
+        page = new byte[PAGE_BYTES];
         pages[number] = page;
       }
       return page;

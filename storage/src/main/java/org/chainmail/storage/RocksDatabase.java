@@ -5,7 +5,9 @@ import static java.nio.file.StandardOpenOption.SYNC;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,6 +52,16 @@ public final class RocksDatabase implements Database {
    */
   public record Layout(
       DBOptions options, List<ColumnFamilyDescriptor> families, boolean logged, int groupBytes) {}
+
+  private record Scratch(ByteBuffer key, ByteBuffer value) {}
+
+  private static final int SCRATCH_BYTES = 4096;
+  private static final ThreadLocal<Scratch> SCRATCH =
+      ThreadLocal.withInitial(
+          () ->
+              new Scratch(
+                  ByteBuffer.allocateDirect(SCRATCH_BYTES),
+                  ByteBuffer.allocateDirect(SCRATCH_BYTES)));
 
   private final RocksDB rocks;
   private final WriteOptions writing;
@@ -177,18 +189,31 @@ public final class RocksDatabase implements Database {
   public void write(Changes changes) {
     whileOpen(
         () -> {
-          try (WriteBatch batch = new WriteBatch()) {
+          try (WriteBatch batch =
+              new WriteBatch(Ints.saturatedCast(changes.bytes() + 16L * changes.count()))) {
             for (Changes.Change change : changes.list()) {
               if (change.value() == null) {
                 batch.delete(family(change.space()), change.key());
               } else {
-                batch.put(family(change.space()), change.key(), change.value());
+                put(batch, family(change.space()), change.key(), change.value());
               }
             }
             rocks.write(writing, batch);
             return true;
           }
         });
+  }
+
+  /** Through a direct buffer, since RocksDB allocates native memory for each array that it gets. */
+  private static void put(WriteBatch batch, ColumnFamilyHandle family, byte[] key, byte[] value)
+      throws RocksDBException {
+    if (Math.max(key.length, value.length) > SCRATCH_BYTES) {
+      batch.put(family, key, value);
+    } else {
+      Scratch scratch = SCRATCH.get();
+      batch.put(
+          family, scratch.key.clear().put(key).flip(), scratch.value.clear().put(value).flip());
+    }
   }
 
   @Override

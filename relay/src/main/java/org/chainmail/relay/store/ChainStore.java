@@ -60,7 +60,7 @@ public final class ChainStore implements AutoCloseable {
               ? new Meta(FORMAT_VERSION, 0, 0)
               : Decoder.whole(stored, "shard", ChainStore::readMeta);
       appliedPosition = meta.position;
-      writer = new EntryWriter(meta.nextAddress);
+      writer = new EntryWriter(meta.nextAddress, tuning.records);
       if (meta.version < FORMAT_VERSION) {
         Upgrade.run(database);
         commit(appliedPosition, new Changes(), List.of());

@@ -2,6 +2,7 @@ package org.chainmail.relay.store;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 import org.chainmail.protocol.ChainState;
@@ -17,6 +18,12 @@ final class DecodedChains {
   private static final int SMALL_PLACES = 4096;
 
   private final AtomicReferenceArray<ChainState> small = new AtomicReferenceArray<>(SMALL_PLACES);
+
+  /**
+   * A word of each small state's id, so that a miss need not fetch a state to see that it is one.
+   */
+  private final AtomicLongArray hints = new AtomicLongArray(SMALL_PLACES);
+
   private final Cache<ConversationId, ChainState> large;
 
   DecodedChains(long largeBytes) {
@@ -30,10 +37,12 @@ final class DecodedChains {
 
   /** The state at a length or later. */
   ChainState small(ConversationId conversation, long length, Supplier<ChainState> decode) {
-    ChainState state = small.get(placeOf(conversation));
+    int place = placeOf(conversation);
+    ChainState state =
+        hints.getOpaque(place) == conversation.founding().b() ? small.get(place) : null;
     if (state == null || !state.conversation().equals(conversation) || !reaches(state, length)) {
       state = decode.get();
-      small.lazySet(placeOf(conversation), state);
+      keepSmall(state);
     }
     return state;
   }
@@ -53,10 +62,16 @@ final class DecodedChains {
   void put(CommittedChain chain) {
     ChainState state = chain.state();
     if (chain.isSmall()) {
-      small.lazySet(placeOf(state.conversation()), state);
+      keepSmall(state);
     } else {
       large.put(state.conversation(), state);
     }
+  }
+
+  private void keepSmall(ChainState state) {
+    int place = placeOf(state.conversation());
+    small.lazySet(place, state);
+    hints.setOpaque(place, state.conversation().founding().b());
   }
 
   private static boolean reaches(ChainState state, long length) {

@@ -8,17 +8,22 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Verdict;
 import org.chainmail.storage.Changes;
+import org.chainmail.storage.RecordCache;
 
 /** Appends a replica's entries to {@link Table#ENTRY}. For the one thread that applies commands. */
 final class EntryWriter {
-  /** Forgetting a certificate costs only one more write of it. */
-  private static final int MOST_KNOWN = 500_000;
+  private static final byte[] STORED = {1};
 
-  private final Set<Hash> storedCertificates = new HashSet<>();
+  /** Notes the certificates that are stored. Forgetting one costs only one more write of it. */
+  private final RecordCache cache;
+
+  private final int owner;
   private final Set<Hash> newCertificates = new HashSet<>();
   private long nextAddress;
 
-  EntryWriter(long nextAddress) {
+  EntryWriter(long nextAddress, RecordCache cache) {
+    this.cache = cache;
+    owner = cache.newOwner();
     this.nextAddress = nextAddress;
   }
 
@@ -43,7 +48,7 @@ final class EntryWriter {
       EntryAddresses latest,
       Changes changes) {
     Hash device = entry.sender().digest();
-    if (!storedCertificates.contains(device) && newCertificates.add(device)) {
+    if (cache.get(owner, device, 0) == null && newCertificates.add(device)) {
       changes.put(Table.CERTIFICATE, PackedEntry.certificateKey(device), entry.sender().encode());
     }
     long index = step.state().head().index();
@@ -59,9 +64,6 @@ final class EntryWriter {
   }
 
   void onCommitted() {
-    if (storedCertificates.size() > MOST_KNOWN) {
-      storedCertificates.clear();
-    }
-    storedCertificates.addAll(newCertificates);
+    newCertificates.forEach(device -> cache.put(owner, device, STORED));
   }
 }

@@ -31,7 +31,7 @@ public final class Tuning {
   final Databases databases;
 
   final long largeStateBytes = Runtime.getRuntime().maxMemory() / 32;
-  final RecordCache records = new RecordCache(Runtime.getRuntime().maxMemory() / 4);
+  final RecordCache records = new RecordCache(Runtime.getRuntime().maxMemory() * 2 / 5);
 
   private record OnDisk(RocksDatabase.Layout layout) implements Databases {
     @Override
@@ -86,7 +86,11 @@ public final class Tuning {
     ColumnFamilyOptions entries =
         family(partitioned(new BlockBasedTableConfig().setBlockCache(cache)));
     // Rewritten with every message, so apart from the facts, which compaction would drag along.
-    ColumnFamilyOptions chains = family(tables(cache));
+    // Each compaction copies all of them, and few reads get past the memory, so it is put off.
+    ColumnFamilyOptions chains =
+        family(tables(cache))
+            .setLevel0FileNumCompactionTrigger(24)
+            .setMaxBytesForLevelBase(2048 * MIB);
     List<ColumnFamilyDescriptor> families =
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, facts),

@@ -19,6 +19,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The witness has stopped passing on heads, so a fork would go unnoticed.
+      - alert: ChainmailWitnessFull
+        expr: rate(chainmail_witness_turned_away_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is turning devices away. One that finds no witness cannot notice a fork."
 
   - name: chainmail-availability
     rules:

@@ -35,9 +35,6 @@ public record NodeConfig(
     long maxUserBytes,
     int snapshotEveryBytes,
     Contention.Policy contention) {
-  /** For databases, logs and links, which must never find the descriptors used up by devices. */
-  private static final int RESERVED_DESCRIPTORS = 1200;
-
   public static NodeConfig load(Path file) throws IOException {
     Settings settings =
         Settings.load(
@@ -63,7 +60,8 @@ public record NodeConfig(
     if (settings.addresses("authority").isEmpty()) {
       throw settings.mistake("authority", "must give the authority's host:port");
     }
-    int maxConnections = settings.integer("max_connections", 1, 10_000_000, connectionsThatFit());
+    int maxConnections =
+        settings.integer("max_connections", 1, 10_000_000, Lobby.peersThatFit(200_000));
     int cores = Runtime.getRuntime().availableProcessors();
     return new NodeConfig(
         settings.path("identity"),
@@ -94,10 +92,5 @@ public record NodeConfig(
   /** They sleep while the links thread has the time to do their work. */
   private static int threadsFor(int connections) {
     return Math.clamp(connections / 8000, 4, 16);
-  }
-
-  private static int connectionsThatFit() {
-    long descriptors = Lobby.descriptorLimit();
-    return Math.clamp(Math.max(descriptors / 2, descriptors - RESERVED_DESCRIPTORS), 1, 200_000);
   }
 }

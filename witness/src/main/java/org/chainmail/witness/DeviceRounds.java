@@ -42,6 +42,7 @@ final class DeviceRounds {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final int TICKS_PER_SECOND = 20;
   private static final int TICKS_PER_DIAL = 5;
+  private static final int TICKS_PER_WARNING = 60 * TICKS_PER_SECOND;
   private static final int GOLDEN_STEP = 0x9E3779B9;
 
   /**
@@ -74,9 +75,11 @@ final class DeviceRounds {
   private final List<OwnerLink> ownerLinks = new ArrayList<>();
   private final Counter reports;
   private final Counter bulletins;
+  private final Counter turnedAway;
   private final AtomicInteger sessionCount = new AtomicInteger();
   private int lastSession;
   private long ticks;
+  private long warnAgainAtTick;
   private int reportsThisSecond;
   private int backlogLeft;
 
@@ -95,6 +98,7 @@ final class DeviceRounds {
     this.hurry = new Throttle(loop, TICK, this::sendHurried);
     this.reports = meters.counter("chainmail.witness.reports");
     this.bulletins = meters.counter("chainmail.witness.bulletins");
+    this.turnedAway = meters.counter("chainmail.witness.turned.away");
     meters.gauge("chainmail.witness.devices", sessionCount);
   }
 
@@ -118,8 +122,14 @@ final class DeviceRounds {
   }
 
   FrameHandler admit(Connection connection, Certificate device) throws Disconnect {
-    if (byDevice.size() >= config.maxDevices() || ownerLinks.isEmpty()) {
-      throw new Disconnect(Disconnect.Reason.BUSY, "this witness takes no more devices just now");
+    if (ownerLinks.isEmpty()) {
+      throw new Disconnect(Disconnect.Reason.BUSY, "this witness is starting");
+    }
+    if (byDevice.size() >= config.maxDevices()) {
+      warnOfFullness();
+      throw new Disconnect(
+          Disconnect.Reason.BUSY,
+          "this witness is at its limit of " + config.maxDevices() + " devices");
     }
     List<DeviceSession> own = byDevice.get(device.id());
     if (own.size() >= SESSIONS_PER_DEVICE) {
@@ -128,6 +138,16 @@ final class DeviceRounds {
     }
     own.add(new DeviceSession(this, ++lastSession, connection, device));
     return own.getLast();
+  }
+
+  private void warnOfFullness() {
+    turnedAway.increment();
+    if (ticks >= warnAgainAtTick) {
+      warnAgainAtTick = ticks + TICKS_PER_WARNING;
+      LOG.warn(
+          "Turning devices away at max_devices = {}. Add witnesses, or raise the descriptor limit",
+          config.maxDevices());
+    }
   }
 
   Roster directory() {

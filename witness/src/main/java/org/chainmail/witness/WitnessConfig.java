@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.wire.Settings;
+import org.chainmail.wire.transport.Lobby;
 import org.chainmail.wire.transport.PublicTls;
 import org.chainmail.wire.transport.Transport;
 
@@ -30,8 +31,8 @@ public record WitnessConfig(
   /** News takes up to two rounds and a grace to cross, and that must stay within 15 seconds. */
   public static final Duration LONGEST_ROUND = Duration.ofSeconds(5);
 
-  /** Leaves room for files and links under a limit of 20,000 descriptors. */
-  public static final int DEFAULT_MAX_DEVICES = 19_000;
+  /** About what its one thread for sockets can serve at the peak. */
+  public static final int DEFAULT_MAX_DEVICES = 40_000;
 
   static WitnessConfig from(Settings settings) throws Settings.Mistake {
     List<HostAndPort> witnesses = settings.addresses("witnesses");
@@ -45,7 +46,7 @@ public record WitnessConfig(
             ? settings.integer("partition", 0, witnesses.size() - 1)
             : settings.integer("partition", 0, 0, 0),
         Duration.ofMillis(settings.integer("round_ms", 100, longest, longest)),
-        settings.integer("max_devices", 1, 1_000_000, DEFAULT_MAX_DEVICES));
+        settings.integer("max_devices", 1, 1_000_000, Lobby.peersThatFit(DEFAULT_MAX_DEVICES)));
   }
 
   int partitions() {

@@ -73,6 +73,12 @@ public final class Connector<F> {
   private final Owner<F> owner;
   private final Task timer;
   private final Backoff rounds;
+
+  /**
+   * For when every witness is full. Each refusal costs it a handshake, and no send waits for it.
+   */
+  private final Backoff refusedRounds;
+
   private final List<ServerLink<F>> dialling = new ArrayList<>(1);
   private final Deque<HostAndPort> untried = new ArrayDeque<>(1);
   private List<byte[]> unsent = List.of();
@@ -86,6 +92,7 @@ public final class Connector<F> {
 
   private int servers;
   private int failures;
+  private int refusalsThisRound;
   private long restUntilMillis;
   private volatile @Nullable String problem = "not connected yet";
   private volatile boolean revoked;
@@ -97,6 +104,7 @@ public final class Connector<F> {
     this.owner = owner;
     timer = steps.task(this::onTimer);
     rounds = new Backoff(timer, 100, 3000);
+    refusedRounds = new Backoff(timer, 1000, 60_000);
   }
 
   /** Empty while online. Thread-safe. */
@@ -181,6 +189,7 @@ public final class Connector<F> {
     lastUsed = null;
     failures = 0;
     restUntilMillis = 0;
+    refusedRounds.reset();
     rounds.reset();
   }
 
@@ -233,7 +242,7 @@ public final class Connector<F> {
     if (waiting) {
       rounds.shorten(HURRIED_ROUND_MILLIS);
     }
-    if (untried.isEmpty() && rounds.isReady()) {
+    if (untried.isEmpty() && refusedRounds.isReady() && rounds.isReady()) {
       startRound();
     }
     HostAndPort next = untried.poll();
@@ -250,6 +259,7 @@ public final class Connector<F> {
   private void startRound() {
     List<HostAndPort> order = new ArrayList<>(owner.addresses());
     servers = order.size();
+    refusalsThisRound = 0;
     Collections.rotate(order, -(order.indexOf(lastUsed) + 1));
     dialling.forEach(link -> order.remove(link.address));
     untried.addAll(order);
@@ -284,6 +294,7 @@ public final class Connector<F> {
     closeActive();
     active = link;
     lastUsed = link.address;
+    refusedRounds.reset();
     problem = null;
     revoked = false;
     owner.onConnected(steps.nowMillis() - link.dialledAtMillis);
@@ -301,6 +312,11 @@ public final class Connector<F> {
       rest();
     } else if (active == null) {
       problem = why;
+      if (server == Server.WITNESS
+          && link.patience.isAnswered()
+          && ++refusalsThisRound == servers) {
+        refusedRounds.fail();
+      }
       if (isUnreachable()) {
         owner.onUnreachable();
       }

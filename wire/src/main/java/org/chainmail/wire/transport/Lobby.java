@@ -19,6 +19,8 @@ public final class Lobby extends ChannelInboundHandlerAdapter {
   /** For a server's files and its other ports. */
   private static final int RESERVED_DESCRIPTORS = 1000;
 
+  private static final int RESERVED_FOR_STRANGERS = 200;
+
   private static final AttributeKey<Lobby> LOBBY = AttributeKey.valueOf(Lobby.class, "lobby");
 
   private final int mostStrangers;
@@ -37,6 +39,13 @@ public final class Lobby extends ChannelInboundHandlerAdapter {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
         ? unix.getMaxFileDescriptorCount()
         : Integer.MAX_VALUE;
+  }
+
+  /** How many peers a server may admit, and still have room for handshakes and its own kind. */
+  public static int peersThatFit(int most) {
+    long descriptors = descriptorLimit();
+    long spare = RESERVED_DESCRIPTORS + RESERVED_FOR_STRANGERS;
+    return Math.clamp(Math.max(descriptors / 2, descriptors - spare), 1, most);
   }
 
   /** The peer has proved who it is. Does nothing for a socket that this process dialled. */

@@ -1,5 +1,6 @@
 package org.chainmail.client.store;
 
+import com.google.common.collect.ImmutableList;
 import java.util.List;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
@@ -29,8 +30,23 @@ public record Outgoing(
 
   public sealed interface Intent {}
 
-  public record Post(Payload payload, long seen, Spans skipped, boolean strict, List<Hash> chunks)
-      implements Intent {}
+  /**
+   * A message.
+   *
+   * @param bodies the hash of each body in which it may have left. Erasing a body takes its send's
+   *     id with it, and leaves only this to know the entry by
+   */
+  public record Post(
+      Payload payload, long seen, Spans skipped, boolean strict, List<Hash> chunks, List<Hash> bodies)
+      implements Intent {
+    public Post(Payload payload, long seen, Spans skipped, boolean strict, List<Hash> chunks) {
+      this(payload, seen, skipped, strict, chunks, List.of());
+    }
+
+    Post withBodies(List<Hash> all) {
+      return new Post(payload, seen, skipped, strict, chunks, all);
+    }
+  }
 
   public record Change(Control control) implements Intent {}
 
@@ -56,6 +72,14 @@ public record Outgoing(
   public Outgoing asExposed() {
     return new Outgoing(
         id, conversation, intent, writtenAtMillis, expiresAtMillis, true, stopReason, outcome);
+  }
+
+  /** For a message that is about to leave in one more body. */
+  public Outgoing asExposedIn(Hash body) {
+    Post post = (Post) intent;
+    Post sealed = post.withBodies(ImmutableList.<Hash>builder().addAll(post.bodies).add(body).build());
+    return new Outgoing(
+        id, conversation, sealed, writtenAtMillis, expiresAtMillis, true, stopReason, outcome);
   }
 
   public Outgoing stoppedFor(@Nullable Refusal stopReason) {

@@ -1,5 +1,7 @@
 package org.chainmail.client.store;
 
+import org.chainmail.protocol.Hash;
+import java.util.List;
 import com.google.common.collect.ImmutableSet;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
@@ -26,6 +28,7 @@ public final class Records {
   private static final int POST = 1;
   private static final int POST_THAT_SKIPS = 2;
   private static final int RETITLE = 3;
+  private static final int POST_THAT_LEFT = 4;
 
   private Records() {}
 
@@ -105,9 +108,11 @@ public final class Records {
         // A saved message is on the chain, and needs no second copy.
         boolean saved = send.outcome() instanceof Outcome.Saved;
         Payload payload = saved ? new Payload(post.payload().type(), new byte[0]) : post.payload();
-        if (post.skipped().isEmpty()) {
-          out.u8(POST);
-        } else {
+        if (send.isPending() && !post.bodies().isEmpty()) {
+ post.skipped().write(out.u8(POST_THAT_LEFT).hashes(post.bodies()));
+ } else if (post.skipped().isEmpty()) {
+ out.u8(POST);
+ } else {
           post.skipped().write(out.u8(POST_THAT_SKIPS));
         }
         payload.write(out).u64(post.seen()).bool(post.strict()).hashes(post.chunks());
@@ -149,6 +154,10 @@ public final class Records {
       case RETITLE -> new Outgoing.Retitle(text(in));
       case POST -> post(Spans.NONE, in);
       case POST_THAT_SKIPS -> post(Spans.read(in), in);
+ case POST_THAT_LEFT -> {
+ List<Hash> bodies = in.hashes();
+ yield post(Spans.read(in), in).withBodies(bodies);
+ }
       default -> throw in.malformed("has an unknown intent");
     };
   }

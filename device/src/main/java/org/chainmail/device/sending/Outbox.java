@@ -1,5 +1,8 @@
 package org.chainmail.device.sending;
 
+import org.chainmail.protocol.Header;
+import org.chainmail.protocol.Entry;
+import java.util.Iterator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -466,8 +469,12 @@ public final class Outbox {
 
   private void launch(@Nullable Run run) {
     if (run != null) {
+      Iterator<Header> messages =
+          run.entries.stream().map(Entry::header).filter(it -> it.kind() == Kind.MESSAGE).iterator();
       for (Outgoing send : run.sends) {
-        if (!send.exposed()) {
+        if (isPost(send)) {
+          store.put(send.asExposedIn(messages.next().bodyHash()));
+        } else if (!send.exposed()) {
           store.put(send.asExposed());
         }
       }

@@ -274,9 +274,9 @@ final class SendOutcomes {
 
   private boolean isCarriedBy(Outgoing send, Entry entry) {
     return switch (send.intent()) {
-      case Outgoing.Post _ -> send.id().equals(MessageBody.sendId(entry));
       case Outgoing.Retitle _ ->
           (send.exposed() || isInherited(send)) && entry.header().kind() == Kind.RENAME;
+      case Outgoing.Post post -> send.id().equals(MessageBody.sendId(entry)) || post.bodies().contains(entry.header().bodyHash());
       case Outgoing.Change(Control control) ->
           (send.exposed() || isInherited(send))
               && control.kind() == entry.header().kind()

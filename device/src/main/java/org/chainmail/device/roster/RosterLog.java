@@ -182,13 +182,16 @@ public final class RosterLog {
     return sightings.claimOn(device, chain);
   }
 
-  /** The revoked devices whose cut-off would change if this one said what it saw at first hand. */
+  /**
+   * The revoked devices whose cut-off would change if this one said what it saw. A newcomer's doubt
+   * counts too: only once it is on the chain will those who saw the entries in time vouch for them.
+   */
   public List<Hash> disputed(Certificate self) {
     List<Hash> disputed = new ArrayList<>(0);
     for (Map.Entry<Hash, Sighting> each : sightings.byDevice().entrySet()) {
       Hash device = each.getKey();
       Sighting sighting = each.getValue();
-      if (!sighting.revoked() || !sighting.firstHand()) {
+      if (!sighting.revoked()) {
         continue;
       }
       long settled = Math.min(agreed().lastSeq(device), sighting.lastSeq());

@@ -94,7 +94,9 @@ final class ActiveConversation
     }
     receiving |= gap.isOpen();
     receiving |= verifyRoster();
-    receiving |= keys.seek();
+    considerUpkeep();
+ receiving |= state.roster().awaitsRevocationList();
+ receiving |= keys.seek();
     announcer.announce();
     if (state.isRestored()) {
       device.restoration().get().review(this);
@@ -150,7 +152,6 @@ final class ActiveConversation
     }
     announcer.onVerified(entries);
     device.findings().onAdvanced(state, previousIndex);
-    considerUpkeep();
     if (entries.getLast().changesRoster()) {
       inspect();
     }

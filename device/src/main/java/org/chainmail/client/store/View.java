@@ -76,7 +76,7 @@ public record View(
             || !keyring.unopened().isEmpty()
             || standing.owed() != null
             || standing.provisional()
-            || !roster.isVerified());
+            || !roster.isVerified() || roster.isUnsettled());
   }
 
   public View withChain(ChainState chain, Receipt receipt) {

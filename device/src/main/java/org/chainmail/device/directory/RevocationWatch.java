@@ -22,7 +22,7 @@ public final class RevocationWatch {
   private static final long RETRY_FOR_A_SEND_MILLIS = 2000;
 
   public interface Events {
-    /** Sends that waited for the list may now go. */
+    /** Sends that waited for the list may now go, and entries that came meanwhile be judged. */
     void onUsable();
 
     /** {@link #staleAsOfMillis} or {@link #isBlocking} may now answer differently. */
@@ -40,7 +40,8 @@ public final class RevocationWatch {
   private boolean online;
   private boolean asking;
   private boolean sendsWait;
-  private boolean warned;
+  private boolean wasCurrent;
+ private boolean warned;
 
   /** A new connection first gets its chance to bring a newer list. */
   private boolean mayWarn;
@@ -156,7 +157,9 @@ public final class RevocationWatch {
   }
 
   private void review() {
-    if (sendsWait && isUsable()) {
+    boolean becameCurrent = !wasCurrent && list.isCurrent(time.nowMillis());
+ wasCurrent = list.isCurrent(time.nowMillis());
+ if (becameCurrent || (sendsWait && isUsable())) {
       sendsWait = false;
       events.onUsable();
     }

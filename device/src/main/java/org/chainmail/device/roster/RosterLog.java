@@ -190,20 +190,37 @@ public final class RosterLog {
     List<Hash> disputed = new ArrayList<>(0);
     for (Map.Entry<Hash, Sighting> each : sightings.byDevice().entrySet()) {
       Hash device = each.getKey();
-      Sighting sighting = each.getValue();
-      if (!sighting.revoked()) {
-        continue;
-      }
-      long settled = Math.min(agreed().lastSeq(device), sighting.lastSeq());
-      boolean lowers = cutoffs().lastSeq(device) < settled;
-      boolean raises =
-          sighting.cutoff().seen() > settled && !agreed().isUnconfirmed(self.subject());
-      if ((lowers || raises)
+      if ((lowers(device, each.getValue()) || (raises(device, each.getValue()) && !agreed().isUnconfirmed(self.subject())))
           && claimsOn(device).stream().noneMatch(step -> step.device().equals(self.id()))) {
         disputed.add(device);
       }
     }
     return disputed;
+  }
+
+  private boolean lowers(Hash device, Sighting sighting) {
+    return sighting.revoked() && cutoffs().lastSeq(device) < settled(device, sighting);
+  }
+
+  private boolean raises(Hash device, Sighting sighting) {
+    return sighting.revoked() && sighting.cutoff().seen() > settled(device, sighting);
+  }
+
+  private long settled(Hash device, Sighting sighting) {
+    return Math.min(agreed().lastSeq(device), sighting.lastSeq());
+  }
+
+  /** Whether entries came while the device could not tell who is revoked, and it still cannot. */
+  public boolean awaitsRevocationList() {
+    return !sightings.byDevice().isEmpty()
+        && !sightings.byDevice().values().stream().allMatch(Sighting::revoked);
+  }
+
+  /** Whether this device may yet have to post a claim. */
+  public boolean isUnsettled() {
+    return awaitsRevocationList()
+        || sightings.byDevice().entrySet().stream()
+            .anyMatch(it -> lowers(it.getKey(), it.getValue()) || raises(it.getKey(), it.getValue()));
   }
 
   /**

@@ -52,7 +52,8 @@ public final class EventIndex {
         firstLanding.putIfAbsent(saved.send(), saved);
       }
       case Shown shown -> firstLanding.putIfAbsent(shown.send(), shown);
-      case Held held -> {
+      case Observation.Erased erased -> chain(erased.conversation()).erase(erased.index());
+ case Held held -> {
         if (held.index() == 0) {
           chains.remove(held.conversation());
         }
@@ -117,8 +118,12 @@ public final class EventIndex {
     return views;
   }
 
-  boolean isComplete() {
-    return all(Observation.Ended.class).findAny().isPresent();
+  boolean has(Class<? extends Observation> type) {
+ return all(type).findAny().isPresent();
+ }
+
+ boolean isComplete() {
+    return has(Observation.Ended.class);
   }
 
   String userOf(String device) {
@@ -126,8 +131,13 @@ public final class EventIndex {
   }
 
   boolean wasDecidedBefore(String send, long at) {
-    return decidedAt.getOrDefault(send, Long.MAX_VALUE) < at;
-  }
+    return decidedAt(send) < at;
+ }
+
+ /** The end of time, if it never was. */
+ long decidedAt(String send) {
+ return decidedAt.getOrDefault(send, Long.MAX_VALUE);
+ }
 
   boolean isRevoked(String device) {
     return revoked.contains(device);

@@ -1,5 +1,7 @@
 package org.chainmail.lab.checker;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,14 +12,24 @@ public final class FinalChain {
   private final List<Held> entries = new ArrayList<>();
   private final List<Held> membershipChanges = new ArrayList<>();
 
-  void add(Held entry) {
+  private final Set<Long> erased = new HashSet<>();
+
+ void add(Held entry) {
     entries.add(entry);
     if (!entry.added().isEmpty() || !entry.removed().isEmpty()) {
       membershipChanges.add(entry);
     }
   }
 
-  public long headIndex() {
+  void erase(long index) {
+ erased.add(index);
+ }
+
+ boolean isErased(long index) {
+ return erased.contains(index);
+ }
+
+ public long headIndex() {
     return entries.size() - 1L;
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.lab.checker;
 
+import java.util.List;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
@@ -88,6 +89,24 @@ final class HistoryRules {
           }
         });
     return violations.build();
+  }
+
+  /** A lying relay may withhold the newest entries, and a former member is not owed them. */
+  static Stream<String> catchesUp(EventIndex ledger) {
+    Set<String> liedTo = new HashSet<>();
+    ledger.all(Observation.LiedTo.class).forEach(lie -> liedTo.add(lie.device()));
+    List<Receipted> receipts = ledger.all(Receipted.class).toList();
+    return ledger
+        .all(Observation.CaughtUp.class)
+        .filter(read -> !liedTo.contains(read.device()))
+        .filter(read -> ledger.chain(read.conversation()).isAlwaysMember(ledger.userOf(read.device())))
+        .flatMap(
+            read ->
+                receipts.stream()
+                    .filter(it -> it.at() < read.began() && it.index() > read.index())
+                    .filter(it -> it.conversation().equals(read.conversation()))
+                    .limit(1)
+                    .map(earlier -> read + " lacks " + earlier));
   }
 
   static Stream<String> noGaps(EventIndex ledger) {

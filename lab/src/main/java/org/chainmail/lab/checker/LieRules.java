@@ -1,5 +1,6 @@
 package org.chainmail.lab.checker;
 
+import java.util.List;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
@@ -45,10 +46,10 @@ final class LieRules {
   /** The views that show a message where another view shows a different one. */
   private static Set<View> onBranches(EventIndex ledger) {
     SetMultimap<Position, String> hashes = LinkedHashMultimap.create();
-    ledger.all(Shown.class).forEach(shown -> hashes.put(positionOf(shown), shown.hash()));
-    return ledger
-        .all(Shown.class)
-        .filter(shown -> hashes.get(positionOf(shown)).size() > 1)
+    // A restored device has forgotten what it showed, and perhaps the only copy of its branch.
+    List<Shown> kept = ledger.all(Shown.class).filter(it -> !ledger.isForgotten(it.device(), it.at())).toList();
+    kept.forEach(shown -> hashes.put(positionOf(shown), shown.hash()));
+    return kept.stream().filter(shown -> hashes.get(positionOf(shown)).size() > 1)
         .map(shown -> new View(shown.device(), shown.conversation()))
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }

@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.HashMap;
+import java.util.Comparator;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
@@ -57,16 +59,25 @@ final class LivenessRules {
             .flatMap(queued -> ledger.send(queued.send()).stream())
             .map(sending -> new Undertaking(sending.device(), sending.send(), sending.at()));
     Stream<Undertaking> changes =
-        ledger
-            .all(Observation.Changing.class)
-            .map(it -> new Undertaking(it.device(), it.id(), it.at()));
-    return Stream.concat(sends, changes)
-        .filter(it -> !ledger.isRevoked(it.device) && !ledger.isForgotten(it.device, it.at))
-        .filter(
-            it ->
-                !ledger.wasDecidedBefore(
-                    it.id, Math.max(it.at, healed.at()) + healed.boundMillis()))
-        .map(it -> "no outcome in %d ms without a fault: %s".formatted(healed.boundMillis(), it));
+        ledger.all(Observation.Changing.class).map(it -> new Undertaking(it.device(), it.id(), it.at()));
+    List<Undertaking> owed =
+        Stream.concat(sends, changes)
+            .filter(it -> !ledger.isRevoked(it.device) && !ledger.isForgotten(it.device, it.at))
+            .sorted(Comparator.comparingLong(Undertaking::at))
+            .toList();
+    // A long queue takes long, so each one's time begins when all before it have their outcomes.
+    Map<String, Long> freeAt = new HashMap<>();
+    Stream.Builder<String> violations = Stream.builder();
+    for (Undertaking it : owed) {
+      long free = freeAt.getOrDefault(it.device, healed.at() + healed.recoveryMillis());
+      long waited = ledger.decidedAt(it.id) - Math.max(it.at, free);
+      if (waited > healed.boundMillis()) {
+        boolean ended = ledger.wasDecidedBefore(it.id, Long.MAX_VALUE);
+        violations.add(it + " waited " + (ended ? waited + " ms" : "for ever") + " without a fault");
+      }
+      freeAt.put(it.device, Math.max(free, ledger.decidedAt(it.id)));
+    }
+    return violations.build();
   }
 
   /** A crash can lose a listener's call, so this is only for devices that had none. */
@@ -162,6 +173,7 @@ final class LivenessRules {
               List<Long> lacking =
                   ledger.chain(view.conversation()).messagesBetween(-1, Long.MAX_VALUE);
               lacking.removeAll(stored.getOrDefault(view, Set.of()));
+ lacking.removeIf(ledger.chain(view.conversation())::isErased);
               return lacking.stream()
                   .limit(1)
                   .map(i -> "%s lacks %d messages, from %d".formatted(view, lacking.size(), i));

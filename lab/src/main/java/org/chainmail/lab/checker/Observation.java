@@ -127,7 +127,10 @@ public sealed interface Observation {
       List<String> added)
       implements Claim {}
 
-  /** A note on what was done to the cluster. It excuses nothing. */
+  /** The relay serves this message without its body, as an admin has ordered. */
+ record Erased(long at, String conversation, long index) implements Observation {}
+
+ /** A note on what was done to the cluster. It excuses nothing. */
   record Fault(long at, String what) implements Observation {}
 
   /** For the whole of a period, these nodes could not reach a majority of any shard. */
@@ -135,6 +138,18 @@ public sealed interface Observation {
 
   /** The authority revoked a device, which is owed nothing from then on. */
   record Revoked(long at, String device) implements Observation {}
+
+  /** A revoked device made this send when every other device knew of the revocation. */
+  record Outlawed(long at, String send) implements Observation {}
+
+  /** Whether a device shows a revoked device's message as disowned. */
+  record Marked(long at, String device, String send, boolean disowned) implements Observation {}
+
+  /** All has settled, and the devices read their conversations again from the start. */
+  record Rereading(long at) implements Observation {}
+
+  /** A device has verified all that the relay has, as it was asked to at {@code began}. */
+  record CaughtUp(long at, long began, String device, String conversation, long index) implements Observation {}
 
   /** The relay begins to lie to a device. */
   record LiedTo(long at, String device) implements Observation {}
@@ -145,8 +160,11 @@ public sealed interface Observation {
   /** From now on these devices write to other chains than the rest. */
   record Forked(long at, List<String> devices) implements Observation {}
 
-  /** No fault or lie follows, so nothing may be left waiting for longer than the bound. */
-  record Healed(long at, long boundMillis) implements Observation {}
+  /**
+   * No fault or lie follows. Once the time for recovery is over, no device may wait for longer than
+   * the bound for its oldest send.
+   */
+  record Healed(long at, long recoveryMillis, long boundMillis) implements Observation {}
 
   /** A key was wrapped to a device that must not read what it seals. */
   record KeyLeak(long at, String device, String conversation, long index) implements Observation {}

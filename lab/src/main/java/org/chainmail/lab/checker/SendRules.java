@@ -1,5 +1,6 @@
 package org.chainmail.lab.checker;
 
+import java.util.stream.LongStream;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,12 +28,18 @@ final class SendRules {
         case Shown shown -> landsAgain(ledger, shown.send(), shown, violations);
         case Refused refused ->
             ledger
-                .landing(refused.send())
-                .ifPresent(at -> violations.putIfAbsent(refused.send(), refused + " but " + at));
+                .landing(refused.send()).filter(at -> !isBeyondKnowing(ledger, refused, at)).ifPresent(at -> violations.putIfAbsent(refused.send(), refused + " but " + at));
         default -> {}
       }
     }
     return violations.values().stream();
+  }
+
+  /** A restored device cannot know an erased message for one that it had yet to send. */
+  private static boolean isBeyondKnowing(EventIndex ledger, Refused refused, Claim landing) {
+    return refused.reason().equals("SUPERSEDED")
+        && ledger.send(refused.send()).filter(it -> ledger.wasRestored(it.device())).isPresent()
+        && ledger.chain(landing.conversation()).isErased(landing.index());
   }
 
   private static void landsAgain(
@@ -94,7 +101,7 @@ final class SendRules {
         long from = heldFrom.getOrDefault(new View(shown.device(), shown.conversation()), 0L);
         ledger
             .send(shown.send())
-            .flatMap(s -> crossingFault(s, shown, known, from))
+            .flatMap(s -> crossingFault(s, shown, known, from).or(() -> needlessMark(ledger, s, shown, known)))
             .ifPresent(fault -> violations.putIfAbsent(shown.send(), fault + ": " + shown));
       }
     }
@@ -104,6 +111,20 @@ final class SendRules {
   private static NavigableMap<Long, String> authorsIn(
       Map<String, NavigableMap<Long, String>> authors, String conversation) {
     return authors.computeIfAbsent(conversation, _ -> new TreeMap<>());
+  }
+
+  /** Only where every entry in between is known to be something else than another's message. */
+  private static Optional<String> needlessMark(
+      EventIndex ledger, Sending sending, Shown shown, NavigableMap<Long, String> authors) {
+    FinalChain chain = ledger.chain(shown.conversation());
+    boolean needless =
+        shown.crossed()
+            && shown.index() <= chain.headIndex()
+            
+            && LongStream.range(sending.seen() + 1, shown.index())
+                .filter(index -> chain.at(index).orElseThrow().message())
+                .allMatch(index -> shown.sender().equals(authors.get(index)));
+    return needless ? Optional.of("marked as crossed for no reason") : Optional.empty();
   }
 
   private static Optional<String> crossingFault(

@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.chaos.devices.Texts;
+import org.chainmail.lab.checker.Observation;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -84,7 +86,10 @@ final class ChainAudit implements FrameHandler {
       head = entry.headAfter(head);
       chains.computeIfAbsent(id, _ -> new ArrayList<>()).add(entry);
       site.world().record(Auditor.held(site.world().millis(), entry, head));
-    }
+ if (entry.isErased()) {
+ site.world().record(new Observation.Erased(site.world().millis(), Texts.prefix(id), head.index()));
+ }
+ }
     if (frame.getDelivery().getEntriesCount() == 0) {
       unread.remove();
       head = Head.NONE;

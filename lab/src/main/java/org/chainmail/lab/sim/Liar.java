@@ -1,5 +1,9 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.sim.servers.SimulatedServers;
+import org.chainmail.device.host.Server;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
@@ -27,7 +31,7 @@ import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.Rejected;
 import org.chainmail.wire.relay.RelayFrame;
 
-/** A node in an attacker's hands, which for a while rewrites what it sends to some device. */
+/** A node or witness in an attacker's hands, which for a while rewrites what it sends to some device. */
 final class Liar {
   enum Lie {
     ALTER_ENTRY,
@@ -42,8 +46,12 @@ final class Liar {
     /** A run is said to be rejected, or a request to have failed. */
     DENY,
     /** Any bit of any frame may be flipped. */
-    GARBLE
-  }
+    GARBLE;
+
+ boolean suitsAWitness() {
+ return this == WITHHOLD || this == REPLAY || this == GARBLE;
+ }
+ }
 
   private static final List<Failure.Reason> DENIALS =
       List.of(
@@ -54,25 +62,37 @@ final class Liar {
           Failure.Reason.MALFORMED,
           Failure.Reason.BUSY);
 
-  private final World world;
+  private final SimulatedServers site;
+ private final World world;
   private final SimulatedStaff staff;
   private final Dice dice;
-  private final Set<SimulatedDevice> victims = new LinkedHashSet<>();
-  private boolean ended;
+  private final Map<SimulatedDevice, Server> victims = new LinkedHashMap<>();
+  private final List<Runnable> undoings = new ArrayList<>();
+ private boolean ended;
 
-  Liar(World world, SimulatedStaff staff) {
-    this.world = world;
+  Liar(SimulatedServers site, SimulatedStaff staff) {
+ this.site = site;
+ world = site.world();
     this.staff = staff;
     dice = world.dice().split();
   }
 
   void begin() {
+    if (dice.nextBoolean()) {
+      world.recordFault("the relay ignores the authority, and so serves revoked devices");
+      site.relay().nodes().forEach(node -> undoings.add(site.authority().machine().cutWayTo(node.machine())));
+    }
+    strikeSoon();
+  }
+
+  private void strikeSoon() {
     world.after(dice.millis(300, 6000), this::strike);
   }
 
   void end() {
     ended = true;
-    List.copyOf(victims).forEach(this::release);
+ undoings.forEach(Runnable::run);
+    List.copyOf(victims.keySet()).forEach(this::release);
   }
 
   private void strike() {
@@ -82,32 +102,38 @@ final class Liar {
     SimulatedDevice victim = dice.pick(staff.devices());
     Lie lie = dice.pick(List.of(Lie.values()));
     Duration lasts = dice.millis(200, 8000);
-    Telling telling = new Telling(victim, lie, dice.split());
-    if (victims.add(victim)) {
-      world.recordFault("%s to %s for %d ms".formatted(lie, victim.name(), lasts.toMillis()));
-      world.record(new Observation.LiedTo(world.millis(), victim.name()));
-      victim.setLie(telling::rewrite);
+    Server liar = lie.suitsAWitness() && dice.oneIn(3) ? Server.WITNESS : Server.RELAY;
+ Telling telling = new Telling(victim, liar, lie, dice.split());
+    if (victims.putIfAbsent(victim, liar) == null) {
+      world.recordFault("%s by the %s to %s for %d ms".formatted(lie, liar, victim.name(), lasts.toMillis()));
+ if (liar == Server.RELAY) { // A witness must not be able to frame it.
+ world.record(new Observation.LiedTo(world.millis(), victim.name()));
+ }
+ victim.setLie(liar, telling::rewrite);
       world.after(lasts, () -> release(victim));
     }
-    begin();
-  }
+ strikeSoon();
+ }
 
   /** An honest node would not keep a connection on which it had lost frames. */
   private void release(SimulatedDevice victim) {
-    if (victims.remove(victim)) {
-      victim.setLie(List::of);
-      victim.cutFromRelay();
+    Server liar = victims.remove(victim);
+ if (liar != null) {
+ victim.setLie(liar, List::of);
+ victim.cutFrom(liar);
     }
   }
 
   private final class Telling {
     private final SimulatedDevice victim;
-    private final Lie lie;
+    private final Server liar;
+ private final Lie lie;
     private final Dice own;
     private final int oneIn;
     private final List<byte[]> sent = new ArrayList<>();
 
-    Telling(SimulatedDevice victim, Lie lie, Dice own) {
+    Telling(SimulatedDevice victim, Server liar, Lie lie, Dice own) {
+ this.liar = liar;
       this.victim = victim;
       this.lie = lie;
       this.own = own;
@@ -119,8 +145,8 @@ final class Liar {
       if (!own.oneIn(oneIn)) {
         return List.of(bytes);
       }
-      RelayFrame frame = parse(bytes);
-      return switch (lie) {
+      RelayFrame frame = liar == Server.RELAY ? parse(bytes) : RelayFrame.getDefaultInstance();
+ return switch (lie) {
         case ALTER_ENTRY -> one(Lies.inDeliveries(it -> alter(it, frame)).apply(frame));
         case DROP_ENTRY -> withEntries(frame, all -> all.remove(own.nextInt(all.size())));
         case SWAP_ENTRIES -> withEntries(frame, all -> Collections.shuffle(all, own));
@@ -131,7 +157,7 @@ final class Liar {
         case WITHHOLD -> List.of();
         case REPLAY -> List.of(own.pick(sent), bytes);
         case DENY -> one(denial(frame));
-        case GARBLE -> List.of(garbled(bytes));
+        case GARBLE -> List.of(frame.hasKeys() ? bytes : garbled(bytes));
       };
     }
 
@@ -184,10 +210,10 @@ final class Liar {
       return RelayFrame.newBuilder().setRejected(rejected).build();
     }
 
-    /** Keys are left whole: a wrap's bytes differ from run to run, and so would what follows. */
+    /** Not for keys: a wrap's bytes differ from run to run, and so would what follows. */
     private byte[] garbled(byte[] bytes) {
       byte[] changed = bytes.clone();
-      if (!parse(bytes).hasKeys() && changed.length > 0) {
+      if ( changed.length > 0) {
         int at = own.nextInt(own.nextBoolean() ? changed.length : Math.min(changed.length, 100));
         changed[at] ^= (byte) (1 << own.nextInt(Byte.SIZE));
       }

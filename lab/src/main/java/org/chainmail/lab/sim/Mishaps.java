@@ -74,8 +74,8 @@ final class Mishaps {
       case POWER_LOSS -> stop(victim, Machine::cutPower, lasts);
       case BLACKOUT -> servers().forEach(it -> stop(it, Machine::cutPower, dice.millis(20, 3000)));
       case WIPE -> stop(victim, Mishaps::wipe, lasts);
-      case FREEZE -> ifRunning(machine, process -> process.freeze(lasts.toNanos()));
-      case STALL -> ifRunning(machine, it -> it.stallOneThread(dice.split(), lasts.toNanos()));
+      case FREEZE -> ifRunning(machine, process -> undoAfter(lasts, process.freeze()));
+      case STALL -> ifRunning(machine, it -> undoAfter(lasts, it.stallOneThread()));
       case OVERLOAD -> ifRunning(machine, process -> overload(process, lasts));
       case UNPLUG -> undoAfter(lasts, machine.unplug());
       case CUT -> cut(machine, anyServer().machine(), dice.nextBoolean(), lasts);

@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.sim.world.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,12 +52,18 @@ final class Shift {
     /** A user opens a conversation, which has its heads checked with the witness. */
     LOOK,
     /** A user scrolls back to the start. */
-    SCROLL
+    SCROLL,
+    CATCH_UP,
+    /** An admin has the relay erase the older messages' bodies. */
+    ERASURE,
+    /** A device is closed in good order, and opened again. */
+    REOPENING
   }
 
   private final World world;
   private final SimulatedStaff staff;
-  private final Dice dice;
+  private final Secrecy secrecy;
+ private final Dice dice;
   private final List<Deed> deeds;
   private final long sendGapMillis;
   private final long deedGapMillis;
@@ -67,12 +74,14 @@ final class Shift {
   private boolean calm;
   private boolean over;
 
-  Shift(World world, SimulatedStaff staff) {
+  /** In a short history nobody joins at a checkpoint, and so nobody needs a witness. */
+ Shift(World world, SimulatedStaff staff, Secrecy secrecy, boolean shortHistory) {
+ this.secrecy = secrecy;
     this.world = world;
     this.staff = staff;
     dice = world.dice().split();
-    deeds = Stream.of(Deed.values()).filter(_ -> dice.nextBoolean()).toList();
-    sendGapMillis = dice.spread(30, 1000) * Math.max(1, staff.users().size() / 8);
+    deeds = Stream.of(Deed.values()).filter(deed -> dice.nextBoolean() && !(shortHistory && deed == Deed.BURST)).toList();
+    sendGapMillis = dice.spread(shortHistory ? 100 : 15, 1000) * Math.max(1, staff.users().size() / 8);
     deedGapMillis = dice.spread(150, 2000) * Math.max(1, staff.users().size() / 8);
   }
 
@@ -133,7 +142,7 @@ final class Shift {
           inAnyConversation(
               device,
               (core, it) ->
-                  send(device, core, it, SendOptions.DEFAULT, (int) own.spread(2000, 100_000)));
+                  send(device, core, it, SendOptions.DEFAULT, largeLength(device, own)));
       case RACE -> race(own);
       case BURST -> inAnyConversation(device, burst(device, (int) own.spread(2, 150)));
       case FOUNDING -> found(device, staff.users().stream().filter(_ -> own.oneIn(2)).toList());
@@ -144,12 +153,20 @@ final class Shift {
       case REVOCATION -> revoke(device);
       case SUSPENSION -> suspend(device, own.millis(20, 10_000));
       case RESTORE -> restore(device, own.millis(100, 5000));
+      case CATCH_UP -> inAnyConversation(device, (core, it) -> device.recorder().catchUp(core, it.id()));
+      case ERASURE -> inAnyConversation(device, (core, it) -> erase(device, core, it, own));
+      case REOPENING -> reopen(device, own.millis(20, 8000));
       case LOOK -> inAnyConversation(device, (core, it) -> core.heads().watch(it.id()));
       case SCROLL ->
           inAnyConversation(
               device,
               (core, it) -> core.conversation(it.id()).from(0, 20, Callback.of(_ -> {}, _ -> {})));
     }
+  }
+
+  /** A run that takes over half a second to send again has to wait for a lull. */
+  private static int largeLength(SimulatedDevice device, Dice own) {
+    return (int) own.spread(500, SimulatedStaff.isDistant(device) ? 2000 : 100_000);
   }
 
   private SimulatedDevice anyDevice() {
@@ -200,8 +217,8 @@ final class Shift {
             Texts.digest(text),
             summary.shown(),
             options.strict()));
-    core.conversation(summary.id())
-        .send(
+    secrecy.onSending(device, name);
+ core.conversation(summary.id()).send(
             Payload.ofText(text),
             options.withSeen(summary.shown()).withId(Texts.idOf(name)),
             device.recorder().watchMessage(name));
@@ -218,6 +235,12 @@ final class Shift {
                   world.record(new Observation.Cancelling(world.millis(), name));
                   later.conversation(summary.id()).cancel(Texts.idOf(name));
                 }));
+  }
+
+  private void erase(SimulatedDevice device, DeviceCore core, Summary summary, Dice own) {
+    String name = Texts.name(++sends);
+    core.conversation(summary.id())
+        .change(new Control.Erase(own.nextLong(summary.shown() + 1)), Texts.idOf(name), device.recorder().watchChange(name));
   }
 
   private void race(Dice own) {
@@ -308,16 +331,38 @@ final class Shift {
     if (!calm) {
       world.recordFault("SUSPEND %s for %d ms".formatted(device.name(), time.toMillis()));
       device.run(DeviceCore::suspend);
-      Runnable resumption = () -> device.run(DeviceCore::resume);
-      resumptions.add(resumption);
-      world.after(
-          time,
-          () -> {
-            if (resumptions.remove(resumption)) {
-              resumption.run();
-            }
-          });
+      resumeAfter(time, () -> device.run(DeviceCore::resume));
     }
+  }
+
+  private void reopen(SimulatedDevice device, Duration time) {
+    SimulatedProcess process = device.machine().process();
+    Runnable exit =
+        () -> {
+          if (process != null && process.isAlive()) {
+            world.recordFault("CLOSE %s for %d ms".formatted(device.name(), time.toMillis()));
+            device.machine().kill();
+            resumeAfter(calm ? Duration.ZERO : time, device::start);
+          }
+        };
+    device.run(
+        core -> {
+          if (!calm) {
+            core.close();
+            core.afterCommit(() -> device.onceDurable(() -> world.after(0, exit)));
+          }
+        });
+  }
+
+  private void resumeAfter(Duration time, Runnable resumption) {
+    resumptions.add(resumption);
+    world.after(
+        time,
+        () -> {
+          if (resumptions.remove(resumption)) {
+            resumption.run();
+          }
+        });
   }
 
   private void restore(SimulatedDevice device, Duration age) {

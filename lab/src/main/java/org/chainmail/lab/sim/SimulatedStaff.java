@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.protocol.Hash;
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +22,7 @@ final class SimulatedStaff {
   private static final Machine.Uplink WIRED = new Machine.Uplink(1_000_000, 500_000, 12_000_000);
   private static final Machine.Uplink WIFI = new Machine.Uplink(8_000_000, 8_000_000, 3_000_000);
   private static final Machine.Uplink MOBILE = new Machine.Uplink(35_000_000, 25_000_000, 600_000);
-  private static final Machine.Uplink FAR = new Machine.Uplink(190_000_000, 10_000_000, 600_000);
+  private static final Machine.Uplink FAR = new Machine.Uplink(190_000_000, 10_000_000, 3_000_000);
   private static final List<Machine.Uplink> UPLINKS =
       List.of(WIRED, WIRED, WIRED, WIFI, WIFI, WIFI, WIFI, MOBILE, MOBILE, FAR);
 
@@ -51,7 +53,11 @@ final class SimulatedStaff {
     devices.getLast().start();
   }
 
-  SimulatedDevice sister() {
+  static boolean isDistant(SimulatedDevice device) {
+ return device.machine().usualUplink().equals(FAR);
+ }
+
+ SimulatedDevice sister() {
     return devices.getFirst();
   }
 
@@ -68,7 +74,11 @@ final class SimulatedStaff {
     return devices.stream().filter(device -> !device.isRevoked()).toList();
   }
 
-  /** Those for which any device has had a receipt. */
+  Set<Hash> revokedIds() {
+ return devices.stream().filter(SimulatedDevice::isRevoked).map(device -> device.certificate().id()).collect(Collectors.toSet());
+ }
+
+ /** Those for which any device has had a receipt. */
   List<ConversationId> conversations() {
     Set<ConversationId> all = new LinkedHashSet<>();
     devices.forEach(device -> all.addAll(device.recorder().heardOf()));

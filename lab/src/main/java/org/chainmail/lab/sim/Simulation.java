@@ -24,8 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: a shift under mishaps and lies, then healing, then the judgement. */
 final class Simulation {
-  /** Without a fault, nothing may wait for longer. It is well short of a send's expiry. */
-  static final Duration BOUND = Duration.ofSeconds(30);
+  /** For every device to notice that all is well again. */
+  private static final Duration RECOVERY = Duration.ofSeconds(10);
+
+  /** After that, no device may wait longer for its oldest send. */
+  private static final Duration BOUND = Duration.ofSeconds(5);
+
+  /** For queues to drain, and for all to have everything. It is short of a send's expiry. */
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
 
   record Result(long seed, String scene, Judgement judgement, String digest) {
     String line() {
@@ -58,9 +64,9 @@ final class Simulation {
   private final Mishaps mishaps;
   private final Liar liar;
   private final Relay relay;
+ private final boolean witnessed;
 
-  /** How far each chain had come when every device had had its time to hear of a revocation. */
-  private final Map<ConversationId, Integer> settledLengths = new HashMap<>();
+  private final Secrecy secrecy;
 
   Simulation(long seed, @Nullable Consumer<String> trace) {
     this.seed = seed;
@@ -69,17 +75,21 @@ final class Simulation {
     site = SimulatedServers.start(world);
     // A ward of over 32 changes its keys in another way.
     staff = new SimulatedStaff(site, dice.oneIn(25) ? dice.between(34, 38) : dice.between(2, 7));
-    shift = new Shift(world, staff);
+    secrecy = new Secrecy(world, staff);
+ relay = dice.oneIn(8) ? Relay.FORKING : dice.oneIn(3) ? Relay.LYING : Relay.HONEST;
+ witnessed = relay == Relay.FORKING || !dice.oneIn(8);
+ shift = new Shift(world, staff, secrecy, !witnessed);
     mishaps = new Mishaps(site, staff.devices());
-    liar = new Liar(world, staff);
-    relay = dice.oneIn(8) ? Relay.FORKING : dice.oneIn(4) ? Relay.LYING : Relay.HONEST;
+    liar = new Liar(site, staff);
   }
 
   Result run() {
     work();
     Judgement judgement = settleAndJudge();
     if (judgement.passed() && relay != Relay.FORKING) {
-      shift.everyoneWrites();
+      secrecy.onSettled();
+ requireQuiet();
+ shift.everyoneWrites();
       judgement = settleAndJudge();
     }
     String scene =
@@ -93,9 +103,13 @@ final class Simulation {
   }
 
   private void work() {
-    shift.openWard();
-    world.runUntil(() -> !staff.conversations().isEmpty(), BOUND);
-    shift.begin(staff.users().size() < 8 && dice.oneIn(12));
+    if (!witnessed) {
+ world.recordFault("no witness can be reached, now or later");
+ site.witnesses().forEach(witness -> witness.machine().unplug());
+ }
+ shift.openWard();
+    world.runUntil(() -> !staff.conversations().isEmpty(), PATIENCE);
+    shift.begin(witnessed && staff.users().size() < 8 && dice.oneIn(12));
     mishaps.begin();
     if (relay == Relay.LYING) {
       liar.begin();
@@ -109,10 +123,10 @@ final class Simulation {
     liar.end();
     shift.calmDown();
     mishaps.heal();
-    world.record(new Observation.Healed(world.millis(), BOUND.toMillis()));
+    world.record(new Observation.Healed(world.millis(), RECOVERY.toMillis(), BOUND.toMillis()));
     // Traffic can starve a sender, but it also hides a lost push.
-    if (dice.oneIn(3)) {
-      world.runFor(dice.millis(3000, 40_000));
+    if (dice.oneIn(4)) {
+ world.runFor(RECOVERY.plus(dice.millis(3000, 20_000)));
     }
     shift.end();
   }
@@ -120,18 +134,22 @@ final class Simulation {
   private Judgement settleAndJudge() {
     world.runFor(Duration.ofSeconds(3));
     if (relay == Relay.FORKING) {
-      world.runFor(BOUND);
+      world.runFor(PATIENCE);
     } else {
-      world.runUntil(this::hasSettled, BOUND);
+      world.runUntil(this::hasSettled, PATIENCE);
     }
 
-    world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : BOUND);
+    if (!staff.revokedIds().isEmpty()) {
+ world.record(new Observation.Rereading(world.millis()));
+ staff.devices().forEach(device -> device.recorder().rewind());
+ }
+ world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : PATIENCE);
     staff.devices().forEach(device -> device.run(device.recorder()::readHeads));
     world.runFor(Duration.ofMillis(100));
     ChainAudit audit = audit();
     if (audit.isDone()) {
       EventIndex ledger = new EventIndex(world.events());
-      audit.chains().forEach((id, entries) -> findLeaks(id, entries, ledger));
+      audit.chains().forEach((id, entries) -> secrecy.findLeaks(id, entries, ledger));
       world.record(new Observation.Ended(world.millis()));
     }
     return Judgement.of(new EventIndex(world.events()));
@@ -144,7 +162,7 @@ final class Simulation {
     do {
       before = entriesOnDevices();
       audit = new ChainAudit(site, staff.sister().certificate(), staff.conversations());
-    } while (world.runUntil(audit::isDone, BOUND) && entriesOnDevices() != before);
+    } while (world.runUntil(audit::isDone, PATIENCE) && entriesOnDevices() != before);
     return audit;
   }
 
@@ -196,22 +214,16 @@ final class Simulation {
     return done;
   }
 
-  private void findLeaks(ConversationId id, List<Entry> entries, EventIndex ledger) {
-    FinalChain chain = ledger.chain(Texts.prefix(id));
-    int settled = settledLengths.computeIfAbsent(id, _ -> entries.size());
-    for (SimulatedDevice device : staff.devices()) {
-      Hash holder = device.certificate().id();
-      for (int index = 0; index < entries.size(); index++) {
-        Entry entry = entries.get(index);
-        boolean barred =
-            !chain.mayRead(device.user().name(), index) || (device.isRevoked() && index >= settled);
-        if (barred
-            && entry.header().kind() == Kind.MESSAGE
-            && staff.wraps().holdersOf(entry.header().epoch()).contains(holder)) {
-          world.record(
-              new Observation.KeyLeak(world.millis(), device.name(), Texts.prefix(id), index));
-          break;
-        }
+  /** With nothing to do, a device asks nothing. One that does is polling, or going in circles. */
+  private void requireQuiet() {
+    world.runFor(RECOVERY);
+ List<Integer> before = staff.unrevoked().stream().map(SimulatedDevice::requests).toList();
+ world.runFor(RECOVERY);
+    for (int i = 0; i < before.size(); i++) {
+      SimulatedDevice device = staff.unrevoked().get(i);
+      int requests = device.requests() - before.get(i);
+      if (requests > 0) {
+        world.record(new Observation.Trouble(world.millis(), device.name(), requests + " requests while idle"));
       }
     }
   }

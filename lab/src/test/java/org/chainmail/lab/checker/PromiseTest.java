@@ -135,18 +135,43 @@ class PromiseTest {
 
   @Test
   void aSendTakesTooLongWithoutAFault() {
-    events.add(new Observation.Healed(25, 100));
+    events.add(new Observation.Healed(20, 5, 100));
     assertBroken();
     events.add(new Observation.Changing(30, "bob-1", "removal"));
-    events.add(new Observation.Changed(131, "removal", "saved"));
+    events.add(new Observation.Changed(140, "removal", "saved"));
     assertBroken(Promise.SETTLES);
   }
 
   @Test
   void aListenerNeverHearsOfTheFirstMessage() {
-    events.add(new Observation.Healed(25, 100));
+    events.add(new Observation.Healed(20, 5, 100));
     events.remove(shown("bob-1", 1, "ann", "give", false, true));
     assertBroken(Promise.SETTLES);
+  }
+
+  @Test
+  void aMessageIsMarkedAsCrossedThoughItsAuthorHadSeenAll() {
+    events.add(shown("bob-1", 2, "ann", "stop", true, false));
+    assertBroken(Promise.CROSSED);
+  }
+
+  @Test
+  void aReadThatCatchesUpIsStale() {
+    events.add(new Receipted(36, "bob-1", WARD, 4, "h4", "n1"));
+    events.add(new Observation.CaughtUp(40, 35, "ann-1", WARD, 2));
+    assertBroken();
+    events.add(new Observation.CaughtUp(40, 37, "ann-1", WARD, 2));
+    assertBroken(Promise.CATCHES_UP);
+  }
+
+  @Test
+  void devicesDisagreeOnARevokedDevicesMessageOrAllTrustALateOne() {
+    events.add(new Observation.Marked(65, "ann-1", "why", false));
+    assertBroken();
+    events.add(new Observation.Marked(65, "bob-1", "why", true));
+    assertBroken(Promise.CUT_OFF);
+    events.set(events.size() - 1, new Observation.Outlawed(30, "why"));
+    assertBroken(Promise.CUT_OFF);
   }
 
   @Test
@@ -204,8 +229,8 @@ class PromiseTest {
   void theTextOrTheSenderChanges() {
     events.add(new Shown(40, "bob-1", WARD, 2, "h2", "ann", "stop", "other", false, false));
     assertBroken(Promise.UNALTERED);
-    events.set(events.size() - 1, shown("bob-1", 4, "ann", "why", true, false));
-    assertBroken(Promise.UNALTERED);
+    events.set(events.size() - 1, shown("bob-1", 4, "ann", "why", false, false));
+ assertBroken(Promise.UNALTERED);
   }
 
   @Test

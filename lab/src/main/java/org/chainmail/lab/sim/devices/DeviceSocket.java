@@ -82,7 +82,7 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
     }
     if (server == Server.RELAY) {
       try {
-        device.wraps().onSent(DeviceFrame.parseFrom(frame));
+        device.onRequest(DeviceFrame.parseFrom(frame));
       } catch (InvalidProtocolBufferException e) {
         throw new UncheckedIOException(e);
       }
@@ -104,7 +104,7 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
   }
 
   private void receive(byte[] sent) {
-    for (byte[] frame : server == Server.RELAY ? device.asTold(sent) : List.of(sent)) {
+    for (byte[] frame : device.asTold(server, sent)) {
       if (world.isTracing()) {
         world.trace(device.name() + " < " + name + " " + FrameText.received(server, frame));
       }
@@ -124,9 +124,9 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
     }
   }
 
-  /** As if the relay had, with all that was on its way. */
-  void cutIfToRelay() {
-    if (server == Server.RELAY) {
+  /** As if the server had closed it, with all that was on its way. */
+  void cutIfTo(Server which) {
+ if (server == which) {
       arrived.clear();
       onClose(new Disconnect(Disconnect.Reason.LOST, "the connection was lost"));
       if (connection != null) {

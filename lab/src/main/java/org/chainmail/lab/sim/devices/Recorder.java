@@ -95,8 +95,18 @@ public final class Recorder implements DeviceListener {
     readHeads(core);
   }
 
-  void onRestored() {
+  /** The next reading back begins at entry 0. */
+ public void rewind() {
     readBackTo.clear();
+  }
+
+  public void catchUp(DeviceCore core, ConversationId id) {
+    long began = world().millis();
+    core.conversation(id)
+        .catchUp(
+            Callback.of(
+                summary -> record(at -> new Observation.CaughtUp(at, began, device.name(), prefix(id), summary.head().index())),
+                _ -> {}));
   }
 
   public void readHeads(DeviceCore core) {
@@ -188,13 +198,15 @@ public final class Recorder implements DeviceListener {
     }
   }
 
-  /** Gives whether the message could be read. */
+  /** Gives false if the message waits for its key. */
   private boolean show(Message message, boolean live) {
     String where = prefix(message.conversation());
     String hash = prefix(message.hash());
-    if (message.legibility() == Message.Legibility.AWAITING_KEY) {
+    // To a former member, who cannot see the order, an erased message is only unreadable.
+ boolean erased = message.letter().isEmpty() && device.lacksBodyOf(message);
+    if (erased || message.legibility() == Message.Legibility.AWAITING_KEY) {
       record(at -> new Observation.Locked(at, device.name(), where, message.index(), hash));
-      return false;
+      return erased;
     }
     noteOldest(message.conversation());
     String text = message.content().map(Content::text).orElse(message.legibility().name());
@@ -209,8 +221,10 @@ public final class Recorder implements DeviceListener {
                 message.author().name(),
                 Texts.sendOf(text),
                 Texts.digest(text),
-                message.crossed(),
-                live));
+                message.crossed(), live));
+    if (!live && device.authority().isRevoked(message.sender())) {
+      record(at -> new Observation.Marked(at, device.name(), Texts.sendOf(text), message.disowned()));
+    }
     return true;
   }
 

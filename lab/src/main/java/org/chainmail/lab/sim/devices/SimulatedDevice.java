@@ -1,5 +1,15 @@
 package org.chainmail.lab.sim.devices;
 
+import org.chainmail.client.Message;
+import org.chainmail.lab.sim.servers.SimulatedAuthority;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.device.host.Server;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.protocol.Hash;
+import java.util.Objects;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
@@ -38,11 +48,11 @@ public final class SimulatedDevice implements Program {
   private final SentWraps wraps;
   private final Recorder recorder = new Recorder(this);
   private UnaryOperator<HostAndPort> route = UnaryOperator.identity();
-  private Function<byte[], List<byte[]>> lie = List::of;
+  private final Map<Server, Function<byte[], List<byte[]>>> lies = new EnumMap<>(Server.class);
   private @Nullable SimulatedHost host;
   private @Nullable Backup backup;
   private boolean restoring;
-  private boolean revoked;
+  private int requests;
 
   /** Enrols it. It does not run yet. */
   public SimulatedDevice(SimulatedServers site, Machine machine, UserId user, SentWraps wraps) {
@@ -73,7 +83,7 @@ public final class SimulatedDevice implements Program {
       world.record(new Observation.Restored(world.millis(), name(), backup.atMillis));
       JournalledStore copy = backup.store.reopenedAt(backup.position);
       copy.markCopied();
-      recorder.onRestored();
+      recorder.rewind();
       backup = null;
       return copy;
     }
@@ -111,7 +121,12 @@ public final class SimulatedDevice implements Program {
     return Optional.ofNullable(host).map(it -> it.store().view(conversation));
   }
 
-  /** Copies its folder, unless it is in the middle of a write. */
+  boolean lacksBodyOf(Message message) {
+ long index = message.index();
+ return Objects.requireNonNull(host).store().entries(message.conversation(), index, index).getFirst().entry().isErased();
+ }
+
+ /** Copies its folder, unless it is in the middle of a write. */
   public void backUp() {
     if (host != null && host.isSynced()) {
       backup = new Backup(host.store(), host.store().position(), world.millis());
@@ -124,32 +139,53 @@ public final class SimulatedDevice implements Program {
   }
 
   public void revoke() {
-    revoked = true;
+    
     site.authority().revoke(certificate());
     world.record(new Observation.Revoked(world.millis(), name()));
   }
 
   public boolean isRevoked() {
-    return revoked;
+    return authority().isRevoked(certificate());
+  }
+
+  /** Looks into the store, which tells the device nothing. */
+  public Set<Hash> knownRevocations() {
+    Revocations list = new Revocations(authority().trust(), Objects.requireNonNull(host).store(), _ -> {});
+    list.load();
+    return list.certificates();
+  }
+
+  /** How many requests, other than pings, it has ever sent to the relay. */
+  public int requests() {
+    return requests;
+  }
+
+  void onRequest(DeviceFrame frame) {
+    requests += frame.hasPing() ? 0 : 1;
+    wraps.onSent(frame);
+  }
+
+  SimulatedAuthority authority() {
+    return site.authority();
   }
 
   /** Whichever node it dials, it reaches the one that this gives. */
   public void reroute(UnaryOperator<HostAndPort> newRoute) {
     route = newRoute;
-    cutFromRelay();
+    cutFrom(Server.RELAY);
   }
 
-  /** From now on it gets these in place of each frame that the relay sends. */
-  public void setLie(Function<byte[], List<byte[]>> newLie) {
-    lie = newLie;
-  }
+  /** From now on it gets these in place of each frame that such a server sends. */
+ public void setLie(Server liar, Function<byte[], List<byte[]>> lie) {
+ lies.put(liar, lie);
+ }
 
-  public void cutFromRelay() {
+  public void cutFrom(Server server) {
     SimulatedHost running = host;
     if (running != null) {
       running
           .thread()
-          .execute(() -> List.copyOf(running.sockets()).forEach(DeviceSocket::cutIfToRelay));
+          .execute(() -> List.copyOf(running.sockets()).forEach(it -> it.cutIfTo(server)));
     }
   }
 
@@ -157,8 +193,8 @@ public final class SimulatedDevice implements Program {
     return route.apply(address);
   }
 
-  List<byte[]> asTold(byte[] frame) {
-    return lie.apply(frame);
+  List<byte[]> asTold(Server sender, byte[] frame) {
+ return lies.getOrDefault(sender, List::of).apply(frame);
   }
 
   public Recorder recorder() {
@@ -182,7 +218,5 @@ public final class SimulatedDevice implements Program {
     return site.network();
   }
 
-  SentWraps wraps() {
-    return wraps;
-  }
+  
 }

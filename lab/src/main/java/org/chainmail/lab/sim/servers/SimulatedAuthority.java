@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim.servers;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.net.HostAndPort;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +42,7 @@ public final class SimulatedAuthority {
   private final SigningKey key;
   private final Trust trust;
   private final List<Change> changes = new ArrayList<>();
+ private final Set<Hash> revoked = new HashSet<>();
 
   /** Every device checks the same signatures, and once is enough to know the answer. */
   private final Map<Hash, Boolean> checked = new HashMap<>();
@@ -84,7 +87,12 @@ public final class SimulatedAuthority {
     return new Signer(certificate, own);
   }
 
-  public void revoke(Certificate device) {
+  public boolean isRevoked(Certificate device) {
+ return revoked.contains(device.id());
+ }
+
+ public void revoke(Certificate device) {
+ revoked.add(device.id());
     Revocation revocation = Revocation.issue(device.id(), device.subject(), key);
     publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(revocation.encode())));
   }
@@ -121,11 +129,11 @@ public final class SimulatedAuthority {
       if (applied < changes.size() && machine.reaches(server)) {
         List<Change> news = changes.subList(applied, changes.size());
         applied = changes.size();
-        long revoked = news.stream().mapToLong(it -> roster.apply(it.change).size()).sum();
-        if (revoked > 0 || roster.head().isEmpty()) {
+        long revocations = news.stream().mapToLong(it -> roster.apply(it.change).size()).sum();
+        if (revocations > 0 || roster.head().isEmpty()) {
           roster.signHead(key, headMillis());
         }
-        if (revoked > 0) {
+        if (revocations > 0) {
           onRevocation.run();
         }
         news.stream()

@@ -51,7 +51,11 @@ public final class Machine {
     skewMillis += millis;
   }
 
-  public Uplink uplink() {
+  public Uplink usualUplink() {
+ return uplink;
+ }
+
+ Uplink uplink() {
     return trouble == null ? uplink : trouble;
   }
 

@@ -73,15 +73,16 @@ public final class SimulatedProcess {
     return thread;
   }
 
-  /** As by SIGSTOP, or a collector's pause. */
-  public void freeze(long nanos) {
-    threads.forEach(thread -> thread.stall(nanos));
+  /** As by SIGSTOP, or a collector's pause. Gives the undoing. */
+  public Runnable freeze() {
+    List<Runnable> undoings = threads.stream().map(SimulatedThread::stall).toList();
+    return () -> undoings.forEach(Runnable::run);
   }
 
-  /** As by a disk that does not answer. */
-  public void stallOneThread(Dice dice, long nanos) {
-    dice.pick(threads).stall(nanos);
-  }
+  /** As by a disk that does not answer. Gives the undoing. */
+ public Runnable stallOneThread() {
+ return world().dice().pick(threads).stall();
+ }
 
   /** Every task takes so many times as long, as on a machine that is short of cores. */
   public void setSlowness(int times) {

@@ -29,7 +29,8 @@ public final class SimulatedThread extends AbstractScheduledEventExecutor implem
   private final Queue<Runnable> ready = new ArrayDeque<>();
   private final Runnable turn = this::takeTurn;
   private boolean turnIsComing;
-  private long stalledUntilNanos;
+  private int stalls;
+ private boolean owesTurn;
   private long alarmNanos = NEVER;
   private boolean shutDown;
 
@@ -57,8 +58,15 @@ public final class SimulatedThread extends AbstractScheduledEventExecutor implem
     world.after(delayNanos, () -> execute(task));
   }
 
-  void stall(long nanos) {
-    stalledUntilNanos = Math.max(stalledUntilNanos, world.nanoTime() + nanos);
+  /** Gives the undoing. */
+  Runnable stall() {
+    stalls++;
+    return () -> {
+      if (--stalls == 0 && owesTurn) {
+        owesTurn = false;
+        world.after(world.dice().nextLong(100_000), turn);
+      }
+    };
   }
 
   private void awaitTurn() {
@@ -74,8 +82,8 @@ public final class SimulatedThread extends AbstractScheduledEventExecutor implem
     if (isShutdown()) {
       return;
     }
-    if (stalledUntilNanos > world.nanoTime()) {
-      world.after(stalledUntilNanos - world.nanoTime() + world.dice().nextLong(100_000), turn);
+    if (stalls > 0) {
+ owesTurn = true;
       return;
     }
     world.running = this;

@@ -95,8 +95,8 @@ final class ActiveConversation
     receiving |= gap.isOpen();
     receiving |= verifyRoster();
     considerUpkeep();
- receiving |= state.roster().awaitsRevocationList();
- receiving |= keys.seek();
+    receiving |= state.roster().awaitsRevocationList();
+    receiving |= keys.seek();
     announcer.announce();
     if (state.isRestored()) {
       device.restoration().get().review(this);

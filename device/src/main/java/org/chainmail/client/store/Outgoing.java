@@ -37,7 +37,12 @@ public record Outgoing(
    *     id with it, and leaves only this to know the entry by
    */
   public record Post(
-      Payload payload, long seen, Spans skipped, boolean strict, List<Hash> chunks, List<Hash> bodies)
+      Payload payload,
+      long seen,
+      Spans skipped,
+      boolean strict,
+      List<Hash> chunks,
+      List<Hash> bodies)
       implements Intent {
     public Post(Payload payload, long seen, Spans skipped, boolean strict, List<Hash> chunks) {
       this(payload, seen, skipped, strict, chunks, List.of());
@@ -77,7 +82,8 @@ public record Outgoing(
   /** For a message that is about to leave in one more body. */
   public Outgoing asExposedIn(Hash body) {
     Post post = (Post) intent;
-    Post sealed = post.withBodies(ImmutableList.<Hash>builder().addAll(post.bodies).add(body).build());
+    Post sealed =
+        post.withBodies(ImmutableList.<Hash>builder().addAll(post.bodies).add(body).build());
     return new Outgoing(
         id, conversation, sealed, writtenAtMillis, expiresAtMillis, true, stopReason, outcome);
   }

@@ -1,9 +1,8 @@
 package org.chainmail.client.store;
 
-import org.chainmail.protocol.Hash;
-import java.util.List;
 import com.google.common.collect.ImmutableSet;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Outcome;
@@ -16,6 +15,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Frontier;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
@@ -109,10 +109,10 @@ public final class Records {
         boolean saved = send.outcome() instanceof Outcome.Saved;
         Payload payload = saved ? new Payload(post.payload().type(), new byte[0]) : post.payload();
         if (send.isPending() && !post.bodies().isEmpty()) {
- post.skipped().write(out.u8(POST_THAT_LEFT).hashes(post.bodies()));
- } else if (post.skipped().isEmpty()) {
- out.u8(POST);
- } else {
+          post.skipped().write(out.u8(POST_THAT_LEFT).hashes(post.bodies()));
+        } else if (post.skipped().isEmpty()) {
+          out.u8(POST);
+        } else {
           post.skipped().write(out.u8(POST_THAT_SKIPS));
         }
         payload.write(out).u64(post.seen()).bool(post.strict()).hashes(post.chunks());
@@ -154,10 +154,10 @@ public final class Records {
       case RETITLE -> new Outgoing.Retitle(text(in));
       case POST -> post(Spans.NONE, in);
       case POST_THAT_SKIPS -> post(Spans.read(in), in);
- case POST_THAT_LEFT -> {
- List<Hash> bodies = in.hashes();
- yield post(Spans.read(in), in).withBodies(bodies);
- }
+      case POST_THAT_LEFT -> {
+        List<Hash> bodies = in.hashes();
+        yield post(Spans.read(in), in).withBodies(bodies);
+      }
       default -> throw in.malformed("has an unknown intent");
     };
   }

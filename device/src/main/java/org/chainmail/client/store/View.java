@@ -76,7 +76,8 @@ public record View(
             || !keyring.unopened().isEmpty()
             || standing.owed() != null
             || standing.provisional()
-            || !roster.isVerified() || roster.isUnsettled());
+            || !roster.isVerified()
+            || roster.isUnsettled());
   }
 
   public View withChain(ChainState chain, Receipt receipt) {

@@ -41,7 +41,7 @@ public final class RevocationWatch {
   private boolean asking;
   private boolean sendsWait;
   private boolean wasCurrent;
- private boolean warned;
+  private boolean warned;
 
   /** A new connection first gets its chance to bring a newer list. */
   private boolean mayWarn;
@@ -158,8 +158,8 @@ public final class RevocationWatch {
 
   private void review() {
     boolean becameCurrent = !wasCurrent && list.isCurrent(time.nowMillis());
- wasCurrent = list.isCurrent(time.nowMillis());
- if (becameCurrent || (sendsWait && isUsable())) {
+    wasCurrent = list.isCurrent(time.nowMillis());
+    if (becameCurrent || (sendsWait && isUsable())) {
       sendsWait = false;
       events.onUsable();
     }

@@ -190,7 +190,8 @@ public final class RosterLog {
     List<Hash> disputed = new ArrayList<>(0);
     for (Map.Entry<Hash, Sighting> each : sightings.byDevice().entrySet()) {
       Hash device = each.getKey();
-      if ((lowers(device, each.getValue()) || (raises(device, each.getValue()) && !agreed().isUnconfirmed(self.subject())))
+      if ((lowers(device, each.getValue())
+              || (raises(device, each.getValue()) && !agreed().isUnconfirmed(self.subject())))
           && claimsOn(device).stream().noneMatch(step -> step.device().equals(self.id()))) {
         disputed.add(device);
       }
@@ -220,7 +221,8 @@ public final class RosterLog {
   public boolean isUnsettled() {
     return awaitsRevocationList()
         || sightings.byDevice().entrySet().stream()
-            .anyMatch(it -> lowers(it.getKey(), it.getValue()) || raises(it.getKey(), it.getValue()));
+            .anyMatch(
+                it -> lowers(it.getKey(), it.getValue()) || raises(it.getKey(), it.getValue()));
   }
 
   /**

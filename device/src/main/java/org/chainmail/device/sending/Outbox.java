@@ -1,9 +1,7 @@
 package org.chainmail.device.sending;
 
-import org.chainmail.protocol.Header;
-import org.chainmail.protocol.Entry;
-import java.util.Iterator;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -25,7 +23,9 @@ import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Receipt;
@@ -470,7 +470,10 @@ public final class Outbox {
   private void launch(@Nullable Run run) {
     if (run != null) {
       Iterator<Header> messages =
-          run.entries.stream().map(Entry::header).filter(it -> it.kind() == Kind.MESSAGE).iterator();
+          run.entries.stream()
+              .map(Entry::header)
+              .filter(it -> it.kind() == Kind.MESSAGE)
+              .iterator();
       for (Outgoing send : run.sends) {
         if (isPost(send)) {
           store.put(send.asExposedIn(messages.next().bodyHash()));

@@ -276,7 +276,9 @@ final class SendOutcomes {
     return switch (send.intent()) {
       case Outgoing.Retitle _ ->
           (send.exposed() || isInherited(send)) && entry.header().kind() == Kind.RENAME;
-      case Outgoing.Post post -> send.id().equals(MessageBody.sendId(entry)) || post.bodies().contains(entry.header().bodyHash());
+      case Outgoing.Post post ->
+          send.id().equals(MessageBody.sendId(entry))
+              || post.bodies().contains(entry.header().bodyHash());
       case Outgoing.Change(Control control) ->
           (send.exposed() || isInherited(send))
               && control.kind() == entry.header().kind()

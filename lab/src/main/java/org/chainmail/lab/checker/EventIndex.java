@@ -53,7 +53,7 @@ public final class EventIndex {
       }
       case Shown shown -> firstLanding.putIfAbsent(shown.send(), shown);
       case Observation.Erased erased -> chain(erased.conversation()).erase(erased.index());
- case Held held -> {
+      case Held held -> {
         if (held.index() == 0) {
           chains.remove(held.conversation());
         }
@@ -119,10 +119,10 @@ public final class EventIndex {
   }
 
   boolean has(Class<? extends Observation> type) {
- return all(type).findAny().isPresent();
- }
+    return all(type).findAny().isPresent();
+  }
 
- boolean isComplete() {
+  boolean isComplete() {
     return has(Observation.Ended.class);
   }
 
@@ -132,12 +132,12 @@ public final class EventIndex {
 
   boolean wasDecidedBefore(String send, long at) {
     return decidedAt(send) < at;
- }
+  }
 
- /** The end of time, if it never was. */
- long decidedAt(String send) {
- return decidedAt.getOrDefault(send, Long.MAX_VALUE);
- }
+  /** The end of time, if it never was. */
+  long decidedAt(String send) {
+    return decidedAt.getOrDefault(send, Long.MAX_VALUE);
+  }
 
   boolean isRevoked(String device) {
     return revoked.contains(device);

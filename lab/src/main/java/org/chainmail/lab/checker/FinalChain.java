@@ -1,10 +1,10 @@
 package org.chainmail.lab.checker;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.lab.checker.Observation.Held;
 
 /** One conversation as the relay finally holds it. */
@@ -14,7 +14,7 @@ public final class FinalChain {
 
   private final Set<Long> erased = new HashSet<>();
 
- void add(Held entry) {
+  void add(Held entry) {
     entries.add(entry);
     if (!entry.added().isEmpty() || !entry.removed().isEmpty()) {
       membershipChanges.add(entry);
@@ -22,14 +22,14 @@ public final class FinalChain {
   }
 
   void erase(long index) {
- erased.add(index);
- }
+    erased.add(index);
+  }
 
- boolean isErased(long index) {
- return erased.contains(index);
- }
+  boolean isErased(long index) {
+    return erased.contains(index);
+  }
 
- public long headIndex() {
+  public long headIndex() {
     return entries.size() - 1L;
   }
 

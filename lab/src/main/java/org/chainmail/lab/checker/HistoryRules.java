@@ -1,11 +1,11 @@
 package org.chainmail.lab.checker;
 
-import java.util.List;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -99,7 +99,8 @@ final class HistoryRules {
     return ledger
         .all(Observation.CaughtUp.class)
         .filter(read -> !liedTo.contains(read.device()))
-        .filter(read -> ledger.chain(read.conversation()).isAlwaysMember(ledger.userOf(read.device())))
+        .filter(
+            read -> ledger.chain(read.conversation()).isAlwaysMember(ledger.userOf(read.device())))
         .flatMap(
             read ->
                 receipts.stream()

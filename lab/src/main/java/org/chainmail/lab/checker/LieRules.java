@@ -1,10 +1,10 @@
 package org.chainmail.lab.checker;
 
-import java.util.List;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,9 +47,11 @@ final class LieRules {
   private static Set<View> onBranches(EventIndex ledger) {
     SetMultimap<Position, String> hashes = LinkedHashMultimap.create();
     // A restored device has forgotten what it showed, and perhaps the only copy of its branch.
-    List<Shown> kept = ledger.all(Shown.class).filter(it -> !ledger.isForgotten(it.device(), it.at())).toList();
+    List<Shown> kept =
+        ledger.all(Shown.class).filter(it -> !ledger.isForgotten(it.device(), it.at())).toList();
     kept.forEach(shown -> hashes.put(positionOf(shown), shown.hash()));
-    return kept.stream().filter(shown -> hashes.get(positionOf(shown)).size() > 1)
+    return kept.stream()
+        .filter(shown -> hashes.get(positionOf(shown)).size() > 1)
         .map(shown -> new View(shown.device(), shown.conversation()))
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }

@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
-import java.util.HashMap;
-import java.util.Comparator;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,7 +59,9 @@ final class LivenessRules {
             .flatMap(queued -> ledger.send(queued.send()).stream())
             .map(sending -> new Undertaking(sending.device(), sending.send(), sending.at()));
     Stream<Undertaking> changes =
-        ledger.all(Observation.Changing.class).map(it -> new Undertaking(it.device(), it.id(), it.at()));
+        ledger
+            .all(Observation.Changing.class)
+            .map(it -> new Undertaking(it.device(), it.id(), it.at()));
     List<Undertaking> owed =
         Stream.concat(sends, changes)
             .filter(it -> !ledger.isRevoked(it.device) && !ledger.isForgotten(it.device, it.at))
@@ -73,7 +75,8 @@ final class LivenessRules {
       long waited = ledger.decidedAt(it.id) - Math.max(it.at, free);
       if (waited > healed.boundMillis()) {
         boolean ended = ledger.wasDecidedBefore(it.id, Long.MAX_VALUE);
-        violations.add(it + " waited " + (ended ? waited + " ms" : "for ever") + " without a fault");
+        violations.add(
+            it + " waited " + (ended ? waited + " ms" : "for ever") + " without a fault");
       }
       freeAt.put(it.device, Math.max(free, ledger.decidedAt(it.id)));
     }
@@ -173,7 +176,7 @@ final class LivenessRules {
               List<Long> lacking =
                   ledger.chain(view.conversation()).messagesBetween(-1, Long.MAX_VALUE);
               lacking.removeAll(stored.getOrDefault(view, Set.of()));
- lacking.removeIf(ledger.chain(view.conversation())::isErased);
+              lacking.removeIf(ledger.chain(view.conversation())::isErased);
               return lacking.stream()
                   .limit(1)
                   .map(i -> "%s lacks %d messages, from %d".formatted(view, lacking.size(), i));

@@ -128,9 +128,9 @@ public sealed interface Observation {
       implements Claim {}
 
   /** The relay serves this message without its body, as an admin has ordered. */
- record Erased(long at, String conversation, long index) implements Observation {}
+  record Erased(long at, String conversation, long index) implements Observation {}
 
- /** A note on what was done to the cluster. It excuses nothing. */
+  /** A note on what was done to the cluster. It excuses nothing. */
   record Fault(long at, String what) implements Observation {}
 
   /** For the whole of a period, these nodes could not reach a majority of any shard. */
@@ -149,7 +149,8 @@ public sealed interface Observation {
   record Rereading(long at) implements Observation {}
 
   /** A device has verified all that the relay has, as it was asked to at {@code began}. */
-  record CaughtUp(long at, long began, String device, String conversation, long index) implements Observation {}
+  record CaughtUp(long at, long began, String device, String conversation, long index)
+      implements Observation {}
 
   /** The relay begins to lie to a device. */
   record LiedTo(long at, String device) implements Observation {}

@@ -11,7 +11,7 @@ public enum Promise {
   ONE_HISTORY("Nobody is given two hashes for one index", HistoryRules::oneHistory),
   ONLY_EXTENDS("A device's reads never go backwards", HistoryRules::onlyExtends),
   CATCHES_UP("A read that catches up has all that was saved before", HistoryRules::catchesUp),
- NO_GAPS("No message is skipped", HistoryRules::noGaps),
+  NO_GAPS("No message is skipped", HistoryRules::noGaps),
   NO_MINORITY("A minority of replicas saves nothing", HistoryRules::noMinority),
   EXACTLY_ONCE("A send lands exactly once or is refused", SendRules::exactlyOnce),
   SENDER_ORDER("A device's sends land in the order queued", SendRules::senderOrder),
@@ -19,7 +19,7 @@ public enum Promise {
   CROSSED("A message follows what it answers, and says what it crossed", SendRules::crossed),
   CONFIDENTIAL("Only members can read", Promise::confidential),
   CUT_OFF("All agree on what a revoked device wrote too late", RevocationRules::cutOff),
- NO_FALSE_ALARM("Nobody accuses an honest relay", LieRules::noFalseAlarm),
+  NO_FALSE_ALARM("Nobody accuses an honest relay", LieRules::noFalseAlarm),
   LIES_EXPOSED("A broken link or a fork raises an alarm", LieRules::liesExposed),
   STAYS_UP("No process fails by itself", ledger -> each(ledger, Observation.Trouble.class)),
   SETTLES("After healing, every send ends and every member has it all", LivenessRules::settles);
@@ -42,8 +42,8 @@ public enum Promise {
     return switch (this) {
       case ONLY_EXTENDS, UNALTERED, STAYS_UP -> true;
       case LIES_EXPOSED -> forked || ledger.has(Observation.LiedTo.class);
- case CUT_OFF -> !forked && ledger.has(Observation.Marked.class);
- case CATCHES_UP -> !forked && ledger.has(Observation.CaughtUp.class);
+      case CUT_OFF -> !forked && ledger.has(Observation.Marked.class);
+      case CATCHES_UP -> !forked && ledger.has(Observation.CaughtUp.class);
       default -> !forked;
     };
   }

@@ -12,17 +12,24 @@ final class RevocationRules {
 
   static Stream<String> cutOff(EventIndex ledger) {
     Table<String, String, Boolean> marks = TreeBasedTable.create();
-    ledger
-        .events().reversed().stream().takeWhile(event -> !(event instanceof Observation.Rereading)).filter(Observation.Marked.class::isInstance)
+    ledger.events().reversed().stream()
+        .takeWhile(event -> !(event instanceof Observation.Rereading))
+        .filter(Observation.Marked.class::isInstance)
         .map(Observation.Marked.class::cast)
         .forEach(mark -> marks.put(mark.send(), mark.device(), mark.disowned()));
     // A restored device has forgotten what it knew, and may vouch for anything.
     boolean forgetful = ledger.has(Observation.Restored.class);
     Set<String> outlawed =
-        ledger.all(Observation.Outlawed.class).map(Observation.Outlawed::send).collect(Collectors.toSet());
+        ledger
+            .all(Observation.Outlawed.class)
+            .map(Observation.Outlawed::send)
+            .collect(Collectors.toSet());
     return marks.rowMap().entrySet().stream()
         .filter(row -> row.getValue().containsValue(false))
-        .filter(row -> row.getValue().containsValue(true) || (outlawed.contains(row.getKey()) && !forgetful))
+        .filter(
+            row ->
+                row.getValue().containsValue(true)
+                    || (outlawed.contains(row.getKey()) && !forgetful))
         .map(row -> "%s is not disowned everywhere: %s".formatted(row.getKey(), row.getValue()));
   }
 }

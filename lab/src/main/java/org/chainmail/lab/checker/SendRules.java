@@ -1,6 +1,5 @@
 package org.chainmail.lab.checker;
 
-import java.util.stream.LongStream;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.chainmail.lab.checker.EventIndex.View;
 import org.chainmail.lab.checker.Observation.Claim;
@@ -28,7 +28,9 @@ final class SendRules {
         case Shown shown -> landsAgain(ledger, shown.send(), shown, violations);
         case Refused refused ->
             ledger
-                .landing(refused.send()).filter(at -> !isBeyondKnowing(ledger, refused, at)).ifPresent(at -> violations.putIfAbsent(refused.send(), refused + " but " + at));
+                .landing(refused.send())
+                .filter(at -> !isBeyondKnowing(ledger, refused, at))
+                .ifPresent(at -> violations.putIfAbsent(refused.send(), refused + " but " + at));
         default -> {}
       }
     }
@@ -101,7 +103,10 @@ final class SendRules {
         long from = heldFrom.getOrDefault(new View(shown.device(), shown.conversation()), 0L);
         ledger
             .send(shown.send())
-            .flatMap(s -> crossingFault(s, shown, known, from).or(() -> needlessMark(ledger, s, shown, known)))
+            .flatMap(
+                s ->
+                    crossingFault(s, shown, known, from)
+                        .or(() -> needlessMark(ledger, s, shown, known)))
             .ifPresent(fault -> violations.putIfAbsent(shown.send(), fault + ": " + shown));
       }
     }
@@ -120,7 +125,6 @@ final class SendRules {
     boolean needless =
         shown.crossed()
             && shown.index() <= chain.headIndex()
-            
             && LongStream.range(sending.seen() + 1, shown.index())
                 .filter(index -> chain.at(index).orElseThrow().message())
                 .allMatch(index -> shown.sender().equals(authors.get(index)));

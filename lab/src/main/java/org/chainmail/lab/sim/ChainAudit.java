@@ -1,7 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.chaos.devices.Texts;
-import org.chainmail.lab.checker.Observation;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -13,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.chainmail.lab.chaos.devices.Auditor;
+import org.chainmail.lab.chaos.devices.Texts;
+import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.SimulatedThread;
@@ -86,10 +86,11 @@ final class ChainAudit implements FrameHandler {
       head = entry.headAfter(head);
       chains.computeIfAbsent(id, _ -> new ArrayList<>()).add(entry);
       site.world().record(Auditor.held(site.world().millis(), entry, head));
- if (entry.isErased()) {
- site.world().record(new Observation.Erased(site.world().millis(), Texts.prefix(id), head.index()));
- }
- }
+      if (entry.isErased()) {
+        site.world()
+            .record(new Observation.Erased(site.world().millis(), Texts.prefix(id), head.index()));
+      }
+    }
     if (frame.getDelivery().getEntriesCount() == 0) {
       unread.remove();
       head = Head.NONE;

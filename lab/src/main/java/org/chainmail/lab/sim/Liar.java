@@ -1,24 +1,22 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.sim.servers.SimulatedServers;
-import org.chainmail.device.host.Server;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.chainmail.client.store.View;
+import org.chainmail.device.host.Server;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.liar.Lies;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.ConversationId;
@@ -31,7 +29,10 @@ import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.Rejected;
 import org.chainmail.wire.relay.RelayFrame;
 
-/** A node or witness in an attacker's hands, which for a while rewrites what it sends to some device. */
+/**
+ * A node or witness in an attacker's hands, which for a while rewrites what it sends to some
+ * device.
+ */
 final class Liar {
   enum Lie {
     ALTER_ENTRY,
@@ -48,10 +49,10 @@ final class Liar {
     /** Any bit of any frame may be flipped. */
     GARBLE;
 
- boolean suitsAWitness() {
- return this == WITHHOLD || this == REPLAY || this == GARBLE;
- }
- }
+    boolean suitsAWitness() {
+      return this == WITHHOLD || this == REPLAY || this == GARBLE;
+    }
+  }
 
   private static final List<Failure.Reason> DENIALS =
       List.of(
@@ -63,16 +64,16 @@ final class Liar {
           Failure.Reason.BUSY);
 
   private final SimulatedServers site;
- private final World world;
+  private final World world;
   private final SimulatedStaff staff;
   private final Dice dice;
   private final Map<SimulatedDevice, Server> victims = new LinkedHashMap<>();
   private final List<Runnable> undoings = new ArrayList<>();
- private boolean ended;
+  private boolean ended;
 
   Liar(SimulatedServers site, SimulatedStaff staff) {
- this.site = site;
- world = site.world();
+    this.site = site;
+    world = site.world();
     this.staff = staff;
     dice = world.dice().split();
   }
@@ -80,7 +81,9 @@ final class Liar {
   void begin() {
     if (dice.nextBoolean()) {
       world.recordFault("the relay ignores the authority, and so serves revoked devices");
-      site.relay().nodes().forEach(node -> undoings.add(site.authority().machine().cutWayTo(node.machine())));
+      site.relay()
+          .nodes()
+          .forEach(node -> undoings.add(site.authority().machine().cutWayTo(node.machine())));
     }
     strikeSoon();
   }
@@ -91,7 +94,7 @@ final class Liar {
 
   void end() {
     ended = true;
- undoings.forEach(Runnable::run);
+    undoings.forEach(Runnable::run);
     List.copyOf(victims.keySet()).forEach(this::release);
   }
 
@@ -103,37 +106,38 @@ final class Liar {
     Lie lie = dice.pick(List.of(Lie.values()));
     Duration lasts = dice.millis(200, 8000);
     Server liar = lie.suitsAWitness() && dice.oneIn(3) ? Server.WITNESS : Server.RELAY;
- Telling telling = new Telling(victim, liar, lie, dice.split());
+    Telling telling = new Telling(victim, liar, lie, dice.split());
     if (victims.putIfAbsent(victim, liar) == null) {
-      world.recordFault("%s by the %s to %s for %d ms".formatted(lie, liar, victim.name(), lasts.toMillis()));
- if (liar == Server.RELAY) { // A witness must not be able to frame it.
- world.record(new Observation.LiedTo(world.millis(), victim.name()));
- }
- victim.setLie(liar, telling::rewrite);
+      world.recordFault(
+          "%s by the %s to %s for %d ms".formatted(lie, liar, victim.name(), lasts.toMillis()));
+      if (liar == Server.RELAY) { // A witness must not be able to frame it.
+        world.record(new Observation.LiedTo(world.millis(), victim.name()));
+      }
+      victim.setLie(liar, telling::rewrite);
       world.after(lasts, () -> release(victim));
     }
- strikeSoon();
- }
+    strikeSoon();
+  }
 
   /** An honest node would not keep a connection on which it had lost frames. */
   private void release(SimulatedDevice victim) {
     Server liar = victims.remove(victim);
- if (liar != null) {
- victim.setLie(liar, List::of);
- victim.cutFrom(liar);
+    if (liar != null) {
+      victim.setLie(liar, List::of);
+      victim.cutFrom(liar);
     }
   }
 
   private final class Telling {
     private final SimulatedDevice victim;
     private final Server liar;
- private final Lie lie;
+    private final Lie lie;
     private final Dice own;
     private final int oneIn;
     private final List<byte[]> sent = new ArrayList<>();
 
     Telling(SimulatedDevice victim, Server liar, Lie lie, Dice own) {
- this.liar = liar;
+      this.liar = liar;
       this.victim = victim;
       this.lie = lie;
       this.own = own;
@@ -146,7 +150,7 @@ final class Liar {
         return List.of(bytes);
       }
       RelayFrame frame = liar == Server.RELAY ? parse(bytes) : RelayFrame.getDefaultInstance();
- return switch (lie) {
+      return switch (lie) {
         case ALTER_ENTRY -> one(Lies.inDeliveries(it -> alter(it, frame)).apply(frame));
         case DROP_ENTRY -> withEntries(frame, all -> all.remove(own.nextInt(all.size())));
         case SWAP_ENTRIES -> withEntries(frame, all -> Collections.shuffle(all, own));
@@ -213,7 +217,7 @@ final class Liar {
     /** Not for keys: a wrap's bytes differ from run to run, and so would what follows. */
     private byte[] garbled(byte[] bytes) {
       byte[] changed = bytes.clone();
-      if ( changed.length > 0) {
+      if (changed.length > 0) {
         int at = own.nextInt(own.nextBoolean() ? changed.length : Math.min(changed.length, 100));
         changed[at] ^= (byte) (1 << own.nextInt(Byte.SIZE));
       }

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.chainmail.lab.chaos.devices.Texts;
+import org.chainmail.lab.checker.EventIndex;
 import org.chainmail.lab.checker.FinalChain;
 import org.chainmail.lab.checker.Observation;
-import org.chainmail.lab.checker.EventIndex;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.ConversationId;
@@ -66,7 +66,8 @@ final class Secrecy {
         Entry entry = entries.get((int) index);
         if (entry.header().kind() == Kind.MESSAGE
             && staff.wraps().holdersOf(entry.header().epoch()).contains(holder)
-            && (!chain.mayRead(device.user().name(), index) || barredAt.containsEntry(index, holder))) {
+            && (!chain.mayRead(device.user().name(), index)
+                || barredAt.containsEntry(index, holder))) {
           world.record(new Observation.KeyLeak(world.millis(), device.name(), where, index));
           break;
         }

@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.sim.world.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.Dice;
+import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -63,7 +63,7 @@ final class Shift {
   private final World world;
   private final SimulatedStaff staff;
   private final Secrecy secrecy;
- private final Dice dice;
+  private final Dice dice;
   private final List<Deed> deeds;
   private final long sendGapMillis;
   private final long deedGapMillis;
@@ -75,13 +75,17 @@ final class Shift {
   private boolean over;
 
   /** In a short history nobody joins at a checkpoint, and so nobody needs a witness. */
- Shift(World world, SimulatedStaff staff, Secrecy secrecy, boolean shortHistory) {
- this.secrecy = secrecy;
+  Shift(World world, SimulatedStaff staff, Secrecy secrecy, boolean shortHistory) {
+    this.secrecy = secrecy;
     this.world = world;
     this.staff = staff;
     dice = world.dice().split();
-    deeds = Stream.of(Deed.values()).filter(deed -> dice.nextBoolean() && !(shortHistory && deed == Deed.BURST)).toList();
-    sendGapMillis = dice.spread(shortHistory ? 100 : 15, 1000) * Math.max(1, staff.users().size() / 8);
+    deeds =
+        Stream.of(Deed.values())
+            .filter(deed -> dice.nextBoolean() && !(shortHistory && deed == Deed.BURST))
+            .toList();
+    sendGapMillis =
+        dice.spread(shortHistory ? 100 : 15, 1000) * Math.max(1, staff.users().size() / 8);
     deedGapMillis = dice.spread(150, 2000) * Math.max(1, staff.users().size() / 8);
   }
 
@@ -141,8 +145,7 @@ final class Shift {
       case LARGE_SEND ->
           inAnyConversation(
               device,
-              (core, it) ->
-                  send(device, core, it, SendOptions.DEFAULT, largeLength(device, own)));
+              (core, it) -> send(device, core, it, SendOptions.DEFAULT, largeLength(device, own)));
       case RACE -> race(own);
       case BURST -> inAnyConversation(device, burst(device, (int) own.spread(2, 150)));
       case FOUNDING -> found(device, staff.users().stream().filter(_ -> own.oneIn(2)).toList());
@@ -153,7 +156,8 @@ final class Shift {
       case REVOCATION -> revoke(device);
       case SUSPENSION -> suspend(device, own.millis(20, 10_000));
       case RESTORE -> restore(device, own.millis(100, 5000));
-      case CATCH_UP -> inAnyConversation(device, (core, it) -> device.recorder().catchUp(core, it.id()));
+      case CATCH_UP ->
+          inAnyConversation(device, (core, it) -> device.recorder().catchUp(core, it.id()));
       case ERASURE -> inAnyConversation(device, (core, it) -> erase(device, core, it, own));
       case REOPENING -> reopen(device, own.millis(20, 8000));
       case LOOK -> inAnyConversation(device, (core, it) -> core.heads().watch(it.id()));
@@ -218,7 +222,8 @@ final class Shift {
             summary.shown(),
             options.strict()));
     secrecy.onSending(device, name);
- core.conversation(summary.id()).send(
+    core.conversation(summary.id())
+        .send(
             Payload.ofText(text),
             options.withSeen(summary.shown()).withId(Texts.idOf(name)),
             device.recorder().watchMessage(name));
@@ -240,7 +245,10 @@ final class Shift {
   private void erase(SimulatedDevice device, DeviceCore core, Summary summary, Dice own) {
     String name = Texts.name(++sends);
     core.conversation(summary.id())
-        .change(new Control.Erase(own.nextLong(summary.shown() + 1)), Texts.idOf(name), device.recorder().watchChange(name));
+        .change(
+            new Control.Erase(own.nextLong(summary.shown() + 1)),
+            Texts.idOf(name),
+            device.recorder().watchChange(name));
   }
 
   private void race(Dice own) {

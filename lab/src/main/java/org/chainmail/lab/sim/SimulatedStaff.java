@@ -1,17 +1,17 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.protocol.Hash;
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.chainmail.lab.sim.devices.SentWraps;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -54,10 +54,10 @@ final class SimulatedStaff {
   }
 
   static boolean isDistant(SimulatedDevice device) {
- return device.machine().usualUplink().equals(FAR);
- }
+    return device.machine().usualUplink().equals(FAR);
+  }
 
- SimulatedDevice sister() {
+  SimulatedDevice sister() {
     return devices.getFirst();
   }
 
@@ -75,10 +75,13 @@ final class SimulatedStaff {
   }
 
   Set<Hash> revokedIds() {
- return devices.stream().filter(SimulatedDevice::isRevoked).map(device -> device.certificate().id()).collect(Collectors.toSet());
- }
+    return devices.stream()
+        .filter(SimulatedDevice::isRevoked)
+        .map(device -> device.certificate().id())
+        .collect(Collectors.toSet());
+  }
 
- /** Those for which any device has had a receipt. */
+  /** Those for which any device has had a receipt. */
   List<ConversationId> conversations() {
     Set<ConversationId> all = new LinkedHashSet<>();
     devices.forEach(device -> all.addAll(device.recorder().heardOf()));

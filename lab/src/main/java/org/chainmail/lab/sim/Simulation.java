@@ -1,15 +1,11 @@
 package org.chainmail.lab.sim;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.chainmail.client.store.View;
-import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.EventIndex;
-import org.chainmail.lab.checker.FinalChain;
 import org.chainmail.lab.checker.Judgement;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
@@ -17,9 +13,6 @@ import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Entry;
-import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Kind;
 import org.jspecify.annotations.Nullable;
 
 /** One run: a shift under mishaps and lies, then healing, then the judgement. */
@@ -64,7 +57,7 @@ final class Simulation {
   private final Mishaps mishaps;
   private final Liar liar;
   private final Relay relay;
- private final boolean witnessed;
+  private final boolean witnessed;
 
   private final Secrecy secrecy;
 
@@ -76,9 +69,9 @@ final class Simulation {
     // A ward of over 32 changes its keys in another way.
     staff = new SimulatedStaff(site, dice.oneIn(25) ? dice.between(34, 38) : dice.between(2, 7));
     secrecy = new Secrecy(world, staff);
- relay = dice.oneIn(8) ? Relay.FORKING : dice.oneIn(3) ? Relay.LYING : Relay.HONEST;
- witnessed = relay == Relay.FORKING || !dice.oneIn(8);
- shift = new Shift(world, staff, secrecy, !witnessed);
+    relay = dice.oneIn(8) ? Relay.FORKING : dice.oneIn(3) ? Relay.LYING : Relay.HONEST;
+    witnessed = relay == Relay.FORKING || !dice.oneIn(8);
+    shift = new Shift(world, staff, secrecy, !witnessed);
     mishaps = new Mishaps(site, staff.devices());
     liar = new Liar(site, staff);
   }
@@ -88,8 +81,8 @@ final class Simulation {
     Judgement judgement = settleAndJudge();
     if (judgement.passed() && relay != Relay.FORKING) {
       secrecy.onSettled();
- requireQuiet();
- shift.everyoneWrites();
+      requireQuiet();
+      shift.everyoneWrites();
       judgement = settleAndJudge();
     }
     String scene =
@@ -104,10 +97,10 @@ final class Simulation {
 
   private void work() {
     if (!witnessed) {
- world.recordFault("no witness can be reached, now or later");
- site.witnesses().forEach(witness -> witness.machine().unplug());
- }
- shift.openWard();
+      world.recordFault("no witness can be reached, now or later");
+      site.witnesses().forEach(witness -> witness.machine().unplug());
+    }
+    shift.openWard();
     world.runUntil(() -> !staff.conversations().isEmpty(), PATIENCE);
     shift.begin(witnessed && staff.users().size() < 8 && dice.oneIn(12));
     mishaps.begin();
@@ -126,7 +119,7 @@ final class Simulation {
     world.record(new Observation.Healed(world.millis(), RECOVERY.toMillis(), BOUND.toMillis()));
     // Traffic can starve a sender, but it also hides a lost push.
     if (dice.oneIn(4)) {
- world.runFor(RECOVERY.plus(dice.millis(3000, 20_000)));
+      world.runFor(RECOVERY.plus(dice.millis(3000, 20_000)));
     }
     shift.end();
   }
@@ -140,10 +133,10 @@ final class Simulation {
     }
 
     if (!staff.revokedIds().isEmpty()) {
- world.record(new Observation.Rereading(world.millis()));
- staff.devices().forEach(device -> device.recorder().rewind());
- }
- world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : PATIENCE);
+      world.record(new Observation.Rereading(world.millis()));
+      staff.devices().forEach(device -> device.recorder().rewind());
+    }
+    world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : PATIENCE);
     staff.devices().forEach(device -> device.run(device.recorder()::readHeads));
     world.runFor(Duration.ofMillis(100));
     ChainAudit audit = audit();
@@ -217,13 +210,15 @@ final class Simulation {
   /** With nothing to do, a device asks nothing. One that does is polling, or going in circles. */
   private void requireQuiet() {
     world.runFor(RECOVERY);
- List<Integer> before = staff.unrevoked().stream().map(SimulatedDevice::requests).toList();
- world.runFor(RECOVERY);
+    List<Integer> before = staff.unrevoked().stream().map(SimulatedDevice::requests).toList();
+    world.runFor(RECOVERY);
     for (int i = 0; i < before.size(); i++) {
       SimulatedDevice device = staff.unrevoked().get(i);
       int requests = device.requests() - before.get(i);
       if (requests > 0) {
-        world.record(new Observation.Trouble(world.millis(), device.name(), requests + " requests while idle"));
+        world.record(
+            new Observation.Trouble(
+                world.millis(), device.name(), requests + " requests while idle"));
       }
     }
   }

@@ -230,7 +230,7 @@ class PromiseTest {
     events.add(new Shown(40, "bob-1", WARD, 2, "h2", "ann", "stop", "other", false, false));
     assertBroken(Promise.UNALTERED);
     events.set(events.size() - 1, shown("bob-1", 4, "ann", "why", false, false));
- assertBroken(Promise.UNALTERED);
+    assertBroken(Promise.UNALTERED);
   }
 
   @Test

@@ -126,7 +126,7 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
 
   /** As if the server had closed it, with all that was on its way. */
   void cutIfTo(Server which) {
- if (server == which) {
+    if (server == which) {
       arrived.clear();
       onClose(new Disconnect(Disconnect.Reason.LOST, "the connection was lost"));
       if (connection != null) {

@@ -96,7 +96,7 @@ public final class Recorder implements DeviceListener {
   }
 
   /** The next reading back begins at entry 0. */
- public void rewind() {
+  public void rewind() {
     readBackTo.clear();
   }
 
@@ -105,7 +105,11 @@ public final class Recorder implements DeviceListener {
     core.conversation(id)
         .catchUp(
             Callback.of(
-                summary -> record(at -> new Observation.CaughtUp(at, began, device.name(), prefix(id), summary.head().index())),
+                summary ->
+                    record(
+                        at ->
+                            new Observation.CaughtUp(
+                                at, began, device.name(), prefix(id), summary.head().index())),
                 _ -> {}));
   }
 
@@ -203,7 +207,7 @@ public final class Recorder implements DeviceListener {
     String where = prefix(message.conversation());
     String hash = prefix(message.hash());
     // To a former member, who cannot see the order, an erased message is only unreadable.
- boolean erased = message.letter().isEmpty() && device.lacksBodyOf(message);
+    boolean erased = message.letter().isEmpty() && device.lacksBodyOf(message);
     if (erased || message.legibility() == Message.Legibility.AWAITING_KEY) {
       record(at -> new Observation.Locked(at, device.name(), where, message.index(), hash));
       return erased;
@@ -221,9 +225,11 @@ public final class Recorder implements DeviceListener {
                 message.author().name(),
                 Texts.sendOf(text),
                 Texts.digest(text),
-                message.crossed(), live));
+                message.crossed(),
+                live));
     if (!live && device.authority().isRevoked(message.sender())) {
-      record(at -> new Observation.Marked(at, device.name(), Texts.sendOf(text), message.disowned()));
+      record(
+          at -> new Observation.Marked(at, device.name(), Texts.sendOf(text), message.disowned()));
     }
     return true;
   }

@@ -1,28 +1,26 @@
 package org.chainmail.lab.sim.devices;
 
-import org.chainmail.client.Message;
-import org.chainmail.lab.sim.servers.SimulatedAuthority;
-import org.chainmail.wire.relay.DeviceFrame;
-import org.chainmail.device.host.Server;
-import org.chainmail.device.directory.Revocations;
-import org.chainmail.protocol.Hash;
-import java.util.Objects;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Set;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.chainmail.client.Message;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.host.Server;
 import org.chainmail.lab.checker.Observation;
+import org.chainmail.lab.sim.servers.SimulatedAuthority;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
@@ -30,8 +28,10 @@ import org.chainmail.lab.sim.world.Program;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.DeviceFrame;
 import org.jspecify.annotations.Nullable;
 
 /** A real device core on a machine of its own, through all its restarts. */
@@ -122,11 +122,16 @@ public final class SimulatedDevice implements Program {
   }
 
   boolean lacksBodyOf(Message message) {
- long index = message.index();
- return Objects.requireNonNull(host).store().entries(message.conversation(), index, index).getFirst().entry().isErased();
- }
+    long index = message.index();
+    return Objects.requireNonNull(host)
+        .store()
+        .entries(message.conversation(), index, index)
+        .getFirst()
+        .entry()
+        .isErased();
+  }
 
- /** Copies its folder, unless it is in the middle of a write. */
+  /** Copies its folder, unless it is in the middle of a write. */
   public void backUp() {
     if (host != null && host.isSynced()) {
       backup = new Backup(host.store(), host.store().position(), world.millis());
@@ -139,7 +144,7 @@ public final class SimulatedDevice implements Program {
   }
 
   public void revoke() {
-    
+
     site.authority().revoke(certificate());
     world.record(new Observation.Revoked(world.millis(), name()));
   }
@@ -150,7 +155,8 @@ public final class SimulatedDevice implements Program {
 
   /** Looks into the store, which tells the device nothing. */
   public Set<Hash> knownRevocations() {
-    Revocations list = new Revocations(authority().trust(), Objects.requireNonNull(host).store(), _ -> {});
+    Revocations list =
+        new Revocations(authority().trust(), Objects.requireNonNull(host).store(), _ -> {});
     list.load();
     return list.certificates();
   }
@@ -176,9 +182,9 @@ public final class SimulatedDevice implements Program {
   }
 
   /** From now on it gets these in place of each frame that such a server sends. */
- public void setLie(Server liar, Function<byte[], List<byte[]>> lie) {
- lies.put(liar, lie);
- }
+  public void setLie(Server liar, Function<byte[], List<byte[]>> lie) {
+    lies.put(liar, lie);
+  }
 
   public void cutFrom(Server server) {
     SimulatedHost running = host;
@@ -194,7 +200,7 @@ public final class SimulatedDevice implements Program {
   }
 
   List<byte[]> asTold(Server sender, byte[] frame) {
- return lies.getOrDefault(sender, List::of).apply(frame);
+    return lies.getOrDefault(sender, List::of).apply(frame);
   }
 
   public Recorder recorder() {
@@ -217,6 +223,4 @@ public final class SimulatedDevice implements Program {
   Network network() {
     return site.network();
   }
-
-  
 }

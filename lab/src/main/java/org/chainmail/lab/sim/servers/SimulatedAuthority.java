@@ -1,13 +1,13 @@
 package org.chainmail.lab.sim.servers;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.net.HostAndPort;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.Machine;
@@ -42,7 +42,7 @@ public final class SimulatedAuthority {
   private final SigningKey key;
   private final Trust trust;
   private final List<Change> changes = new ArrayList<>();
- private final Set<Hash> revoked = new HashSet<>();
+  private final Set<Hash> revoked = new HashSet<>();
 
   /** Every device checks the same signatures, and once is enough to know the answer. */
   private final Map<Hash, Boolean> checked = new HashMap<>();
@@ -88,11 +88,11 @@ public final class SimulatedAuthority {
   }
 
   public boolean isRevoked(Certificate device) {
- return revoked.contains(device.id());
- }
+    return revoked.contains(device.id());
+  }
 
- public void revoke(Certificate device) {
- revoked.add(device.id());
+  public void revoke(Certificate device) {
+    revoked.add(device.id());
     Revocation revocation = Revocation.issue(device.id(), device.subject(), key);
     publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(revocation.encode())));
   }

@@ -52,10 +52,10 @@ public final class Machine {
   }
 
   public Uplink usualUplink() {
- return uplink;
- }
+    return uplink;
+  }
 
- Uplink uplink() {
+  Uplink uplink() {
     return trouble == null ? uplink : trouble;
   }
 

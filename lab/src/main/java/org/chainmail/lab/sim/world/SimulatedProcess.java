@@ -80,9 +80,9 @@ public final class SimulatedProcess {
   }
 
   /** As by a disk that does not answer. Gives the undoing. */
- public Runnable stallOneThread() {
- return world().dice().pick(threads).stall();
- }
+  public Runnable stallOneThread() {
+    return world().dice().pick(threads).stall();
+  }
 
   /** Every task takes so many times as long, as on a machine that is short of cores. */
   public void setSlowness(int times) {

@@ -30,7 +30,7 @@ public final class SimulatedThread extends AbstractScheduledEventExecutor implem
   private final Runnable turn = this::takeTurn;
   private boolean turnIsComing;
   private int stalls;
- private boolean owesTurn;
+  private boolean owesTurn;
   private long alarmNanos = NEVER;
   private boolean shutDown;
 
@@ -83,7 +83,7 @@ public final class SimulatedThread extends AbstractScheduledEventExecutor implem
       return;
     }
     if (stalls > 0) {
- owesTurn = true;
+      owesTurn = true;
       return;
     }
     world.running = this;

@@ -1,0 +1,138 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendOptions;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.host.Server;
+import org.chainmail.lab.sim.devices.SentWraps;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedServers;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.RelayFrame;
+import org.junit.jupiter.api.Test;
+
+/** Faults that seeds found, as stories. A seed stops reaching its fault when any timing changes. */
+class FoundBySimulationTest {
+  private final World world = new World(1, null);
+  private final SimulatedServers site = SimulatedServers.start(world);
+  private final SimulatedDevice sister = enrol("sister");
+  private final SimulatedDevice doctor = enrol("doctor");
+  private final SimulatedDevice nurse = enrol("nurse");
+  private final ConversationId ward = found();
+  private final List<Outcome> outcomes = new ArrayList<>();
+
+  @Test
+  void aSendThatWasErasedBeforeItsReceiptCameIsSavedOnce() {
+    doctor.setLie(Server.RELAY, _ -> List.of());
+    send(doctor, "give dose");
+    change(sister, new Control.Erase(2));
+    doctor.setLie(Server.RELAY, List::of);
+    doctor.cutFrom(Server.RELAY);
+    settle();
+
+    assertThat(outcomes).singleElement().extracting("index").isEqualTo(1L);
+    assertThat(messagesOn(nurse)).hasSize(1);
+  }
+
+  @Test
+  void aReplacementPhoneDoesNotDisownTheLostOnesLastMessage() {
+    send(doctor, "give dose");
+    doctor.revoke();
+    settle();
+    SimulatedDevice replacement = enrol("doctor");
+    settle();
+
+    assertThat(messagesOn(replacement)).singleElement().matches(it -> !it.disowned());
+  }
+
+  @Test
+  void aMessageThatComesJustAheadOfTheRevocationListIsVouchedFor() {
+    site.witnesses().forEach(witness -> witness.machine().unplug());
+    List<byte[]> held = new ArrayList<>();
+    nurse.setLie(
+        Server.RELAY,
+        frame -> {
+          if (parse(frame).hasDelivery()) {
+            held.add(frame);
+            return List.of();
+          }
+          if (parse(frame).hasDirectory() && parse(frame).getRequest() == 0) {
+            nurse.setLie(Server.RELAY, List::of);
+            return List.of(frame, held.getFirst());
+          }
+          return List.of(frame);
+        });
+    send(doctor, "give dose");
+    doctor.revoke();
+    settle();
+
+    assertThat(messagesOn(nurse)).singleElement().matches(it -> !it.disowned());
+  }
+
+  private SimulatedDevice enrol(String user) {
+    Machine machine = new Machine(world, user + world.nanoTime(), Machine.Uplink.DATA_CENTRE);
+    SimulatedDevice device = new SimulatedDevice(site, machine, new UserId(user), new SentWraps());
+    device.start();
+    return device;
+  }
+
+  private ConversationId found() {
+    NewConversation all = NewConversation.ofAdmins("Ward 7", List.of(doctor.user(), nurse.user()));
+    sister.run(core -> core.found(all, core.newSendId(), SendWatcher.NONE));
+    settle();
+    return sister.recorder().heardOf().iterator().next();
+  }
+
+  private void send(SimulatedDevice device, String text) {
+    SendWatcher watcher =
+        new SendWatcher() {
+          @Override
+          public void onSettled(Outcome outcome) {
+            outcomes.add(outcome);
+          }
+        };
+    device.run(
+        it -> it.conversation(ward).send(Payload.ofText(text), SendOptions.DEFAULT, watcher));
+    settle();
+  }
+
+  private void change(SimulatedDevice device, Control control) {
+    device.run(it -> it.conversation(ward).change(control, it.newSendId(), SendWatcher.NONE));
+    settle();
+  }
+
+  private List<Message> messagesOn(SimulatedDevice device) {
+    List<Item> items = new ArrayList<>();
+    device.run(it -> it.conversation(ward).from(0, 100, Callback.of(items::addAll, _ -> {})));
+    settle();
+    return Item.messagesIn(items);
+  }
+
+  private void settle() {
+    world.runFor(Duration.ofSeconds(10));
+  }
+
+  private static RelayFrame parse(byte[] frame) {
+    try {
+      return RelayFrame.parseFrom(frame);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

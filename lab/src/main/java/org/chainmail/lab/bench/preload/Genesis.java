@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Letter;
@@ -147,8 +148,10 @@ public final class Genesis {
 
     /** Works back from the members of time 0, so that the history ends with them. */
     private void undoSwaps() {
-      for (int left = changes(conversation); left > 0; ) {
-        int outsider = random.nextInt(population.workload().users());
+      int left = changes(conversation);
+      int[] outsiders = left == 0 ? new int[0] : formerMembers();
+      while (left > 0) {
+        int outsider = outsiders[random.nextInt(outsiders.length)];
         if (!Ints.contains(members, outsider)) {
           int seat = random.nextInt(1, members.length);
           swaps.push(new Swap(outsider, members[seat]));
@@ -156,6 +159,19 @@ public final class Genesis {
           left--;
         }
       }
+    }
+
+    /**
+     * Those who start offline, if they are enough. A former member's device holds no view of the
+     * chain here, and would fetch all of its user's time in it before time 0.
+     */
+    private int[] formerMembers() {
+      int users = population.workload().users();
+      int[] offline =
+          IntStream.range(0, users)
+              .filter(user -> population.devicesOf(user).noneMatch(population::startsOnline))
+              .toArray();
+      return offline.length > members.length ? offline : IntStream.range(0, users).toArray();
     }
 
     Step found() {

@@ -70,6 +70,10 @@ final class WorkerProcesses implements AutoCloseable {
                 "-XX:+AlwaysPreTouch",
                 "-XX:MaxHeapFreeRatio=100",
                 "-XX:+UnlockExperimentalVMOptions",
+                // Servers do without it, but here gigabytes of devices would be traced each cycle.
+                "-XX:ShenandoahGCMode=generational",
+                "-XX:ShenandoahGuaranteedYoungGCInterval=15000",
+                "-XX:ShenandoahGuaranteedGCInterval=300000",
                 "-XX:-ShenandoahUncommit",
                 "-XX:ConcGCThreads=" + Math.max(2, threads / 4),
                 // A race may begin during a collection, and would wait for it if memory ran out.

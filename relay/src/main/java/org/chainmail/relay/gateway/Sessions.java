@@ -3,7 +3,6 @@ package org.chainmail.relay.gateway;
 import com.google.common.collect.Iterables;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +32,7 @@ final class Sessions {
   private final Cluster cluster;
   private final Map<EventLoop, Outlet> outlets = new LinkedHashMap<>();
   private final Map<Long, Session> byId = new ConcurrentHashMap<>();
-  private final Map<String, List<Session>> byUser = new ConcurrentHashMap<>();
+  private final LocalUsers<Session> users;
   private final Set<String> linked = new HashSet<>();
 
   /** Starts at random, so that a reply from before a restart reaches nobody. */
@@ -47,6 +46,7 @@ final class Sessions {
       long randomId) {
     this.cluster = cluster;
     ids = new AtomicLong(randomId);
+    users = new LocalUsers<>(randomId);
     long share = mostUnsentBytes / Iterables.size(loops);
     for (EventLoop loop : Iterables.filter(loops, EventLoop.class)) {
       outlets.put(
@@ -78,32 +78,23 @@ final class Sessions {
     byId.put(session.id(), session);
     if (session.peer().role() == Role.DEVICE) {
       String user = session.peer().subject().name();
-      List<Session> all = new ArrayList<>(of(user));
-      all.add(session);
-      if (byUser.put(user, List.copyOf(all)) == null) {
-        announce(linked, Presence.newBuilder().addArrived(user));
-      }
+      users
+          .add(user, session)
+          .ifPresent(number -> announce(linked, Presence.newBuilder().putArrived(user, number)));
     }
   }
 
   synchronized void remove(Session session) {
     byId.remove(session.id());
     String user = session.peer().subject().name();
-    List<Session> rest = new ArrayList<>(of(user));
-    if (!rest.remove(session)) {
-      return;
-    }
-    if (rest.isEmpty()) {
-      byUser.remove(user);
+    if (users.remove(user, session)) {
       announce(linked, Presence.newBuilder().addLeft(user));
-    } else {
-      byUser.put(user, List.copyOf(rest));
     }
   }
 
   synchronized void onLinkUp(String node) {
     linked.add(node);
-    announce(Set.of(node), Presence.newBuilder().addAllArrived(byUser.keySet()));
+    announce(Set.of(node), Presence.newBuilder().putAllArrived(users.numbers()));
   }
 
   synchronized void onLinkDown(String node) {
@@ -121,17 +112,22 @@ final class Sessions {
 
   /** Gives the number of frames that it queued. */
   int push(Pushes pushes) {
+    int frames = queue(pushes);
+    outlets.values().forEach(Outlet::wake);
+    return frames;
+  }
+
+  private synchronized int queue(Pushes pushes) {
     int frames = 0;
     for (Push push : pushes.getPushesList()) {
       ServerFrame frame = new ServerFrame(push.getFrame());
-      for (String user : push.getUsersList()) {
-        for (Session session : of(user)) {
+      for (int i = 0; i < push.getUsersCount(); i++) {
+        for (Session session : users.sessionsOf(push.getUsers(i))) {
           session.outlet().add(session, frame, true);
           frames++;
         }
       }
     }
-    outlets.values().forEach(Outlet::wake);
     return frames;
   }
 
@@ -175,7 +171,7 @@ final class Sessions {
     outlets.values().forEach(outlet -> outlet.forEachSession(action));
   }
 
-  private List<Session> of(String user) {
-    return byUser.getOrDefault(user, List.of());
+  private synchronized List<Session> of(String user) {
+    return users.sessionsOf(user);
   }
 }

@@ -22,8 +22,8 @@ final class Dispatch {
   void add(RelayFrame frame, Iterable<UserId> recipients) {
     Map<String, Push.Builder> pushes = new HashMap<>();
     for (UserId user : recipients) {
-      for (String gateway : whereabouts.of(user)) {
-        pushes.computeIfAbsent(gateway, _ -> Push.newBuilder()).addUsers(user.name());
+      for (Whereabouts.Place at = whereabouts.of(user); at != null; at = at.next()) {
+        pushes.computeIfAbsent(at.gateway(), _ -> Push.newBuilder()).addUsers(at.number());
       }
     }
     ByteString encoded = frame.toByteString();

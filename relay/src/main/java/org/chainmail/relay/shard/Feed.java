@@ -132,7 +132,7 @@ final class Feed {
         Change change = rest.next();
         ChainState state = store.chain(change.conversation).state();
         Iterable<UserId> recipients = recipients(state, change.removed);
-        if (Iterables.any(recipients, user -> whereabouts.of(user).contains(gateway))) {
+        if (Iterables.any(recipients, user -> whereabouts.isOn(user, gateway))) {
           RelayFrame delivery = reads.delivery(state, change.index, 1, change.index);
           dispatch.add(delivery, recipients);
           bytes += delivery.getSerializedSize();

@@ -242,7 +242,7 @@ final class Leadership {
   private List<UserId> granters(Caller caller, WantKeys request) {
     Access access = reads.asMember(caller.user(), request.getConversation()).access();
     List<UserId> online = new ArrayList<>(access.members().keySet());
-    online.removeIf(user -> user.equals(caller.user()) || whereabouts.of(user).isEmpty());
+    online.removeIf(user -> user.equals(caller.user()) || whereabouts.of(user) == null);
     Collections.shuffle(online, services.scheduler().random());
     online.addFirst(caller.user());
     return online.subList(0, Math.min(online.size(), 1 + GRANTERS_ASKED));

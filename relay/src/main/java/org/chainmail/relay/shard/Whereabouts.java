@@ -1,49 +1,55 @@
 package org.chainmail.relay.shard;
 
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.Presence;
+import org.jspecify.annotations.Nullable;
 
-/** The gateways on which each user has a device. Thread-safe. */
+/** The gateways on which each user has a device, and their number at each. Thread-safe. */
 final class Whereabouts {
-  private final Map<String, List<String>> gateways = new ConcurrentHashMap<>();
+  /** Most users are on one gateway, and a list of these would cost each recipient a cache miss. */
+  record Place(String gateway, long number, @Nullable Place next) {}
 
-  List<String> of(UserId user) {
-    return gateways.getOrDefault(user.name(), List.of());
+  private final Map<String, Place> places = new ConcurrentHashMap<>();
+
+  /** Null if the user is offline. */
+  @Nullable Place of(UserId user) {
+    return places.get(user.name());
+  }
+
+  boolean isOn(UserId user, String gateway) {
+    Place place = of(user);
+    while (place != null && !place.gateway.equals(gateway)) {
+      place = place.next;
+    }
+    return place != null;
   }
 
   void update(String gateway, Presence presence) {
-    for (String user : presence.getArrivedList()) {
-      gateways.compute(user, (_, known) -> with(known == null ? List.of() : known, gateway));
-    }
+    presence
+        .getArrivedMap()
+        .forEach(
+            (user, number) ->
+                places.compute(
+                    user, (_, known) -> new Place(gateway, number, without(known, gateway))));
     presence.getLeftList().forEach(user -> remove(user, gateway));
   }
 
   void forget(String gateway) {
-    gateways.forEach(
-        (user, known) -> {
-          if (known.contains(gateway)) {
-            remove(user, gateway);
-          }
-        });
+    places.keySet().forEach(user -> remove(user, gateway));
   }
 
   private void remove(String user, String gateway) {
-    gateways.computeIfPresent(
-        user,
-        (_, known) -> {
-          List<String> rest = known.stream().filter(other -> !other.equals(gateway)).toList();
-          return rest.isEmpty() ? null : List.copyOf(rest);
-        });
+    places.computeIfPresent(user, (_, known) -> without(known, gateway));
   }
 
-  private static List<String> with(List<String> known, String gateway) {
-    Set<String> all = new LinkedHashSet<>(known);
-    all.add(gateway);
-    return List.copyOf(all);
+  private static @Nullable Place without(@Nullable Place known, String gateway) {
+    if (known == null || known.gateway.equals(gateway)) {
+      return known == null ? null : known.next;
+    }
+    return known.next == null
+        ? known
+        : new Place(known.gateway, known.number, without(known.next, gateway));
   }
 }

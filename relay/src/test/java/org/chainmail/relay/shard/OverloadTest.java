@@ -77,7 +77,7 @@ class OverloadTest {
     state = ChainState.empty(founding.header().conversation());
     commit(founding);
     leader.onLeaderStart(1);
-    shards.onPresence(GATEWAY, Presence.newBuilder().addArrived("bob").build());
+    shards.onPresence(GATEWAY, Presence.newBuilder().putArrived("bob", 1).build());
   }
 
   @AfterEach

@@ -76,6 +76,16 @@ export const device = {
   revoke: (id) => post("revoke", { id }),
   /** @param {string} id */
   dismiss: (id) => post("dismiss", { id }),
+  /** @param {string} text @returns {Promise<Role[]>} */
+  roles: (text) => get("roles", { text }),
+  /** @param {string} role @returns {Promise<Handover[]>} newest first */
+  handovers: (role) => get("handovers", { role }),
+  /** @param {string} role @returns {Promise<string>} my conversation with it */
+  writeToRole: (role) => post("write-to-role", { role }),
+  /** @param {string} role @param {string} holder @param {string} [backup] */
+  handOver: (role, holder, backup) => post("hand-over", { role, holder, backup }),
+  /** @param {string} text @param {string} [person] @returns {Promise<Findings>} */
+  records: (text, person) => get("records", { text, ...(person && { person }) }),
 };
 
 /** @param {string} id */
@@ -116,6 +126,15 @@ export function conversation(id) {
     setRights: (users, admin) => post(`${at}/rights`, { users, admin }),
     /** @param {string} user */
     remove: (user) => post(`${at}/remove`, { user }),
+    /** @param {string} title */
+    rename: (title) => post(`${at}/rename`, { title }),
+    /** @param {boolean} held */
+    hold: (held) => post(`${at}/hold`, { held }),
+    /** @param {number} from @param {number} until */
+    extract: async (from, until) =>
+      (await call(`${at}/extract?${query({ from, until })}`)).blob().catch(() => {
+        throw new Error("The extract was cut short, so nothing was saved.");
+      }),
     /** @returns {Promise<string>} */
     continueInSuccessor: () => post(`${at}/continue`),
     clearAlarm: () => post(`${at}/clear-alarm`),

@@ -63,6 +63,7 @@ export function alertAbout(summary, before) {
     notify(summary, `Urgent message from ${urgent.sender.name}`, `urgent ${urgent.index}`);
   } else if (
     summary.unread > 0 &&
+    !summary.quiet &&
     last &&
     !isMe(last.sender) &&
     last.index > (before?.last?.index ?? -1)

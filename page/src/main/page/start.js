@@ -1,9 +1,9 @@
 import { ApiError, device, updates } from "./api.js";
-import { restoreDrafts, saveDrafts } from "./draft.js";
+import { isBlank, restoreDrafts, saveDrafts } from "./draft.js";
 import { host, useHost } from "./host.js";
 import { makeRoomForKeyboard } from "./keyboard.js";
 import { render } from "./lit.js";
-import { followHistory } from "./navigation.js";
+import { followHistory, goWhenListed } from "./navigation.js";
 import { alertAbout, alertAboutSilence, pageTitle } from "./notifications.js";
 import { keepingAim } from "./pointer.js";
 import { drawWith, redraw, redrawWithin, state } from "./state.js";
@@ -28,6 +28,8 @@ function apply(update) {
     clockError,
     notices,
     unlisted,
+    roles: update.roles,
+    keepsRecords: update.keepsRecords,
     link: "up",
   });
   const summaries = [...update.conversations, ...update.listed];
@@ -35,6 +37,8 @@ function apply(update) {
     const before = state.conversations.get(summary.id);
     state.conversations.set(summary.id, summary);
     if (before || update.conversations.includes(summary)) alertAbout(summary, before);
+    if (before && !before.goesOnIn && summary.goesOnIn && summary.id === state.open?.id && isBlank(state.open.draft.writing))
+      void goWhenListed(summary.goesOnIn);
     if (!before && summary.id === history.state) followHistory();
   }
   if (summaries.some(({ id }) => id === state.open?.id)) {

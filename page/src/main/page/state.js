@@ -16,6 +16,9 @@ export const state = {
   clockError: 0,
   /** @type {Notice[]} */
   notices: [],
+  /** Those whose rotas list me. @type {Role[]} */
+  roles: [],
+  keepsRecords: false,
   /** @type {Map<string, Summary>} */
   conversations: new Map(),
   /** How many are still to be listed. */

@@ -13,6 +13,34 @@ interface Member {
   admin: boolean;
   /** Only a revoked device let them in, so they get no key until an admin adds them again. */
   unconfirmed: boolean;
+  /** The hospital's records keeper, whom no admin can remove. */
+  keeper: boolean;
+}
+
+interface Role {
+  id: string;
+  name: string;
+  holder?: Person;
+  backup?: Person;
+  since: number;
+  /** Seconds for which an urgent message waits for the holder. */
+  patience: number;
+  /** Its rota, if I am on it. */
+  people: Person[];
+}
+
+interface Handover {
+  number: number;
+  at: number;
+  holder: Person;
+  backup?: Person;
+  signer: Person;
+}
+
+/** Conversations that the records keeper has found, and how many more match. */
+interface Findings {
+  found: { id: string; title: string; members: Person[]; memberCount: number; held: boolean }[];
+  more: number;
 }
 
 /** Enough of a message to recognise it by. */
@@ -78,6 +106,10 @@ interface Summary {
   replacedBy?: string;
   /** Its founder's claim, which counts only if they are an admin of that conversation. */
   continues?: { conversation: string; founder: string };
+  /** Where it goes on after a restore. What is sent here leads there. */
+  goesOnIn?: string;
+  /** I am in it only as the records keeper, or am off call. */
+  quiet: boolean;
 }
 
 interface Standing {
@@ -110,9 +142,17 @@ interface Detail {
   outgoing: Outgoing[];
   /** What someone about to write should know. */
   cautions: string[];
-  waitingFor: ("RELAY" | "KEY" | "CONFIRMATION" | "ADMIN" | "ROSTER" | "REVOCATION_LIST" | "DISK_SPACE" | "SUCCESSOR")[];
+  waitingFor: ("RELAY" | "KEY" | "CONFIRMATION" | "ADMIN" | "ROSTER" | "REMOVAL" | "REVOCATION_LIST" | "DISK_SPACE" | "SUCCESSOR")[];
   /** Changes when rows that were already sent may read differently. */
   revision: number;
+  /** The on-call role that it is with. */
+  role?: Role;
+  /** Whether a legal hold forbids erasure. */
+  held: boolean;
+  /** Whether the servers were restored since it began. */
+  restored: boolean;
+  /** The part before a restore. */
+  earlier?: { conversation: string; latest: Excerpt[] };
 }
 
 interface FileLabel {
@@ -156,6 +196,8 @@ interface Row {
   timing?: { kind: "late" | "ahead"; writtenAt: number };
   /** Why its sender did not expect it to land. */
   stopped?: "cancelled" | "expired";
+  /** Whether it has gone on from a role's holder to the backup. */
+  escalated: boolean;
 }
 
 /** The rows among the entries `from` to `through`. Some entries, such as key changes, make none. */
@@ -192,6 +234,9 @@ interface Update {
   /** More of the list, which is no news, and how much of it is still to come. */
   listed: Summary[];
   unlisted: number;
+  /** Those whose rotas list me. */
+  roles: Role[];
+  keepsRecords: boolean;
 }
 
 interface NewMessage extends Seen {

@@ -22,9 +22,10 @@ export function about(open) {
       const members = open.detail?.members ?? [];
       const manages = open.canWrite && open.membership?.admin === true;
       return html`
+        ${open.detail?.held ? html`<p class="hint">A legal hold forbids erasing anything here.</p>` : nothing}
         <div class="section-heading">
           <h3>${counted(members.length, "member")}</h3>
-          ${manages ? html`<button class="button small" @click=${() => addPeople(open)}>Add people</button>` : nothing}
+          ${manages && !open.detail?.role ? html`<button class="button small" @click=${() => addPeople(open)}>Add people</button>` : nothing}
         </div>
         <ul class="people">
           ${members.map((member) => personLine(member.person, memberTools(open, member, manages)))}
@@ -58,18 +59,25 @@ export function about(open) {
             Let whoever holds the record read the messages</label
           >
         </div>
-        ${open.canWrite ? html`<div class="buttons end"><button class="button" @click=${() => remove(open, state.me)}>Leave conversation</button></div>` : nothing}
+        <div class="buttons end">
+          ${manages && !open.summary.direct ? html`<button class="button" @click=${() => rename(open)}>Rename</button>` : nothing}
+          ${open.canWrite && !open.membership?.keeper ? html`<button class="button" @click=${() => remove(open, state.me)}>Leave conversation</button>` : nothing}
+        </div>
       `;
     },
   });
 }
 
 /** @param {OpenConversation} open @param {Member} member @param {boolean} manages */
-function memberTools(open, { person, admin, unconfirmed }, manages) {
-  const editable = manages && !isMe(person);
+function memberTools(open, { person, admin, unconfirmed, keeper }, manages) {
+  const { role } = open.detail ?? {};
+  const editable = manages && !isMe(person) && (unconfirmed || !(keeper || role));
   return html`
     ${unconfirmed ? html`<span class="tag">Unconfirmed</span>` : nothing}
     ${admin ? html`<span class="tag">Admin</span>` : nothing}
+    ${keeper ? html`<span class="tag">Records keeper</span>` : nothing}
+    ${role?.holder?.user === person.user ? html`<span class="tag">On call</span>` : nothing}
+    ${role?.backup?.user === person.user ? html`<span class="tag">Backup</span>` : nothing}
     ${
       editable
         ? html`<span class="member-tools">
@@ -93,6 +101,28 @@ function memberTools(open, { person, admin, unconfirmed }, manages) {
         : nothing
     }
   `;
+}
+
+/** @param {OpenConversation} open */
+function rename(open) {
+  let { title } = open.summary;
+  showDialog({
+    title: "Rename",
+    view: () => html`
+      <form @submit=${submitting(() => finish(() => open.api.rename(title)))}>
+        <label class="field"
+          >Name of the ward or group
+          <input
+            autofocus
+            required
+            maxlength="100"
+            value=${open.summary.title}
+            @input=${(/** @type {Event} */ event) => (title = inputOf(event).value.trim())}
+        /></label>
+        <div class="buttons end"><button class="button primary">Rename</button></div>
+      </form>
+    `,
+  });
 }
 
 /** @param {OpenConversation} open */

@@ -1,6 +1,7 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { about } from "../dialogs/about.js";
 import { isBlank } from "../draft.js";
+import { whoHolds } from "../dialogs/on-call.js";
 import { html, nothing } from "../lit.js";
 import { backToList, go } from "../navigation.js";
 import { composer } from "./composer.js";
@@ -35,14 +36,19 @@ const caution = (sentences) =>
 
 /** @param {OpenConversation} open @param {Detail} detail */
 function footer(open, detail) {
-  const { replacedBy } = open.summary;
+  const { replacedBy, goesOnIn } = open.summary;
   if (replacedBy && isBlank(open.draft.writing) && !open.draft.writing.cites)
     return html`<p class="closed">
       You have another chat with this colleague.
       <button class="link" @click=${() => go(replacedBy)}>Write there</button>
     </p>`;
+  if (goesOnIn && isBlank(open.draft.writing) && !open.draft.writing.cites)
+    return html`<p class="closed">
+      This is the part before the servers were restored.
+      <button class="link" @click=${() => go(goesOnIn)}>Back to the newest messages</button>
+    </p>`;
   if (open.canWrite)
-    return html`${detail.cautions.length > 0 ? caution(detail.cautions.join(" ")) : nothing}${composer(open)}`;
+    return html`${detail.role ? html`<p class="on-call">${whoHolds(detail.role)}.</p>` : nothing}${detail.cautions.length > 0 ? caution(detail.cautions.join(" ")) : nothing}${composer(open)}`;
   const why =
     detail.standing.state === "forked"
       ? "This conversation is frozen. Nothing more can be sent in it."

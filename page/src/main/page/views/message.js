@@ -147,7 +147,7 @@ function acknowledgements(open, row, { acknowledging }) {
 }
 
 /** Green only when nobody is left to wait for. @param {Row} row */
-function tally({ acknowledgements, outstanding, current }) {
+function tally({ acknowledgements, outstanding, current, escalated }) {
   const signers = names(acknowledgements.map(({ sender }) => sender));
   const signed = acknowledgements.length;
   if (current)
@@ -160,6 +160,7 @@ function tally({ acknowledgements, outstanding, current }) {
     <b
       >${signed > 0 ? `${signed} of ${signed + outstanding.length} acknowledged.` : "Nobody has acknowledged this yet."}</b
     >
+    ${escalated ? "It has gone on to the backup." : nothing}
     ${outstanding.length > 0 ? `Waiting for ${names(outstanding)}.` : nothing}
   </span>`;
 }

@@ -1,4 +1,6 @@
 import { newConversation } from "../dialogs/new-conversation.js";
+import { onCall } from "../dialogs/on-call.js";
+import { records } from "../dialogs/records.js";
 import { thisDevice } from "../dialogs/this-device.js";
 import { draftPreview } from "../draft.js";
 import { unsentIn } from "../handoff.js";
@@ -29,7 +31,7 @@ let linesDrawn = linesNear(0);
 export function sidebar() {
   const wanted = search.text.trim();
   const listed = [...state.conversations.values()]
-    .filter((summary) => !isSpare(summary))
+    .filter((summary) => !isSpare(summary) && !isContinued(summary))
     .filter(({ id }) => !wanted || search.answer?.titles.includes(id))
     .sort((a, b) => Number(b.alarm) - Number(a.alarm) || b.activeAt - a.activeAt);
   const today = new Date().toDateString();
@@ -37,6 +39,8 @@ export function sidebar() {
     <nav class="sidebar" aria-label="Conversations">
       <header>
         <p class="brand" aria-hidden="true">Chainmail</p>
+        ${state.keepsRecords ? iconButton("file", "Records", records) : nothing}
+        ${iconButton("bell", "On call", onCall)}
         ${iconButton("compose", "New conversation", newConversation)}
       </header>
       ${searchBox()}
@@ -62,6 +66,7 @@ export function sidebar() {
         ${state.unlisted > 0 ? html`<p class="hint" role="status">Listing ${state.unlisted} more…</p>` : nothing}
         ${!wanted && listed.length + state.unlisted === 0 ? html`<p class="hint">No conversations yet.</p>` : nothing}
       </div>
+      ${state.roles.map(duty)}
       ${canAskToNotify ? offerToNotify() : nothing}
       <button class="me" title="You and your devices" @click=${thisDevice}>
         ${personAvatar(state.me)}${fullName(state.me)}${icon("key")}
@@ -77,6 +82,20 @@ const isSpare = (summary) =>
   summary.pending + unsentIn(summary) === 0 &&
   !draftPreview(summary.id) &&
   summary.id !== state.open?.id;
+
+/** Its successor stands for it, unless something here still needs the user. @param {Summary} summary */
+const isContinued = (summary) =>
+  summary.goesOnIn !== undefined &&
+  summary.unread + summary.toAcknowledge.length + summary.went + unsentIn(summary) === 0 &&
+  !summary.alarm;
+
+/** @param {Role} role */
+function duty({ name, holder, backup }) {
+  const part = holder && isMe(holder) ? "You hold" : backup && isMe(backup) ? "You back up" : "";
+  return part
+    ? html`<button class="duty" @click=${onCall}>${icon("bell")}<span>${part} <bdi>${name}</bdi></span></button>`
+    : nothing;
+}
 
 /** @param {Event} event */
 function drawWhatIsNear(event) {
@@ -106,7 +125,7 @@ const line = (summary, { open, tabStop, unread, unsent, draft }) => html`
       @click=${() => go(summary.id)}
     >
       ${conversationAvatar(summary)}
-      <bdi class="title">${summary.title}</bdi>
+      <bdi class="title">${summary.title}${summary.goesOnIn ? " (before the restore)" : ""}</bdi>
       <time>${summary.last?.at ? timeOrDate(summary.last.at) : ""}</time>
       ${preview(summary, unsent, draft)}
       ${

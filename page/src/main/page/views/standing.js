@@ -44,12 +44,13 @@ export function standingLine(open, standing) {
 }
 
 /** @param {OpenConversation} open @param {Detail} detail */
-export function standingPanel(open, { standing, waitingFor }) {
+export function standingPanel(open, { standing, waitingFor, restored }) {
   if (standing.state === "forked") return forked(open, standing.index);
   return html`
     ${standing.state === "broken" ? broken(open, standing.index) : nothing}
     ${standing.state === "withheld" ? withheld(standing.index) : nothing}
     ${waitingFor.includes("SUCCESSOR") ? closedByRelay(open) : nothing}
+    ${restored && !open.summary.goesOnIn && !waitingFor.includes("SUCCESSOR") ? afterRestore() : nothing}
     ${open.summary.unchecked > 0 ? unchecked(open.summary.unchecked) : nothing}
     ${waitingFor.includes("KEY") ? keys() : nothing}
     ${waitingFor.includes("CONFIRMATION") ? unconfirmedJoin(open) : nothing}
@@ -138,6 +139,16 @@ const unchecked = (count) => html`
   </p>
 `;
 
+const afterRestore = () => html`
+  <div class="panel calm" role="status">
+    ${icon("info")}
+    <div>
+      <h3>The servers were restored from a backup</h3>
+      <p>Write as usual. Members' devices give back whatever the backup lacked.</p>
+    </div>
+  </div>
+`;
+
 const keys = () => html`
   <div class="panel calm" role="status">
     ${icon("key")}
@@ -208,8 +219,8 @@ const closedByRelay = (open) => html`
     <div>
       <h3>This conversation cannot take new messages.</h3>
       <p>
-        The servers may have lost some of it in a failure. An admin can continue it in a new
-        conversation. If it cannot wait, phone.
+        The servers may have lost some of it in a failure. It goes on once IT has
+        finished restoring them, or an admin can continue it in a new conversation. If it cannot wait, phone.
       </p>
       <div class="buttons">${continuation(open)}</div>
     </div>

@@ -1,10 +1,12 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 import { offerTabStops } from "../keyboard.js";
 import { guard, html, nothing, ref, repeat } from "../lit.js";
+import { go } from "../navigation.js";
 import { attempt, isMe, state } from "../state.js";
-import { day, sameDay } from "../words.js";
+import { day, moment, sameDay } from "../words.js";
 import { message } from "./message.js";
 import { icon } from "./parts.js";
+import { quoted } from "./quotation.js";
 
 /** One person's messages this close together share a heading. */
 const RUN_MS = 5 * 60_000;
@@ -96,8 +98,25 @@ const agreedMark = () => html`<p class="divider agreed">Agreement ends here, or 
 /** @param {OpenConversation} open @param {Row} row @param {import("./message.js").Look} look */
 const entry = (open, row, look) =>
   row.kind === "notice"
-    ? html`<p class="notice" data-index=${row.index} tabindex="-1">${row.text}</p>`
+    ? html`${row.index === 0 ? earlier(open) : nothing}
+        <p class="notice" data-index=${row.index} tabindex="-1">${row.text}</p>`
     : message(open, row, look);
+
+/** What was last said before a restore, so that the conversation reads on. @param {OpenConversation} open */
+function earlier({ detail }) {
+  if (!detail?.earlier) return nothing;
+  const { conversation, latest } = detail.earlier;
+  return html`<div class="earlier">
+    <button class="link" @click=${() => go(conversation)}>Show all earlier messages</button>
+    ${latest.map(
+      (excerpt) =>
+        html`<button class="said" @click=${() => go(conversation, excerpt.index)}>
+          <b><bdi>${excerpt.sender.name}</bdi></b> <time>${moment(excerpt.at)}</time>
+          <bdi>${quoted(excerpt)}</bdi>
+        </button>`,
+    )}
+  </div>`;
+}
 
 /** @param {OpenConversation} open */
 function missed(open) {

@@ -143,7 +143,7 @@ final class RecordsCommands {
       }
       Extracted got =
           ExportCommand.writeWhole(
-              file, out -> conversation.extract(startOf(from), startOf(to.plusDays(1)), out).get());
+              file, out -> conversation.extract(startOf(from), startOf(to.plusDays(1)), out));
       print(
           "Wrote %s: entries %d to %d, with %,d messages and %,d files."
               .formatted(file, got.first(), got.last(), got.messages(), got.files()),

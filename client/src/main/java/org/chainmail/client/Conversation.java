@@ -1,5 +1,6 @@
 package org.chainmail.client;
 
+import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
@@ -76,9 +77,9 @@ public interface Conversation
 
   /**
    * Writes the messages of some dates, with their files, as an extract that {@link Device#audit}
-   * checks. The stream is written on the device's thread, and left open.
+   * checks. It blocks, so never call it from a listener.
    */
-  CompletableFuture<Extracted> extract(Instant from, Instant until, OutputStream out);
+  Extracted extract(Instant from, Instant until, OutputStream out) throws IOException;
 
   /** An admin's order that the relay may erase the bodies of the messages before an index. */
   Send eraseBefore(long index);

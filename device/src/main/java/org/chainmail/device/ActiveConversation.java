@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.Message;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
@@ -168,6 +169,14 @@ final class ActiveConversation
   public void onMessage(Message message) {
     if (state.view().access().role().isPresent()) {
       device.escalations().get().watch(message);
+    }
+    if (message.payload().flatMap(Content::citationIn).isPresent()) {
+      state
+          .view()
+          .access()
+          .charter()
+          .restored()
+          .ifPresent(restored -> all.get(restored.predecessor()).state.markChanged());
     }
   }
 

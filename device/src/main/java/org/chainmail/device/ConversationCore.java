@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.ChainmailException;
-import org.chainmail.client.Extracted;
 import org.chainmail.client.Item;
 import org.chainmail.client.Mark;
 import org.chainmail.client.Message;
@@ -142,19 +141,10 @@ public final class ConversationCore {
         .enqueue(send, new Outgoing.Retitle(title), SendOptions.DEFAULT.expiry(), watcher);
   }
 
-  /** Gives {@code file} the bytes of an extract of these dates, which {@code Audit} checks. */
-  public void extract(
-      long fromMillis, long untilMillis, Consumer<byte[]> file, Callback<Extracted> result) {
-    new Extraction(
-            this,
-            conversations,
-            services,
-            device.callerRequests(),
-            fromMillis,
-            untilMillis,
-            file,
-            steps.deferred(result))
-        .start();
+  /** The messages of some dates and their files, in a form that {@code Audit} checks. */
+  public Extraction extract(long fromMillis, long untilMillis) {
+    return new Extraction(
+        this, conversations, services, device.callerRequests(), fromMillis, untilMillis);
   }
 
   public void cancel(SendId send) {
@@ -560,6 +550,11 @@ public final class ConversationCore {
 
   private final class StoredSource implements MessageSource {
     private boolean fetching;
+
+    @Override
+    public MessageSource of(ConversationId other) {
+      return device.conversation(other).source();
+    }
 
     @Override
     public Summary summary() {

@@ -72,6 +72,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
@@ -474,6 +475,14 @@ public final class DeviceCore {
   /** At any time, on any thread. It is empty until {@link #colleagues} has been called. */
   public AddressBook addressBook() {
     return colleagues.get().book();
+  }
+
+  /** Whether the hospital's policy names this user as its records keeper. */
+  public boolean keepsRecords() {
+    return decrees
+        .policy()
+        .flatMap(RecordsPolicy::keeper)
+        .equals(Optional.of(signer().certificate().subject()));
   }
 
   public OnCallRoles roles() {

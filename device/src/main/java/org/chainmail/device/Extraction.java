@@ -20,7 +20,9 @@ import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.EntryProof;
+import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.Done;
 import org.chainmail.device.link.CallerRequests;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
@@ -38,12 +40,13 @@ import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.FetchCheckpoint;
 import org.chainmail.wire.relay.RelayFrame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an extract: every entry from the first message of some dates to the last, with what opens
  * those messages and their files. Senders date their own messages, so all are read to find them.
  */
-final class Extraction {
+public final class Extraction implements Parts {
   private static final int PAGE_ENTRIES = 1024;
 
   private final ConversationCore conversation;
@@ -52,8 +55,7 @@ final class Extraction {
   private final CallerRequests requests;
   private final long fromMillis;
   private final long untilMillis;
-  private final Consumer<byte[]> file;
-  private final Callback<Extracted> result;
+  private final Callback<Done> result = Callback.of(_ -> {}, why -> reader().fail(why));
   private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
   private final List<Long> disowned = new ArrayList<>();
   private final Deque<StoredEntry> page = new ArrayDeque<>();
@@ -63,6 +65,8 @@ final class Extraction {
   private long unreadable;
   private long files;
   private long missingFiles;
+  private @Nullable Callback<byte[]> reader;
+  private @Nullable Runnable rest = this::start;
 
   private interface Writing {
     void run() throws IOException;
@@ -74,20 +78,32 @@ final class Extraction {
       DeviceServices services,
       CallerRequests requests,
       long fromMillis,
-      long untilMillis,
-      Consumer<byte[]> file,
-      Callback<Extracted> result) {
+      long untilMillis) {
     this.conversation = conversation;
     this.conversations = conversations;
     this.services = services;
     this.requests = requests;
     this.fromMillis = Math.max(0, fromMillis);
     this.untilMillis = Math.clamp(untilMillis, 0, Long.MAX_VALUE / 4);
-    this.file = file;
-    this.result = result;
   }
 
-  void start() {
+  @Override
+  public boolean isWhole() {
+    return rest == null;
+  }
+
+  @Override
+  public void next(Callback<byte[]> part) {
+    reader = services.steps().deferred(part);
+    Objects.requireNonNull(rest).run();
+  }
+
+  /** Complete once it is whole. */
+  public Extracted contents() {
+    return new Extracted(first, last, messages, unreadable, files, missingFiles);
+  }
+
+  private void start() {
     conversation.whenCaughtUp(
         result.after(
             summary -> {
@@ -199,8 +215,7 @@ final class Extraction {
   private void copy(ExportWriter out, long from) throws IOException {
     if (from > last) {
       out.finish();
-      flush();
-      result.accept(new Extracted(first, last, messages, unreadable, files, missingFiles));
+      later(null);
       return;
     }
     View view = active().state.view();
@@ -233,7 +248,7 @@ final class Extraction {
                 write(
                     () -> {
                       out.add(entry, disclosure, got);
-                      copy(out, next);
+                      later(() -> write(() -> copy(out, next)));
                     }));
         return;
       }
@@ -270,22 +285,20 @@ final class Extraction {
   private void write(Writing writing) {
     try {
       writing.run();
-      flush();
     } catch (IOException e) {
       throw new IllegalStateException("memory cannot fail to be written", e);
     }
   }
 
-  private void flush() {
-    if (unwritten.size() > 0) {
-      byte[] bytes = unwritten.toByteArray();
-      unwritten.reset();
-      services.steps().afterCommit(() -> file.accept(bytes));
-    }
+  /** Ends a part. The work is done when the next is asked for. */
+  private void later(@Nullable Runnable work) {
+    rest = work;
+    reader().accept(unwritten.toByteArray());
+    unwritten.reset();
   }
 
-  private void later(Runnable work) {
-    services.steps().task(work).in(0);
+  private Callback<byte[]> reader() {
+    return Objects.requireNonNull(reader);
   }
 
   private ActiveConversation active() {

@@ -85,7 +85,7 @@ record CheckRoutes(Session session, Updates updates, People people) {
     stream(conversation.export(Boolean.parseBoolean(call.request().text("keys"))), call);
   }
 
-  private static void stream(Parts file, Call call) {
+  static void stream(Parts file, Call call) {
     if (file.isWhole()) {
       call.answerFile(new byte[0]);
     } else {

@@ -13,6 +13,7 @@ record ConversationRoutes(Session session, Presenter presenter, OnScreen onScree
     routes.post("add", this::add);
     routes.post("rights", this::setRights);
     routes.post("remove", this::remove);
+    routes.post("rename", this::rename);
   }
 
   private void page(ConversationCore conversation, Call call) {
@@ -35,6 +36,14 @@ record ConversationRoutes(Session session, Presenter presenter, OnScreen onScree
     session.requireOnline();
     conversation.changeRights(
         seats, session.device().newSendId(), call.untilSaved(_ -> call.done()));
+  }
+
+  private void rename(ConversationCore conversation, Call call) {
+    session.requireOnline();
+    conversation.rename(
+        call.request().json().text("title"),
+        session.device().newSendId(),
+        call.untilSaved(_ -> call.done()));
   }
 
   private void remove(ConversationCore conversation, Call call) {

@@ -43,6 +43,8 @@ public final class PageService {
     new ReadRoutes(readings, marks, people).addTo(routes);
     new SendRoutes(session, readings, marks, uploads).addTo(routes);
     new CheckRoutes(session, updates, people).addTo(routes);
+    new RoleRoutes(session, people).addTo(routes);
+    new RecordRoutes(session, people, titles).addTo(routes);
     listening = device.listen(updates);
   }
 

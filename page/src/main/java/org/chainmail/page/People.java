@@ -2,11 +2,15 @@ package org.chainmail.page;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Legible;
 import org.chainmail.client.people.Audience;
 import org.chainmail.client.people.Person;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.UserId;
 
 /** Colleagues as the page is told of them. */
@@ -31,8 +35,40 @@ record People(DeviceCore device) {
     return device.colleagues().of(users).stream().map(People::view).toList();
   }
 
+  View.Role of(Duty duty) {
+    return new View.Role(
+        duty.role().name(),
+        Legible.line(duty.name()),
+        duty.holder().map(this::of).orElse(null),
+        duty.backup().map(this::of).orElse(null),
+        duty.handover().map(Handover::atMillis).orElse(0L),
+        duty.rota().patienceSeconds(),
+        List.of());
+  }
+
+  /** With all who are on its rota. */
+  View.Role inFull(Duty duty) {
+    View.Role role = of(duty);
+    return new View.Role(
+        role.id(),
+        role.name(),
+        role.holder(),
+        role.backup(),
+        role.since(),
+        role.patience(),
+        of(duty.rota().people()));
+  }
+
   List<String> cautions(UserId self, Summary summary) {
-    return Audience.of(self, summary, device.colleagues().of(summary.members().keySet()))
+    return Audience.of(
+            self,
+            summary,
+            device
+                .colleagues()
+                .of(
+                    Stream.concat(
+                            summary.members().keySet().stream(), summary.lastLeavers().stream())
+                        .toList()))
         .cautions();
   }
 

@@ -12,6 +12,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Unread;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Presenter {
   private static final int PAGE_ENTRIES = 512;
   private static final int URGENT_LISTED = 100;
+  private static final int EARLIER_QUOTED = 10;
   private static final int CROSSINGS_KEPT = 2048;
 
   private final Session session;
@@ -97,7 +99,9 @@ final class Presenter {
         went,
         summary.status().state().accuses() && !isReportedFork(summary),
         Standings.hindrance(summary.status()),
-        succession(conversation, summary));
+        succession(conversation, summary),
+        summary.successor().map(ConversationId::toString).orElse(null),
+        !summary.calls(session.user()));
   }
 
   private static List<View.Outgoing> inState(List<View.Outgoing> outbox, String state) {
@@ -168,7 +172,9 @@ final class Presenter {
 
   private static View.@Nullable Succession succession(
       ConversationCore conversation, Summary summary) {
-    if (summary.predecessor().isEmpty() || summary.oldest() > 0) {
+    if (summary.predecessor().isEmpty()
+        || summary.charter().restored().isPresent()
+        || summary.oldest() > 0) {
       return null;
     }
     String earlier = summary.predecessor().get().conversation().toString();
@@ -198,7 +204,8 @@ final class Presenter {
           new View.Member(
               persons.get(members.size()),
               summary.isAdmin(user),
-              summary.unconfirmed().contains(user)));
+              summary.unconfirmed().contains(user),
+              summary.charter().isKeeper(user)));
     }
     return new View.Detail(
         members,
@@ -206,6 +213,35 @@ final class Presenter {
         unsent,
         summary.status().waitingFor().stream().map(Status.Wait::name).sorted().toList(),
         people.cautions(session.user(), summary),
-        revision);
+        revision,
+        summary.duty().map(people::of).orElse(null),
+        summary.charter().held(),
+        summary.restore().isPresent(),
+        earlier(summary).orElse(null));
+  }
+
+  /** The last messages before a restore, which lead into this conversation. */
+  private Optional<View.Earlier> earlier(Summary summary) {
+    return predecessor(summary)
+        .map(
+            old -> {
+              long from = Math.max(old.oldest(), old.shown() - EARLIER_QUOTED + 1);
+              Excerpts excerpts = excerpts(old, from);
+              return new View.Earlier(
+                  old.id().toString(),
+                  Item.messagesIn(device.conversation(old.id()).source().between(from, old.shown()))
+                      .stream()
+                      .filter(message -> message.payload().filter(Content::isRemark).isEmpty())
+                      .map(excerpts::of)
+                      .toList());
+            });
+  }
+
+  private Optional<Summary> predecessor(Summary summary) {
+    return summary
+        .charter()
+        .restored()
+        .flatMap(restored -> device.conversation(restored.predecessor()).summary())
+        .filter(old -> old.successor().equals(Optional.of(summary.id())));
   }
 }

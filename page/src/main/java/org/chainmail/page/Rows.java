@@ -118,7 +118,8 @@ final class Rows {
             message.timing() == Message.Timing.ON_TIME
                 ? null
                 : new View.Timing(View.word(message.timing()), message.writtenAtMillis()),
-            annotations.stopOf(message).map(View::word).orElse(null));
+            annotations.stopOf(message).map(View::word).orElse(null),
+            annotations.isEscalated(message));
     return new View.Row(
         message.index(),
         message.hash().toString(),

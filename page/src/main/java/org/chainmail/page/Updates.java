@@ -84,6 +84,11 @@ final class Updates implements DeviceListener {
   }
 
   @Override
+  public void onRolesChanged() {
+    onPeopleChanged();
+  }
+
+  @Override
   public void onNotice(Notice notice) {
     wake();
   }
@@ -158,7 +163,9 @@ final class Updates implements DeviceListener {
         session.hasEnded() ? 0 : device.time().errorMillis(),
         news,
         next,
-        unlisted);
+        unlisted,
+        session.hasEnded() ? List.of() : device.roles().own().stream().map(people::inFull).toList(),
+        !session.hasEnded() && device.keepsRecords());
   }
 
   /** One open page. It has one line on its way at most. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class View {
   record Person(String user, String name, String department, String reach) {}
 
-  record Member(Person person, boolean admin, boolean unconfirmed) {}
+  record Member(Person person, boolean admin, boolean unconfirmed, boolean keeper) {}
 
   record Excerpt(
       long index,
@@ -46,7 +46,26 @@ final class View {
       long went,
       boolean alarm,
       @Nullable String hindrance,
-      @Nullable Succession continues) {}
+      @Nullable Succession continues,
+      @Nullable String goesOnIn,
+      boolean quiet) {}
+
+  record Role(
+      String id,
+      String name,
+      @Nullable Person holder,
+      @Nullable Person backup,
+      long since,
+      int patience,
+      List<Person> people) {}
+
+  record Handover(long number, long at, Person holder, @Nullable Person backup, Person signer) {}
+
+  record Kept(String id, String title, List<Person> members, int memberCount, boolean held) {}
+
+  record Findings(List<Kept> found, int more) {}
+
+  record Earlier(String conversation, List<Excerpt> latest) {}
 
   record Succession(String conversation, String founder) {}
 
@@ -68,7 +87,11 @@ final class View {
       List<Outgoing> outgoing,
       List<String> waitingFor,
       List<String> cautions,
-      long revision) {}
+      long revision,
+      @Nullable Role role,
+      boolean held,
+      boolean restored,
+      @Nullable Earlier earlier) {}
 
   record FileLabel(String name, long size, String type) {}
 
@@ -89,9 +112,11 @@ final class View {
       boolean owed,
       boolean feed,
       @Nullable Timing timing,
-      @Nullable String stopped) {
+      @Nullable String stopped,
+      boolean escalated) {
     static final Body NONE =
-        new Body(false, null, null, null, null, List.of(), List.of(), false, false, null, null);
+        new Body(
+            false, null, null, null, null, List.of(), List.of(), false, false, null, null, false);
   }
 
   record Row(
@@ -119,7 +144,9 @@ final class View {
       long clockError,
       List<Summary> conversations,
       List<Summary> listed,
-      int unlisted) {}
+      int unlisted,
+      List<Role> roles,
+      boolean keepsRecords) {}
 
   record Hit(String conversation, Excerpt excerpt, List<MessageSearch.Match> marks) {}
 

@@ -10,6 +10,7 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Summary;
 import org.chainmail.client.host.LocalDevice;
 import org.chainmail.device.content.MessageSource;
+import org.chainmail.protocol.ConversationId;
 
 /** Reads for another thread than the device's, by waiting for each page. */
 final class BlockingSource implements MessageSource {
@@ -20,6 +21,11 @@ final class BlockingSource implements MessageSource {
   BlockingSource(Device device, Conversation conversation) {
     this.device = device;
     this.conversation = conversation;
+  }
+
+  @Override
+  public MessageSource of(ConversationId other) {
+    return new BlockingSource(device, device.conversation(other));
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Extracted;
 import org.chainmail.client.Item;
@@ -29,6 +28,7 @@ import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.ConversationCore;
+import org.chainmail.device.Extraction;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.content.Chunks;
 import org.chainmail.device.content.SealedMarks;
@@ -96,22 +96,12 @@ record LocalConversation(CoreThread thread, ConversationId id) implements Conver
   }
 
   @Override
-  public CompletableFuture<Extracted> extract(Instant from, Instant until, OutputStream out) {
-    return ask(
-        (core, result) ->
-            core.extract(
-                from.toEpochMilli(),
-                until.toEpochMilli(),
-                bytes -> {
-                  try {
-                    out.write(bytes);
-                  } catch (IOException e) {
-                    result.fail(
-                        new ChainmailException(
-                            "the extract was not written: " + e.getMessage(), e));
-                  }
-                },
-                result));
+  public Extracted extract(Instant from, Instant until, OutputStream out) throws IOException {
+    Extraction parts = call(core -> core.extract(from.toEpochMilli(), until.toEpochMilli())).join();
+    while (!parts.isWhole()) {
+      out.write(thread.<byte[]>ask((_, part) -> parts.next(part)).join());
+    }
+    return parts.contents();
   }
 
   private Send change(Control control) {

@@ -3,6 +3,8 @@ package org.chainmail.client.content;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +27,7 @@ public final class Annotations {
   private final ListMultimap<Citation, Message> remarks = ArrayListMultimap.create();
   private final NavigableMap<Long, Message> urgent = new TreeMap<>();
   private Map<UserId, Access.Member> members = Map.of();
+  private final Map<Citation, Message> correctedInSuccessor = new HashMap<>(0);
   private long oldThrough = -1;
   private Optional<Duty> duty = Optional.empty();
 
@@ -46,6 +49,17 @@ public final class Annotations {
     corrections.add(message);
   }
 
+  /** For each message, in order, of the conversation that continues this one after a restore. */
+  public synchronized void addFromSuccessor(Message message) {
+    Citation cited =
+        message.content().flatMap(Content::cites).filter(_ -> !message.disowned()).orElse(null);
+    if (cited != null && cited.kind().isRemark()) {
+      remarks.put(cited, message);
+    } else if (cited != null && cited.kind() == Citation.Kind.CORRECTION) {
+      correctedInSuccessor.put(cited, message);
+    }
+  }
+
   /** Sets the present members, and the last index that is over a shift old. */
   public synchronized void update(Map<UserId, Access.Member> members, long oldThrough) {
     update(members, oldThrough, Optional.empty());
@@ -61,7 +75,12 @@ public final class Annotations {
 
   /** The version that stands in its place. Empty if it stands itself. */
   public synchronized Optional<Message> successorOf(Message message) {
-    return corrections.successorOf(message);
+    Optional<Message> here = corrections.successorOf(message);
+    return Stream.concat(here.stream(), Stream.of(message))
+        .map(version -> correctedInSuccessor.get(Citation.of(Citation.Kind.CORRECTION, version)))
+        .filter(later -> later != null && later.author().equals(message.author()))
+        .max(Comparator.comparingLong(Message::index))
+        .or(() -> here);
   }
 
   /** The version that a correction replaced. */

@@ -1,6 +1,7 @@
 package org.chainmail.device.content;
 
 import java.util.Optional;
+import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
@@ -29,6 +30,7 @@ final class Annotator {
   private int disowning;
   private long lackedOriginal = -1;
   private long awaitingKey = -1;
+  private long successorThrough;
 
   Annotator(MessageSource source, UserId me) {
     this.source = source;
@@ -73,6 +75,7 @@ final class Annotator {
       from = through + 1;
       disowning = summary.disowning();
       last = null;
+      successorThrough = 0;
       lackedOriginal = -1;
       awaitingKey = -1;
     }
@@ -85,6 +88,21 @@ final class Annotator {
         }
       }
       through = end;
+    }
+    summary.successor().map(source::of).ifPresent(this::advanceSuccessor);
+  }
+
+  /** What was urgent or wrong before a restore is answered soon after it. */
+  private void advanceSuccessor(MessageSource successor) {
+    Summary next = successor.summary();
+    long last = next.oldest() > 0 ? 0 : Math.min(next.shown(), DeviceListener.LOOK_BACK);
+    while (successorThrough < last) {
+      long end = Math.min(last, successorThrough + MessageSource.PAGE_ENTRIES);
+      for (Message message : Item.messagesIn(successor.between(successorThrough + 1, end))) {
+        annotations.addFromSuccessor(message);
+        revision += bearsOnEarlier(message) ? 1 : 0;
+      }
+      successorThrough = end;
     }
   }
 

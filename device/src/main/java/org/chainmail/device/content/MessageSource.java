@@ -6,6 +6,7 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.ReadMark;
+import org.chainmail.protocol.ConversationId;
 
 /** One conversation as a reader gets it: from a core at once, or from another thread by waiting. */
 public interface MessageSource {
@@ -25,6 +26,9 @@ public interface MessageSource {
 
   /** Has history fetched back to an index, if the device is online and none is being fetched. */
   void prefetch(long index);
+
+  /** Another conversation of the same device. */
+  MessageSource of(ConversationId other);
 
   ReadMark readMark();
 

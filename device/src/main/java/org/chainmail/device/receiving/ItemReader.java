@@ -89,6 +89,21 @@ public final class ItemReader {
       return false;
     }
     UserId author = stored.entry().sender().subject();
+    boolean beforeRestore =
+        state.view().access().charter().restored().stream()
+            .flatMap(
+                restored ->
+                    state
+                        .store()
+                        .entries(restored.predecessor(), cited.index(), cited.index())
+                        .stream())
+            .anyMatch(
+                original ->
+                    original.hash().equals(cited.hash())
+                        && original.entry().sender().subject().equals(author));
+    if (beforeRestore) {
+      return false;
+    }
     return cited.index() >= stored.index()
         || state.entries(cited.index(), cited.index()).stream()
             .anyMatch(

@@ -49,7 +49,7 @@ final class Hospital implements AutoCloseable {
     }
   }
 
-  private AuthorityClient authority() throws IOException {
+  AuthorityClient authority() throws IOException {
     return AuthorityClient.connect(
         cluster.operator(), List.of(cluster.authorityServer().address()));
   }

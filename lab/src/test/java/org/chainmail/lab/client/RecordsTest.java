@@ -124,13 +124,12 @@ class RecordsTest {
 
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     Extracted extracted =
-        get(
-            keeper
-                .conversation(ward.id())
-                .extract(
-                    Instant.ofEpochMilli(last.get(0).atMillis()),
-                    Instant.ofEpochMilli(last.get(2).atMillis()),
-                    out));
+        keeper
+            .conversation(ward.id())
+            .extract(
+                Instant.ofEpochMilli(last.get(0).atMillis()),
+                Instant.ofEpochMilli(last.get(2).atMillis()),
+                out);
     assertThat(extracted)
         .isEqualTo(new Extracted(last.get(0).index(), last.get(1).index(), 2, 0, 1, 0));
 

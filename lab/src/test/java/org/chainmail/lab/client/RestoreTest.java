@@ -36,6 +36,10 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Reading;
+import org.chainmail.client.content.Remarks;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.LocalCluster;
@@ -121,7 +125,7 @@ class RestoreTest {
 
     @Override
     public void afterTheBackup() {
-      lost = saved(ward.send("stop dose"));
+      lost = saved(Content.of("stop dose").asUrgent().sendTo(ward, PATIENT));
       nurses.forEach(nurse -> summary(nurse, ward));
       admin.suspend();
       nurses
@@ -166,7 +170,19 @@ class RestoreTest {
           .filteredOn(summary(late, next)::isAdmin)
           .containsExactly(admin.user());
       eventually(() -> followed.size() == 1 + nurses.size());
-      assertThat(followed).startsWith("stop dose");
+      assertThat(followed).startsWith("[urgent] stop dose");
+
+      Message urgent = messages(late, ward).getFirst();
+      saved(Remarks.acknowledge(late, urgent));
+      admin.resume();
+      saved(Content.of("halve dose").correcting(urgent).sendTo(ward, PATIENT));
+      assertThat(texts(late, next).getLast()).isEqualTo("[urgent] [corrects #1] halve dose");
+      Annotations said =
+          new Reading(late, late.conversation(ward.id())).annotationsSince(0, summary(late, ward));
+      assertThat(said.acknowledgementsOf(urgent).given())
+          .map(Message::author)
+          .containsExactly(late.user());
+      assertThat(said.successorOf(urgent).map(Message::conversation)).contains(next.id());
 
       Send again =
           nurses

@@ -207,7 +207,7 @@ final class Flight {
       run.sends.forEach(send -> outcomes.countSignature(send.id()));
     }
 
-    boolean patient = transmissions == 0 && run.isOneEntryAmongFew();
+    boolean patient = transmissions == 0 && run.canWait();
     Append.Builder append = signed.toBuilder().setUnprompted(beforeOffer).setPatient(patient);
     relay.send(DeviceFrame.newBuilder().setAppend(append));
     transmissions++;

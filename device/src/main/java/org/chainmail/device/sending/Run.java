@@ -144,9 +144,14 @@ final class Run {
     return true;
   }
 
-  /** Then a short delay neither slows a backlog nor makes a race much likelier. */
-  boolean isOneEntryAmongFew() {
-    return entries.size() == 1 && sealedOn.access().members().size() <= FEW_MEMBERS;
+  /**
+   * Whether a short delay would neither slow a backlog nor make a race much likelier. A new
+   * conversation's first message would pay it twice.
+   */
+  boolean canWait() {
+    return entries.size() == 1
+        && sealedOn.head().index() > 0
+        && sealedOn.access().members().size() <= FEW_MEMBERS;
   }
 
   Append signedAfter(Head previous, long roundTripMillis) {

@@ -90,5 +90,13 @@ profile had two costs that `WitnessLoad` lacked.
 - **Letting most of a ward's devices hold a fresh head back for a second.** We estimate a sixth fewer reports and 4%
   of the witness, for one of the two seconds that the 15 s have to spare.
 - **Huge pages for native memory, with less inlining.** Side by side it took 0.31 cores against 0.29.
-- **All dockets in memory, behind a log.** It could save perhaps 14%, for half a gigabyte a process that grows
-  with the conversations. It is what to try next.
+
+## Since then
+
+Conversations are now kept in memory as bytes, in the cache that the stores use. Side by side with a cache of one object
+for each, it made no measurable difference, and it stays because it is one cache fewer. At a quarter of the hospital on virtual
+machines two witnesses took 0.83 cores. Over a quarter of that is one write and one read for each device and round.
+
+**A full witness looked like a slow one.** A run at scale 1 with six witnesses cost 7.4 cores, and a quarter of the profile was
+handshakes. Each had room for 19,000 devices, so 36,000 dialled all six every 3 s, and nothing said so. The limit now follows the
+descriptors, a full witness warns, and a device that all of them turn away waits for up to a minute.

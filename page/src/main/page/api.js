@@ -74,6 +74,10 @@ export const device = {
   create: (title, members, again) => post("conversations", { title, members, again }),
   /** @param {string} id */
   revoke: (id) => post("revoke", { id }),
+  /** @param {string | undefined} secret a passkey's, or none for a new phrase @param {string} invitation @returns {Promise<SpareKey>} */
+  addSpareKey: (secret, invitation) => post("spare-key", { secret, invitation }),
+  /** @param {{ secret: string } | { phrase: string }} key */
+  recover: (key) => post("recover", key),
   /** @param {string} id */
   dismiss: (id) => post("dismiss", { id }),
   /** @param {string} text @returns {Promise<Role[]>} */

@@ -141,6 +141,9 @@ export async function restoreDrafts() {
     drafts.set(id, new Draft(id, kept));
 }
 
+export const saveDraftsNow = () =>
+  Promise.all([...drafts.values()].map((draft) => draft.saveNow()));
+
 export const saveDrafts = () => drafts.forEach((draft) => draft.save());
 
 /** @param {string} id */

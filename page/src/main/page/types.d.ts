@@ -216,7 +216,7 @@ interface Reader {
 /** News of the user's own devices, shown until it is dismissed. */
 interface Notice {
   id: string;
-  kind: "new-device" | "rebuilt";
+  kind: "new-device" | "rebuilt" | "unsent";
   text: string;
   at: number;
 }
@@ -276,6 +276,14 @@ interface OwnDevice {
   /** Zero if not known. */
   enrolledAt: number;
   lastUsedAt: number;
+  spareKey: boolean;
+}
+
+interface SpareKey {
+  /** None for a passkey. */
+  words: string[];
+  /** How many conversations it does not cover yet. */
+  waiting: number;
 }
 
 interface OwnDevices {
@@ -322,6 +330,15 @@ interface Host {
   stopped(): unknown;
   /** Makes the host's part of "You and your devices", each time that it is opened. */
   settings(): (own: OwnDevices | undefined) => unknown;
+  /** Above the user's name, under the list, in place of the offer of notifications. */
+  footer?(offer: unknown): unknown;
+  /** Whether this is a shared PC, which is signed in under a spare key. */
+  isShared?(): boolean;
+  /** Each gives a passkey's secret. */
+  passkeys?: { create(user: string): Promise<string>; open(): Promise<string> };
+  canSignIn?(): boolean;
+  /** Leaves the page, which comes back to adding a spare key. */
+  signInForSpareKey?(): Promise<void>;
   /** Shows a notification, and calls back if it is pressed. */
   notify(headline: string, options: NotificationOptions, onPress: () => void): void;
 }

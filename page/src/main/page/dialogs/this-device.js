@@ -1,10 +1,11 @@
 import { device } from "../api.js";
 import { host } from "../host.js";
-import { html } from "../lit.js";
+import { html, nothing } from "../lit.js";
 import { state } from "../state.js";
 import { icon, personLine } from "../views/parts.js";
 import { moment } from "../words.js";
 import { askToConfirm, showDialog, work } from "./dialog.js";
+import { addSpareKey } from "./spare-keys.js";
 
 export function thisDevice() {
   /** @type {OwnDevices | undefined} */
@@ -23,6 +24,7 @@ export function thisDevice() {
       <p class="hint">
         ${own?.problem ?? "If one is lost, or you do not know it, revoke it and tell IT."}
       </p>
+      ${host.isShared?.() ? nothing : html`<div class="buttons end"><button class="button" @click=${() => addSpareKey()}>Add a spare key</button></div>`}
       ${settings(own)}
     `,
   });
@@ -30,9 +32,9 @@ export function thisDevice() {
 }
 
 /** @param {OwnDevice} own */
-const describe = ({ label, fingerprint, enrolledAt, lastUsedAt }) => html`
+const describe = ({ label, fingerprint, enrolledAt, lastUsedAt, spareKey }) => html`
   <span class="device">
-    <bdi>${label}</bdi> <span class="code">${fingerprint}</span>
+    ${spareKey ? "Spare key: " : ""}<bdi>${label}</bdi> <span class="code">${fingerprint}</span>
     <small
       >${enrolledAt > 0 ? `Added ${moment(enrolledAt)}.` : ""}
       ${lastUsedAt > 0 ? `Last used ${moment(lastUsedAt)}.` : ""}</small
@@ -55,7 +57,8 @@ const revoke = (own) =>
     view: () =>
       html`<p>${describe(own)}</p>
         <p>
-          It will get no new messages, and will not be able to send any. This cannot be undone.
+          ${own.spareKey ? "It will open no messages, and every shared PC that uses it is signed out." : "It will get no new messages, and will not be able to send any."}
+          This cannot be undone.
         </p>`,
     verb: "Revoke",
     action: () => device.revoke(own.id),

@@ -4,6 +4,7 @@ import { records } from "../dialogs/records.js";
 import { thisDevice } from "../dialogs/this-device.js";
 import { draftPreview } from "../draft.js";
 import { unsentIn } from "../handoff.js";
+import { host } from "../host.js";
 import { guard, html, nothing, repeat } from "../lit.js";
 import { go } from "../navigation.js";
 import { askToNotify, canAskToNotify } from "../notifications.js";
@@ -67,7 +68,7 @@ export function sidebar() {
         ${!wanted && listed.length + state.unlisted === 0 ? html`<p class="hint">No conversations yet.</p>` : nothing}
       </div>
       ${state.roles.map(duty)}
-      ${canAskToNotify ? offerToNotify() : nothing}
+      ${host.footer ? host.footer(offerToNotify()) : offerToNotify()}
       <button class="me" title="You and your devices" @click=${thisDevice}>
         ${personAvatar(state.me)}${fullName(state.me)}${icon("key")}
       </button>
@@ -170,8 +171,11 @@ function preview(
   return html`<span class="preview">${author}<bdi>${quoted(last)}</bdi></span>`;
 }
 
-const offerToNotify = () => html`
-  <button class="ask-to-notify" @click=${() => attempt(askToNotify)}>
-    ${icon("bell")} Turn on notifications
-  </button>
-`;
+const offerToNotify = () =>
+  !canAskToNotify
+    ? nothing
+    : html`
+        <button class="ask-to-notify" @click=${() => attempt(askToNotify)}>
+          ${icon("bell")} Turn on notifications
+        </button>
+      `;

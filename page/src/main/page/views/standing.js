@@ -4,6 +4,8 @@
 /** @import { IconName } from "./parts.js" */
 import { compare } from "../dialogs/compare.js";
 import { download } from "../download.js";
+import { useSpareKey } from "../dialogs/spare-keys.js";
+import { host } from "../host.js";
 import { html, nothing } from "../lit.js";
 import { go, goWhenListed } from "../navigation.js";
 import { attempt } from "../state.js";
@@ -158,6 +160,7 @@ const keys = () => html`
         Messages will unlock by themselves as soon as a member, or another of your devices, is
         online.
       </p>
+      ${host.isShared?.() ? nothing : html`<div class="buttons"><button class="button" @click=${useSpareKey}>Use my spare key</button></div>`}
     </div>
   </div>
 `;

@@ -3,6 +3,11 @@
 import { call, get, post } from "page/api.js";
 import { html, nothing } from "page/lit.js";
 import { explain, redraw, state } from "page/state.js";
+import { hospital } from "./hospital.js";
+import { finishSigningIn, isBackFor, signIn } from "./provider.js";
+import { isSharedPc, resumeAtSharedPc, setSharedPc, sharedEntrance } from "./shared-entrance.js";
+import { stay, watchStay } from "./shared-pc.js";
+import { forgetWaking } from "./waking.js";
 
 /** In sessionStorage, to explain the empty page that follows a wipe. */
 const WIPED = "wiped";
@@ -58,12 +63,16 @@ export const entrance = {
 /** Resolves once this browser is a device. Meanwhile the page is the entrance. */
 export async function enter() {
   entrance.show(join);
+  if (isBackFor("join"))
+    void entrance.work(async () => redeem((await finishSigningIn()).invitation));
+  if (isBackFor("shared-pc")) void entrance.work(resumeAtSharedPc);
   for (;;) {
-    /** @type {{ user?: string, device?: string }} */
+    /** @type {{ user?: string, device?: string, shared: boolean }} */
     const account = await get("account");
     if (device && account.device !== device) return startAfresh(account.device);
+    if (account.device && account.shared) return watchStay((device = account.device));
     if (account.device) return opened(account.device, account.user ?? "");
-    
+
     state.link = "denied";
     redraw();
     // Another tab may join first.
@@ -75,7 +84,8 @@ export async function enter() {
 function startAfresh(next) {
   sessionStorage.clear();
   localStorage.removeItem(JOINED);
-  if (!next) sessionStorage.setItem(WIPED, "yes");
+  forgetWaking();
+  if (!next && !stay) sessionStorage.setItem(WIPED, "yes");
   history.replaceState(null, "");
   location.reload();
   return new Promise(() => {});
@@ -86,7 +96,8 @@ function opened(id, user) {
   device = id;
   sessionStorage.removeItem(WIPED);
   localStorage.setItem(JOINED, "yes");
-  if (invitation) state.problem = `This browser already belongs to ${user}, so the link was not needed.`;
+  if (invitation)
+    state.problem = `This browser already belongs to ${user}, so the link was not needed.`;
   invitation = "";
 }
 
@@ -95,8 +106,19 @@ function label() {
   /** @param {Record<string, RegExp>} names @param {string} otherwise */
   const first = (names, otherwise) =>
     Object.entries(names).find(([, mark]) => mark.test(navigator.userAgent))?.[0] ?? otherwise;
-  const browsers = { Edge: /Edg/, Firefox: /Firefox|FxiOS/, Chrome: /Chrom|CriOS/, Safari: /Safari/ };
-  const systems = { Android: /Android/, iOS: /iPhone|iPad/, Windows: /Windows/, Mac: /Mac/, Linux: /Linux/ };
+  const browsers = {
+    Edge: /Edg/,
+    Firefox: /Firefox|FxiOS/,
+    Chrome: /Chrom|CriOS/,
+    Safari: /Safari/,
+  };
+  const systems = {
+    Android: /Android/,
+    iOS: /iPhone|iPad/,
+    Windows: /Windows/,
+    Mac: /Mac/,
+    Linux: /Linux/,
+  };
   return `${first(browsers, "A browser")} on ${first(systems, "a device")}`;
 }
 
@@ -120,14 +142,22 @@ function joinByPhoto({ target }) {
   const picker = /** @type {HTMLInputElement} */ (target);
   const [body] = picker.files ?? [];
   picker.value = "";
-  if (body) void entrance.work(async () => redeem(await (await call("read-qr", { method: "POST", body })).json()));
+  if (body)
+    void entrance.work(async () =>
+      redeem(await (await call("read-qr", { method: "POST", body })).json()),
+    );
 }
 
 function earlierDevice() {
   if (sessionStorage.getItem(WIPED))
-    return html`<p class="panel calm">This browser is no longer one of your devices. Its keys and messages have been erased from it.</p>`;
+    return html`<p class="panel calm">
+      This browser is no longer one of your devices. Its keys and messages have been erased from it.
+    </p>`;
   if (localStorage.getItem(JOINED))
-    return html`<p class="panel calm">Chainmail's keys are no longer in this browser: the device was revoked, or its storage was cleared. Messages that were saved are safe. Join again.</p>`;
+    return html`<p class="panel calm">
+      Chainmail's keys are no longer in this browser: the device was revoked, or its storage was
+      cleared. Messages that were saved are safe. Join again.
+    </p>`;
   return nothing;
 }
 
@@ -148,18 +178,38 @@ const invited = () => html`
   ${problem ? html`<button class="link" @click=${useAnother}>Use another invitation</button>` : nothing}
 `;
 
-const uninvited = () => html`
-  <h1>Welcome to Chainmail</h1>
-  ${earlierDevice()}
-  <p>To join, open the link that IT gave you, or scan its QR code.</p>
-  <label class="button">
-    Scan a QR code
-    <input class="unseen" type="file" accept="image/*" capture="environment" @change=${joinByPhoto} />
-  </label>
-  <form @submit=${joinByText}>
-    <label class="field">Or paste the link <input name="invitation" required autocomplete="off" /></label>
-    <button class="button primary">Join</button>
-  </form>
+const allowsSharedPcs = () =>
+  hospital.sharedPcs === "key" || (hospital.sharedPcs === "provider" && hospital.provider);
+
+const signInButton = () => html`
+  <button class="button primary" @click=${() => entrance.work(() => signIn("join"))}>
+    Sign in on my own phone or computer
+  </button>
 `;
 
-const join = () => (invitation ? invited() : uninvited());
+const uninvited = () => html`
+  <h1>Welcome to Chainmail</h1>
+  ${earlierDevice()} ${hospital.provider ? signInButton() : nothing}
+  <p>
+    ${hospital.provider ? "Or" : "To join,"} open the link that IT gave you, or scan its QR code.
+  </p>
+  <label class="button">
+    Scan a QR code
+    <input
+      class="unseen"
+      type="file"
+      accept="image/*"
+      capture="environment"
+      @change=${joinByPhoto}
+    />
+  </label>
+  <form @submit=${joinByText}>
+    <label class="field"
+      >Or paste the link <input name="invitation" required autocomplete="off"
+    /></label>
+    <button class="button primary">Join</button>
+  </form>
+  ${allowsSharedPcs() ? html`<button class="link" @click=${() => setSharedPc(true)}>This is a shared computer</button>` : nothing}
+`;
+
+const join = () => (invitation ? invited() : isSharedPc() ? sharedEntrance() : uninvited());

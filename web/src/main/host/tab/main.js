@@ -1,28 +1,45 @@
 // The page as a device of its own: it holds its keys and checks every entry, in a worker.
 
 import { ApiError } from "page/api.js";
+import { addSpareKey } from "page/dialogs/spare-keys.js";
 import { html } from "page/lit.js";
 import { start } from "page/start.js";
-import { state } from "page/state.js";
+import { attempt, state } from "page/state.js";
 import { enter, entrance } from "./entrance.js";
 import { call, findDevice } from "./calls.js";
 import { offerToRunDevice, whyNot } from "./holder.js";
 import { install, notify } from "./installation.js";
-import { settings } from "./settings.js";
+import { hospital, hospitalKnown } from "./hospital.js";
+import { passkeys } from "./passkeys.js";
+import { finishSigningIn, isBackFor, signIn } from "./provider.js";
+import { offerSpareKey, settings } from "./settings.js";
+import { stay, stayButtons } from "./shared-pc.js";
+import { keepWaking, offerToWake } from "./waking.js";
 
 const PATIENCE_MS = 10_000;
 
 const stopped = () =>
   html`<b>Chainmail is not running in this browser.</b> ${
-    whyNot || "If it is open in another tab, close that tab."
-  }`;
+      whyNot || "If it is open in another tab, close that tab."
+    }`;
+
+function onEntered() {
+  install();
+  if (!stay) void hospitalKnown.then(keepWaking);
+  if (isBackFor("spare-key"))
+    void attempt(async () => addSpareKey((await finishSigningIn()).invitation));
+}
 
 offerToRunDevice();
 start({
   async connect() {
-    if (await findDevice(PATIENCE_MS)) return enter().then(install);
+    if (await findDevice(PATIENCE_MS)) return enter().then(onEntered);
     if (state.me.user) throw new Error("the worker did not answer");
-    entrance.show(() => html`<h1>Waiting for Chainmail to start</h1><p>${stopped()}</p>`);
+    entrance.show(
+      () =>
+        html`<h1>Waiting for Chainmail to start</h1>
+          <p>${stopped()}</p>`,
+    );
     throw new ApiError(401, "The worker did not answer.");
   },
   disconnect() {},
@@ -30,5 +47,11 @@ start({
   denied: entrance.view,
   stopped,
   settings,
-  notify,
+  // A desktop keeps notifications, for whoever sits down next.
+  notify: (...what) => stay || notify(...what),
+  footer: (offer) => (stay ? stayButtons() : [offerSpareKey(), offerToWake() ?? offer]),
+  isShared: () => stay !== "",
+  passkeys: "PublicKeyCredential" in globalThis ? passkeys : undefined,
+  canSignIn: () => hospital.provider,
+  signInForSpareKey: () => signIn("spare-key"),
 });

@@ -1,5 +1,7 @@
 package org.chainmail.authority;
 
+import org.chainmail.wire.directory.Invitation;
+import org.chainmail.wire.authority.Vouched;
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -70,7 +72,10 @@ final class DeviceDesk implements AutoCloseable {
               authority.directory().revocationOf(Protos.hash(request.getRevocationOf())));
       case START_SIGN_IN -> reply.setSignInAddress(provider.start(request.getStartSignIn()));
       case FINISH_SIGN_IN ->
-          reply.setInvitation(provider.finish(request.getFinishSignIn()).toText());
+          {
+ Invitation invitation = provider.finish(request.getFinishSignIn());
+ yield reply.setVouched(Vouched.newBuilder().setUser(invitation.user().name()).setInvitation(invitation.toText()));
+ }
       case SHARED_PC -> reply.setSignedIn(signIn(request.getSharedPc(), null));
       default -> throw new AuthorityRefusal("that needs a certificate");
     };

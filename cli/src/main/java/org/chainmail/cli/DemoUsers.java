@@ -1,5 +1,9 @@
 package org.chainmail.cli;
 
+import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.Invitation;
+import org.chainmail.protocol.UserId;
+import org.chainmail.authority.page.Site;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -22,6 +26,7 @@ import org.chainmail.wire.identity.PrivateFiles;
 final class DemoUsers {
   static final List<String> NAMES = List.of("ada", "ben", "cleo");
 
+  private static final Duration LINK_LIFETIME = Duration.ofDays(7);
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
 
   private final LocalCluster cluster;
@@ -58,6 +63,22 @@ final class DemoUsers {
       serve(served);
     }
     return links();
+  }
+
+  /**
+   * Links that make a browser a device. Each user has a host name of their own, so that one browser
+   * can be all three. None if the build has no page, or the cluster's settings name none.
+   */
+  Map<String, String> browserLinks() throws IOException {
+    Map<String, String> links = new LinkedHashMap<>();
+    try (AuthorityClient authority = cluster.connectToAuthority()) {
+      String page = authority.site().getPage();
+      for (String user : Site.isBuilt() && !page.isEmpty() ? NAMES : List.<String>of()) {
+        Invitation invitation = authority.invite(new UserId(user), "", LINK_LIFETIME);
+        links.put(user, invitation.linkAt(page.replace("//localhost", "//" + user + ".localhost")));
+      }
+    }
+    return links;
   }
 
   void stop() {

@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import java.util.LinkedHashMap;
 import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -108,15 +109,21 @@ final class UpCommand extends Action {
     }
   }
 
+  private static JsonObject asJson(Map<String, String> links) {
+    JsonObject json = new JsonObject();
+    links.forEach(json::put);
+    return json;
+  }
+
   private void welcome(LocalCluster cluster, JsonObject ready) throws IOException {
     String run = Folders.launcher();
     StringBuilder text = new StringBuilder("Chainmail is up in " + cluster.dir() + ".\n");
     if (!noDemo) {
       DemoUsers demo = new DemoUsers(cluster);
-      JsonObject links = new JsonObject();
       text.append("\nChat in a browser, as any of the demo users:\n");
-      Map<String, String> served = demo.start();
-      served.forEach(links::put);
+      Map<String, String> served = new LinkedHashMap<>(demo.start());
+ ready.put("app_links", asJson(served));
+ served.putAll(demo.browserLinks());
       List<String> locked = DemoUsers.NAMES.stream().filter(demo::isLocked).toList();
       for (String user : DemoUsers.NAMES) {
         String unserved =
@@ -127,7 +134,7 @@ final class UpCommand extends Action {
                     Folders.quoted(demo.home(user)));
         text.append("  %-5s %s\n".formatted(user, served.getOrDefault(user, unserved)));
       }
-      ready.put("links", links).put("locked", locked);
+      ready.put("links", asJson(served)).put("locked", locked);
       text.append(
           """
 

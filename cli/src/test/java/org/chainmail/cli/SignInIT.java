@@ -189,7 +189,7 @@ class SignInIT {
   }
 
   private static String finish(ProviderSignIn.Builder attempt) throws IOException {
-    return ask(AuthorityRequest.newBuilder().setFinishSignIn(attempt)).getInvitation();
+    return ask(AuthorityRequest.newBuilder().setFinishSignIn(attempt)).getVouched().getInvitation();
   }
 
   private static AuthorityReply ask(AuthorityRequest.Builder request) throws IOException {

@@ -42,7 +42,7 @@ public record FrontDoor(TrustAnchor anchor, List<HostAndPort> authority) {
           URI.create(
               ask(AuthorityRequest.newBuilder().setStartSignIn(attempt)).getSignInAddress()));
       Map<String, String> answer = back.await(TIME_TO_SIGN_IN);
-      return ask(ProviderSignIns.finish(attempt, answer)).getInvitation();
+      return ask(ProviderSignIns.finish(attempt, answer)).getVouched().getInvitation();
     } catch (IOException | MalformedException e) {
       throw new ChainmailException("you are not signed in: " + e.getMessage(), e);
     }

@@ -10,6 +10,8 @@ public record Notice(String id, Kind kind, String text, long atMillis) {
     /** Another device was enrolled in the user's name. The id is that of its certificate. */
     NEW_DEVICE,
     /** The device's store was damaged, and has been set aside for a new one. */
-    REBUILT
+    REBUILT,
+    /** A shared PC was locked while a message had no receipt. */
+    UNSENT
   }
 }

@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import org.chainmail.client.crypto.RecoveryPhrase;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -58,6 +59,10 @@ public final class SpareKeys {
     this.revocations = revocations;
     this.authority = authority;
   }
+
+  public RecoveryPhrase newPhrase() {
+ return RecoveryPhrase.generate(steps.secrets());
+ }
 
   /**
    * Has the key certified, and gives it this device's conversations. The secret is not kept.

@@ -80,10 +80,10 @@ final class DeviceRoutes {
                 new View.OwnDevice(
                     own.id().toString(),
                     OwnDevice.fingerprint(own.id()),
-                    own.id().equals(device.signer().certificate().id()),
+                    !own.spareKey() && own.id().equals(device.signer().certificate().id()),
                     own.label(),
                     own.enrolledAtMillis(),
-                    own.lastUsedAtMillis()))
+                    own.lastUsedAtMillis(), own.spareKey()))
         .toList();
   }
 

@@ -14,7 +14,7 @@ import org.chainmail.protocol.Encoder;
  * page knows what is in a draft.
  */
 record Drafts(DeviceCore device) {
-  private static final String NOTE = "app/drafts";
+  static final String NOTE = "app/drafts";
   private static final int DRAFT_BYTES = 1024 * 1024;
 
   void addTo(Routes routes) {

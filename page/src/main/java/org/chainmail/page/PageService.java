@@ -12,6 +12,9 @@ import org.chainmail.device.DeviceCore;
  * {@code chainmail app} and a browser's worker run the very same code.
  */
 public final class PageService {
+  /** The device's note that holds all drafts. */
+  public static final String DRAFTS_NOTE = Drafts.NOTE;
+
   private final Session session;
   private final Routes routes;
   private final Updates updates;
@@ -38,6 +41,7 @@ public final class PageService {
     routes.addEvenIfEnded("GET updates", call -> updates.stream(call, presenter));
     new DeviceRoutes(session, updates::wake).addTo(routes);
     new SearchRoutes(session, presenter, titles, readings).addTo(routes);
+    new SpareKeyRoutes(session).addTo(routes);
     new Drafts(device).addTo(routes);
     new ConversationRoutes(session, presenter, onScreen).addTo(routes);
     new ReadRoutes(readings, marks, people).addTo(routes);

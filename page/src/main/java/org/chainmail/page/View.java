@@ -164,7 +164,10 @@ final class View {
       boolean current,
       String label,
       long enrolledAt,
-      long lastUsedAt) {}
+      long lastUsedAt, boolean spareKey) {}
+
+  /** A passkey has no words. */
+  record SpareKey(List<String> words, int waiting) {}
 
   record OwnDevices(List<OwnDevice> devices, boolean locked, @Nullable String problem) {}
 

@@ -101,7 +101,7 @@ public class MemoryStore implements DeviceStore {
   }
 
   private NavigableMap<Long, StoredEntry> entriesOf(ConversationId conversation) {
-    return entries.getOrDefault(conversation, Collections.emptyNavigableMap());
+    return entries.getOrDefault(conversation, new TreeMap<>());
   }
 
   @Override

@@ -84,7 +84,7 @@ final class Network implements AutoCloseable {
       in.skipNBytes(4); // A browser always names the host.
       String host = new String(in.readNBytes(in.readUnsignedByte()), StandardCharsets.US_ASCII);
       int port = in.readUnsignedShort();
-      if (cut || !host.equals("127.0.0.1")) {
+      if (cut || !Set.of("127.0.0.1", "localhost").contains(host)) {
         return;
       }
       try (Socket server = new Socket(InetAddress.getLoopbackAddress(), port)) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Entrance {
   /** Null until the browser has joined. */
-  record Status(@Nullable String user, @Nullable String device) {}
+  record Status(@Nullable String user, @Nullable String device, boolean shared) {}
 
   private final Browser browser;
   private final Map<String, BiConsumer<Request, Reply>> routes = new HashMap<>();
@@ -44,6 +44,10 @@ final class Entrance {
     store = kept;
     routes.put("GET account", (_, reply) -> reply.answer(status()));
     routes.put("POST join", this::join);
+    routes.put("POST sign-in", this::signIn);
+    ProviderRoutes provider = new ProviderRoutes(browser);
+    routes.put("POST start-sign-in", provider::start);
+    routes.put("POST finish-sign-in", provider::finish);
     routes.put("POST read-qr", this::readQr);
     if (kept != null) {
       Account.in(kept).ifPresent(account -> reopen(account, kept));
@@ -66,7 +70,10 @@ final class Entrance {
     BrowserHost opened = new BrowserHost(browser, account, state, () -> wipeIfRevoked(account));
     host = opened;
     page = new PageService(opened.device(), opened);
-    page.routes().add("POST leave", call -> leave(opened, call));
+    if (account.signer().certificate().signIn().isEmpty()) {
+      page.routes().add("POST leave", call -> leave(opened, call));
+      page.routes().add("POST wake-through", call -> opened.device().wakeThrough(call.request().json().text("endpoint"), call.then(_ -> call.done())));
+    }
     return opened;
   }
 
@@ -87,18 +94,15 @@ final class Entrance {
   private Status status() {
     Certificate own = host == null ? null : host.account().signer().certificate();
     return own == null
-        ? new Status(null, null)
-        : new Status(own.subject().name(), own.id().toString());
+        ? new Status(null, null, false)
+        : new Status(own.subject().name(), own.digest().toString(), own.signIn().isPresent());
   }
 
   private void join(Request request, Reply reply) {
     Fields asked = request.json();
     String invitation = asked.text("invitation");
     String label = asked.text("label");
-    if (host != null || joining) {
-      throw new Problem(409, "This browser has already joined, or is joining in another tab.");
-    }
-    joining = true;
+    beginJoining();
     Callback<Account> outcome =
         Callback.of(
             account -> {
@@ -116,6 +120,29 @@ final class Entrance {
                 withStore(
                     outcome.after(
                         state -> Joining.redeem(site, invitation, label, state, outcome)))));
+  }
+
+  private void signIn(Request request, Reply reply) {
+    Callback<SharedPc> outcome =
+        Callback.of(
+            pc -> {
+              BrowserHost opened = open(pc.account(), pc.store());
+              pc.start(opened, Objects.requireNonNull(page).routes(), () -> browser.restart("", 0), reply::answer);
+            },
+            why -> {
+              joining = false;
+              refuse(reply, why);
+            });
+    Consumer<Site> signIn = SharedPc.signIn(request.json(), outcome);
+    beginJoining();
+    Site.fetch(browser, outcome.after(signIn));
+  }
+
+  private void beginJoining() {
+    if (host != null || joining) {
+      throw new Problem(409, "This browser has already joined, or is joining in another tab.");
+    }
+    joining = true;
   }
 
   private void withStore(Callback<DeviceStore> result) {
@@ -186,7 +213,7 @@ final class Entrance {
     }
   }
 
-  private static void refuse(Reply reply, RuntimeException why) {
+  static void refuse(Reply reply, RuntimeException why) {
     reply.refuse(Problem.of(why, (what, cause) -> System.err.println(what + ": " + cause)));
   }
 }

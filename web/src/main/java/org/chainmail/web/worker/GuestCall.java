@@ -1,5 +1,6 @@
 package org.chainmail.web.worker;
 
+import org.chainmail.protocol.Signer;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Iterator;
@@ -21,6 +22,7 @@ import org.teavm.jso.browser.Window;
 final class GuestCall implements Channel.Listener {
   private static final int REPLY_MILLIS = 45_000;
 
+  private final @Nullable Signer signer;
   private final Site site;
   private final byte[] question;
   private final Callback<AuthorityReply> answer;
@@ -28,7 +30,8 @@ final class GuestCall implements Channel.Listener {
   private @Nullable Channel channel;
   private int deadline;
 
-  private GuestCall(Site site, byte[] question, Callback<AuthorityReply> answer) {
+  private GuestCall(@Nullable Signer signer, Site site, byte[] question, Callback<AuthorityReply> answer) {
+    this.signer = signer;
     this.site = site;
     this.question = question;
     this.answer = answer;
@@ -37,14 +40,19 @@ final class GuestCall implements Channel.Listener {
 
   /** A refusal is a failure, in the authority's words. */
   static void ask(Site site, AuthorityRequest.Builder request, Callback<AuthorityReply> answer) {
-    new GuestCall(site, request.setRequest(1).build().toByteArray(), answer)
+    askAs(null, site, request, answer);
+  }
+
+  /** For a locked sign-in, which has an identity but no device yet. */
+  static void askAs(@Nullable Signer signer, Site site, AuthorityRequest.Builder request, Callback<AuthorityReply> answer) {
+    new GuestCall(signer, site, request.setRequest(1).build().toByteArray(), answer)
         .tryNext("its address is not set");
   }
 
   private void tryNext(String whyNot) {
     hangUp();
     if (addresses.hasNext()) {
-      channel = new Channel(site, ServerRole.AUTHORITY, addresses.next(), null, this);
+      channel = new Channel(site, ServerRole.AUTHORITY, addresses.next(), signer, this);
       deadline = Window.setTimeout(() -> tryNext("it took too long"), REPLY_MILLIS);
     } else {
       answer.fail("the hospital's authority did not answer (" + whyNot + "); try again shortly");

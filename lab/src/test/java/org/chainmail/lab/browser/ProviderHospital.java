@@ -1,0 +1,94 @@
+package org.chainmail.lab.browser;
+
+import org.chainmail.wire.directory.Invitation;
+import org.chainmail.cluster.ClusterPlan;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.chainmail.client.Device;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.chainmail.cluster.LocalCluster;
+import com.google.common.io.MoreFiles;
+import java.nio.file.Path;
+import org.chainmail.wire.Ports;
+import java.util.Queue;
+import com.google.common.io.RecursiveDeleteOption;
+import org.chainmail.wire.transport.Transport;
+import java.net.URI;
+import org.chainmail.protocol.UserId;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
+
+/** A real cluster whose authority serves the page, with a real Keycloak and a local push service. */
+final class ProviderHospital implements AutoCloseable {
+  private final Path dir = Files.createTempDirectory("chainmail-provider");
+  private final HttpServer pushService = HttpServer.create(Transport.address("127.0.0.1", 0), 0);
+  private final Queue<String> pushes = new ConcurrentLinkedQueue<>();
+  private final LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), ClusterPlan.ofNodes(3).withShards(2));
+  private final Process keycloak;
+
+  ProviderHospital() throws IOException {
+    int port = Ports.free();
+    URI issuer = URI.create("http://127.0.0.1:" + port + "/realms/hospital");
+    ProcessBuilder run = new ProcessBuilder("../deploy/keycloak/run", String.valueOf(port));
+    run.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    keycloak = run.redirectErrorStream(true).redirectOutput(dir.resolve("keycloak.log").toFile()).start();
+    pushService.createContext("/", exchange -> {
+      pushes.add(exchange.getRequestURI().getPath());
+      exchange.sendResponseHeaders(201, -1);
+      exchange.close();
+    });
+    pushService.start();
+    Path settings = cluster.authorityFolder().resolveSibling("authority.toml");
+    Files.writeString(
+        settings,
+        Files.readString(settings).replace("shared_pcs = \"key\"", "")
+            + "provider = { issuer = '%s', client_id = 'chainmail' }\npush = { services = ['%s'] }".formatted(issuer, pushOrigin()));
+    try {
+      cluster.start();
+      await().atMost(Duration.ofMinutes(5)).ignoreExceptions().failFast(() -> !keycloak.isAlive())
+          .untilAsserted(() -> issuer.toURL().openStream().close());
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  URI page() {
+    return URI.create("http://localhost:" + (cluster.authorityServer().port() + 1) + "/");
+  }
+
+  String pushOrigin() {
+    return "http://127.0.0.1:" + pushService.getAddress().getPort();
+  }
+
+  Queue<String> pushes() {
+    return pushes;
+  }
+
+  /** Puts someone on the staff list. Nobody gives them the invitation. */
+  UserId list(String login) throws IOException {
+    cluster.invite(login);
+    return new UserId(login);
+  }
+
+  URI link(String login) throws IOException {
+    return URI.create(Invitation.parse(cluster.invite(login)).linkAt(page().toString()));
+  }
+
+  Device device(String login) throws IOException {
+    Path home = Files.createTempDirectory(dir, login).resolve("device");
+    cluster.enroll(login, home);
+    return Device.open(home);
+  }
+
+  @Override
+  public void close() throws IOException {
+    keycloak.descendants().forEach(ProcessHandle::destroyForcibly);
+    keycloak.destroyForcibly().onExit().join();
+    pushService.stop(0);
+    cluster.kill();
+    MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+}

@@ -1,0 +1,211 @@
+package org.chainmail.lab.browser;
+
+import org.chainmail.client.SendOptions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.chainmail.client.Device;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.chainmail.protocol.UserId;
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.gson.JsonParser;
+import com.microsoft.playwright.CDPSession;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Content;
+
+/** Signing in, spare keys, shared PCs and Web Push, as a clinician meets them in a browser. */
+class SignInScreensTest extends BrowserTest {
+  private static final String SECURITY_KEY =
+      """
+      { options: { protocol: ctap2, ctap2Version: ctap2_1, transport: usb, hasPrf: true,
+        hasResidentKey: true, hasUserVerification: true, isUserVerified: true } }
+      """;
+
+  private ProviderHospital hospital;
+  private Device colleague;
+  private Network network;
+
+  @BeforeEach
+  void start() throws IOException {
+    hospital = once(ProviderHospital.class, ProviderHospital::new);
+    colleague = hospital.device("oscar");
+ network = new Network();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+ network.close();
+    colleague.close();
+  }
+
+  @Test
+  void aNewPhoneSignsInAndReadsItsHistoryWithAPhrase() throws IOException {
+    UserId ada = hospital.list("ada");
+    Tab lost = browse(hospital.page());
+    assertThat(lost.button("This is a shared computer")).isVisible();
+    lost.screenshot("welcome-with-provider");
+    joinBySigningIn(lost, "ada");
+    Conversation ward = ward("Ward 7", ada, "stop dose");
+    assertThat(lost.open("Ward 7").saved("stop dose")).isVisible();
+    lost.screenshot("offers");
+    lost.press("Prepare for a lost phone");
+    assertThat(lost.button("Use a passkey")).isVisible();
+    lost.screenshot("spare-key");
+    lost.press("Make a recovery phrase");
+    assertThat(lost.find(".phrase li")).hasCount(12);
+    lost.screenshot("spare-key-phrase");
+    String phrase = String.join(" ", lost.find(".phrase li").allTextContents());
+    lost.page().close();
+    ward.send("after the loss").settled().join();
+    colleague.close();
+
+    Tab found = browse(hospital.page());
+    joinBySigningIn(found, "ada");
+    found.find(".line").click();
+    found.press("Use my spare key");
+    found.page().getByLabel("Recovery phrase").fill(phrase.substring(0, phrase.lastIndexOf(' ')));
+    found.press("Use my phrase");
+    assertThat(found.find("dialog .problem")).containsText("that has 11");
+    found.screenshot("recover");
+    found.page().getByLabel("Recovery phrase").fill(phrase);
+    found.press("Use my phrase");
+
+    assertThat(found.texts()).hasText(new String[] {"stop dose", "after the loss"});
+  }
+
+  @Test
+  void aWardPcLocksWhenIdleKeepsADraftSealedAndForgetsAtSignOut() throws IOException {
+    Conversation ward = ward("Theatres", hospital.list("ben"), "bed 4 is ready");
+    Tab pc = browse(hospital.page(), network);
+    plugInSecurityKey(pc);
+    pc.press("This is a shared computer");
+    pc.screenshot("shared-pc");
+    pc.press("Sign in with my hospital account");
+    logIn(pc, "ben");
+    assertThat(pc.find("h1")).hasText("Hello, ben");
+    pc.screenshot("shared-pc-key");
+    pc.press("I have none: make a passkey");
+    assertThat(pc.open("Theatres").saved("bed 4 is ready")).isVisible();
+    colleague.suspend();
+    pc.send("on my way");
+    assertThat(pc.saved("on my way")).isVisible();
+    Tab second = pc.another(hospital.page()).open("Theatres");
+    pc.page().waitForFunction("() => navigator.serviceWorker.controller");
+    network.cut();
+    pc.send("stuck in the outbox");
+    pc.composer().fill("half a thought");
+    pc.screenshot("shared-pc-chat");
+
+    pc.page().evaluate("() => { const real = Date.now; Date.now = () => real() + 5 * 60_000; }");
+
+    assertThat(pc.find("h1")).hasText("Chainmail is locked");
+    assertThat(second.find("h1")).hasText("Chainmail is locked");
+    second.page().close();
+    network.mend();
+    assertThat(pc.button("Sign in as someone else")).isVisible();
+    pc.screenshot("shared-pc-locked");
+    assertThat(stored(pc)).contains("sealed ").doesNotContain("ben", "half a thought", "stuck", "Theatres");
+    pc.press("Unlock with my passkey");
+    assertThat(pc.open("Theatres").composer()).hasValue("half a thought");
+    assertThat(pc.find(".banners")).containsText("stuck in the outbox");
+    pc.screenshot("shared-pc-unlocked");
+    pc.send("arrived");
+    assertThat(pc.saved("arrived")).isVisible();
+    pc.press("Sign out");
+
+    assertThat(pc.find("h1")).hasText("Sign in to Chainmail");
+    assertThat(stored(pc)).isEqualTo("shared,yes");
+    colleague.resume();
+    await().untilAsserted(() -> assertThat(ward.last(3).join()).map(it -> it.text().orElse("")).containsExactly("bed 4 is ready", "on my way", "arrived"));
+  }
+
+  /** One tab plays both phones, since a virtual security key cannot be moved to another. */
+  @Test
+  void aPasskeyOpensTheHistoryAfterItsPhoneIsRevoked() throws IOException {
+    Tab phone = browse(hospital.link("dara"));
+    plugInSecurityKey(phone);
+    phone.join();
+    ward("Renal", new UserId("dara"), "hold the potassium");
+    assertThat(phone.open("Renal").saved("hold the potassium")).isVisible();
+    colleague.close();
+    phone.find(".me").click();
+    phone.press("Add a spare key");
+    phone.press("Use a passkey");
+    phone.press("Done");
+    phone.find(".me").click();
+    assertThat(phone.find("dialog")).containsText("Spare key: Passkey");
+    phone.screenshot("devices-with-spare-key");
+    phone.press("Remove Chainmail from this browser");
+    phone.press("Remove");
+
+    phone.page().getByLabel("Or paste the link").fill(hospital.link("dara").toString());
+    phone.press("Join");
+    phone.find(".line").click();
+    phone.press("Use my spare key");
+    phone.press("Use my passkey");
+
+    assertThat(phone.texts()).hasText(new String[] {"hold the potassium"});
+  }
+
+  @Test
+  void anUrgentMessageAndNoOtherWakesAPhoneThatIsClosed() throws IOException {
+    UserId cleo = hospital.list("cleo");
+    Tab phone = browse(hospital.page());
+    phone.page().context().grantPermissions(List.of("notifications"));
+    // A browser can subscribe only at its maker's service, so the local one takes that place.
+    phone.page().context().addInitScript(
+        "if (globalThis.PushManager) PushManager.prototype.subscribe = async () => ({ endpoint: '%s/cleo' });".formatted(hospital.pushOrigin()));
+    joinBySigningIn(phone, "cleo");
+    phone.press("Wake me for urgent messages");
+    assertThat(phone.button("Wake me for urgent messages")).isHidden();
+    phone.page().close();
+
+    Conversation ward = ward("Resus", cleo, "routine");
+    ward.send(Content.of("come now").asUrgent().toPayload(), SendOptions.DEFAULT).settled().join();
+
+    await().until(() -> !hospital.pushes().isEmpty());
+    assertThat(hospital.pushes()).containsExactly("/cleo");
+  }
+
+  private static void plugInSecurityKey(Tab tab) {
+    CDPSession devTools = tab.page().context().newCDPSession(tab.page());
+    devTools.send("WebAuthn.enable");
+    devTools.send("WebAuthn.addVirtualAuthenticator", JsonParser.parseString(SECURITY_KEY).getAsJsonObject());
+  }
+
+  private Conversation ward(String title, UserId member, String text) {
+    Conversation ward = colleague.create(title, List.of(member)).join();
+    ward.send(text).settled().join();
+    return ward;
+  }
+
+  private static void joinBySigningIn(Tab tab, String user) {
+    tab.press("Sign in on my own phone or computer");
+    logIn(tab, user);
+    assertThat(tab.find(".sidebar")).isVisible();
+    assertThat(tab.page().url()).doesNotContain("code");
+  }
+
+  private static void logIn(Tab tab, String user) {
+    tab.find("#username").fill(user);
+    tab.find("#password").fill(user);
+    tab.find("#kc-login").click();
+  }
+
+  /** What is in web storage, but for ciphertext, and the names of any files. */
+  private static String stored(Tab tab) {
+    return (String) tab.page().evaluate(
+        """
+        async () => [
+          ...Object.entries(localStorage).map(([key, value]) => [key, value.replace(/"sealed":"[^"]*"/, "")]),
+          ...Object.entries(sessionStorage),
+          ...(await Array.fromAsync((await navigator.storage.getDirectory()).keys())),
+        ].join()
+        """);
+  }
+}

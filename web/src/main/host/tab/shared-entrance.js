@@ -1,0 +1,105 @@
+// The screens of a shared PC at which nobody is signed in.
+
+import { phraseForm } from "page/dialogs/spare-keys.js";
+import { html, nothing } from "page/lit.js";
+import { redraw } from "page/state.js";
+import { entrance } from "./entrance.js";
+import { hospital } from "./hospital.js";
+import { passkeys } from "./passkeys.js";
+import { finishSigningIn, signIn } from "./provider.js";
+import { beginStay, lockedStays } from "./shared-pc.js";
+
+/** In localStorage. */
+const SHARED = "shared";
+
+/** Whoever found that screen could add a passkey of their own. */
+const SECOND_STEP_MS = 2 * 60_000;
+
+/** Whom the provider has just vouched for. @type {{ user: string, invitation: string } | undefined} */
+let vouched;
+let typing = false;
+
+export const isSharedPc = () => localStorage.getItem(SHARED) !== null;
+
+/** @param {boolean} shared */
+export function setSharedPc(shared) {
+  if (shared) localStorage.setItem(SHARED, "yes");
+  else localStorage.removeItem(SHARED);
+  redraw();
+}
+
+export async function resumeAtSharedPc() {
+  vouched = await finishSigningIn();
+  setTimeout(startOver, SECOND_STEP_MS);
+}
+
+function startOver() {
+  [vouched, typing] = [undefined, false];
+  redraw();
+}
+
+/** @param {() => Promise<{ secret: string } | { phrase: string }>} key @param {boolean} [isNew] */
+function begin(key, isNew) {
+  const invitation = vouched?.invitation ?? "";
+  return entrance.work(async () => beginStay(await key(), invitation, isNew).then(startOver));
+}
+
+/** On a phone or a security key, and never in this PC. */
+const makePasskey = () =>
+  begin(
+    async () => ({ secret: await passkeys.create(vouched?.user ?? "", "cross-platform") }),
+    true,
+  );
+
+function typePhrase() {
+  typing = true;
+  redraw();
+}
+
+/** @param {string} verb */
+const withSpareKey = (verb) => html`
+  <button
+    class="button primary"
+    @click=${() => begin(async () => ({ secret: await passkeys.open() }))}
+  >
+    ${verb} with my passkey
+  </button>
+  ${
+    typing
+      ? html`<p class="hint">A passkey is safer here: whoever sees your phrase can use it.</p>
+          ${phraseForm(verb, (phrase) => begin(async () => ({ phrase })))}`
+      : html`<button class="link" @click=${typePhrase}>Use my recovery phrase</button>`
+  }
+`;
+
+const secondStep = () => html`
+  <h1>Hello, ${vouched?.user}</h1>
+  <p>Your spare key opens your messages.</p>
+  ${withSpareKey("Continue")}
+  <button class="link" @click=${makePasskey}>I have none: make a passkey</button>
+  <button class="link" @click=${startOver}>Cancel</button>
+`;
+
+function firstStep() {
+  const locked = lockedStays().length > 0;
+  const keyAlone = hospital.sharedPcs === "key";
+  return html`
+    <h1>${locked ? "Chainmail is locked" : "Sign in to Chainmail"}</h1>
+    <p>This is a shared computer. It keeps nothing readable once you lock it or sign out.</p>
+    ${locked || keyAlone ? withSpareKey(locked ? "Unlock" : "Sign in") : nothing}
+    ${locked && keyAlone ? html`<p class="hint">Someone else signs in the same way.</p>` : nothing}
+    ${
+      hospital.provider
+        ? html`<button
+            class="button ${locked || keyAlone ? "" : "primary"}"
+            @click=${() => entrance.work(() => signIn("shared-pc"))}
+          >
+            ${locked ? "Sign in as someone else" : "Sign in with my hospital account"}
+          </button>`
+        : nothing
+    }
+    ${locked ? nothing : html`<button class="link" @click=${() => setSharedPc(false)}>This is my own device</button>`}
+  `;
+}
+
+export const sharedEntrance = () => (vouched ? secondStep() : firstStep());

@@ -1,7 +1,5 @@
 package org.chainmail.authority;
 
-import org.chainmail.wire.directory.Invitation;
-import org.chainmail.wire.authority.Vouched;
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,7 +19,9 @@ import org.chainmail.wire.authority.KeepHeads;
 import org.chainmail.wire.authority.SharedPcSignIn;
 import org.chainmail.wire.authority.SignedIn;
 import org.chainmail.wire.authority.SiteSettings;
+import org.chainmail.wire.authority.Vouched;
 import org.chainmail.wire.directory.AuthorityRefusal;
+import org.chainmail.wire.directory.Invitation;
 import org.jspecify.annotations.Nullable;
 
 /** Answers devices, and guests that are about to be one. Its calls block. */
@@ -71,11 +71,13 @@ final class DeviceDesk implements AutoCloseable {
           reply.setRevocation(
               authority.directory().revocationOf(Protos.hash(request.getRevocationOf())));
       case START_SIGN_IN -> reply.setSignInAddress(provider.start(request.getStartSignIn()));
-      case FINISH_SIGN_IN ->
-          {
- Invitation invitation = provider.finish(request.getFinishSignIn());
- yield reply.setVouched(Vouched.newBuilder().setUser(invitation.user().name()).setInvitation(invitation.toText()));
- }
+      case FINISH_SIGN_IN -> {
+        Invitation invitation = provider.finish(request.getFinishSignIn());
+        yield reply.setVouched(
+            Vouched.newBuilder()
+                .setUser(invitation.user().name())
+                .setInvitation(invitation.toText()));
+      }
       case SHARED_PC -> reply.setSignedIn(signIn(request.getSharedPc(), null));
       default -> throw new AuthorityRefusal("that needs a certificate");
     };

@@ -1,9 +1,5 @@
 package org.chainmail.cli;
 
-import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.directory.Invitation;
-import org.chainmail.protocol.UserId;
-import org.chainmail.authority.page.Site;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -15,11 +11,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.chainmail.authority.page.Site;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.cluster.Launch;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.TrackedProcess;
 import org.chainmail.cluster.Waiting;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.identity.PrivateFiles;
 
 /** The users that {@code up} enrols for a first try, and the process that serves their pages. */

@@ -1,10 +1,10 @@
 package org.chainmail.cli;
 
-import java.util.LinkedHashMap;
 import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -122,8 +122,8 @@ final class UpCommand extends Action {
       DemoUsers demo = new DemoUsers(cluster);
       text.append("\nChat in a browser, as any of the demo users:\n");
       Map<String, String> served = new LinkedHashMap<>(demo.start());
- ready.put("app_links", asJson(served));
- served.putAll(demo.browserLinks());
+      ready.put("app_links", asJson(served));
+      served.putAll(demo.browserLinks());
       List<String> locked = DemoUsers.NAMES.stream().filter(demo::isLocked).toList();
       for (String user : DemoUsers.NAMES) {
         String unserved =

@@ -1,9 +1,9 @@
 package org.chainmail.device;
 
-import org.chainmail.client.crypto.RecoveryPhrase;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.NewDevices;
@@ -61,8 +61,8 @@ public final class SpareKeys {
   }
 
   public RecoveryPhrase newPhrase() {
- return RecoveryPhrase.generate(steps.secrets());
- }
+    return RecoveryPhrase.generate(steps.secrets());
+  }
 
   /**
    * Has the key certified, and gives it this device's conversations. The secret is not kept.

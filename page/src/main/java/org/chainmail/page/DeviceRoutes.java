@@ -83,7 +83,8 @@ final class DeviceRoutes {
                     !own.spareKey() && own.id().equals(device.signer().certificate().id()),
                     own.label(),
                     own.enrolledAtMillis(),
-                    own.lastUsedAtMillis(), own.spareKey()))
+                    own.lastUsedAtMillis(),
+                    own.spareKey()))
         .toList();
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.device.SpareKeys;
+
 /** The page's calls that add a spare key, or read history through one. */
 public final class SpareKeyRoutes {
   private final Session session;
@@ -36,11 +37,18 @@ public final class SpareKeyRoutes {
         phrase == null ? keyIn(asked) : phrase.key(),
         phrase == null ? "Passkey" : "Recovery phrase",
         asked.text("invitation"),
-        call.patiently(added -> call.answer(new View.SpareKey(phrase == null ? List.of() : phrase.words(), added.waiting()))));
+        call.patiently(
+            added ->
+                call.answer(
+                    new View.SpareKey(
+                        phrase == null ? List.of() : phrase.words(), added.waiting()))));
   }
 
   private void recover(Call call) {
     session.requireOnline();
-    session.device().spareKeys().recover(keyIn(call.request().json()), call.patiently(_ -> call.done()));
+    session
+        .device()
+        .spareKeys()
+        .recover(keyIn(call.request().json()), call.patiently(_ -> call.done()));
   }
 }

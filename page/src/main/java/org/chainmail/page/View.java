@@ -164,7 +164,8 @@ final class View {
       boolean current,
       String label,
       long enrolledAt,
-      long lastUsedAt, boolean spareKey) {}
+      long lastUsedAt,
+      boolean spareKey) {}
 
   /** A passkey has no words. */
   record SpareKey(List<String> words, int waiting) {}

@@ -50,7 +50,9 @@ public final class JoinBacklog {
     Access.Member member = state.view().access().members().get(state.user());
     // The state no longer says when a former member was admitted.
     admission = member == null ? 0 : Math.min(member.admittedAt(), checkpoint + 1);
-    next = Math.max(admission, checkpoint + 1 - DeviceListener.LOOK_BACK);
+    // A shared PC would fetch them again at every sign-in.
+    long lookBack = state.self().signIn().isPresent() ? 0 : DeviceListener.LOOK_BACK;
+    next = Math.max(admission, checkpoint + 1 - lookBack);
   }
 
   /** The first index that listeners have not been told of. */

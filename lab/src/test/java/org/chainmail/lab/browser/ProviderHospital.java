@@ -1,31 +1,34 @@
 package org.chainmail.lab.browser;
 
-import org.chainmail.wire.directory.Invitation;
-import org.chainmail.cluster.ClusterPlan;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import org.chainmail.client.Device;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.chainmail.cluster.LocalCluster;
-import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import org.chainmail.wire.Ports;
-import java.util.Queue;
-import com.google.common.io.RecursiveDeleteOption;
-import org.chainmail.wire.transport.Transport;
-import java.net.URI;
-import org.chainmail.protocol.UserId;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.chainmail.client.Device;
+import org.chainmail.cluster.ClusterPlan;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Ports;
+import org.chainmail.wire.directory.Invitation;
+import org.chainmail.wire.transport.Transport;
 
-/** A real cluster whose authority serves the page, with a real Keycloak and a local push service. */
+/**
+ * A real cluster whose authority serves the page, with a real Keycloak and a local push service.
+ */
 final class ProviderHospital implements AutoCloseable {
   private final Path dir = Files.createTempDirectory("chainmail-provider");
   private final HttpServer pushService = HttpServer.create(Transport.address("127.0.0.1", 0), 0);
   private final Queue<String> pushes = new ConcurrentLinkedQueue<>();
-  private final LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), ClusterPlan.ofNodes(3).withShards(2));
+  private final LocalCluster cluster =
+      LocalCluster.create(dir.resolve("cluster"), ClusterPlan.ofNodes(3).withShards(2));
   private final Process keycloak;
 
   ProviderHospital() throws IOException {
@@ -33,21 +36,28 @@ final class ProviderHospital implements AutoCloseable {
     URI issuer = URI.create("http://127.0.0.1:" + port + "/realms/hospital");
     ProcessBuilder run = new ProcessBuilder("../deploy/keycloak/run", String.valueOf(port));
     run.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    keycloak = run.redirectErrorStream(true).redirectOutput(dir.resolve("keycloak.log").toFile()).start();
-    pushService.createContext("/", exchange -> {
-      pushes.add(exchange.getRequestURI().getPath());
-      exchange.sendResponseHeaders(201, -1);
-      exchange.close();
-    });
+    keycloak =
+        run.redirectErrorStream(true).redirectOutput(dir.resolve("keycloak.log").toFile()).start();
+    pushService.createContext(
+        "/",
+        exchange -> {
+          pushes.add(exchange.getRequestURI().getPath());
+          exchange.sendResponseHeaders(201, -1);
+          exchange.close();
+        });
     pushService.start();
     Path settings = cluster.authorityFolder().resolveSibling("authority.toml");
     Files.writeString(
         settings,
         Files.readString(settings).replace("shared_pcs = \"key\"", "")
-            + "provider = { issuer = '%s', client_id = 'chainmail' }\npush = { services = ['%s'] }".formatted(issuer, pushOrigin()));
+            + "provider = { issuer = '%s', client_id = 'chainmail' }\npush = { services = ['%s'] }"
+                .formatted(issuer, pushOrigin()));
     try {
       cluster.start();
-      await().atMost(Duration.ofMinutes(5)).ignoreExceptions().failFast(() -> !keycloak.isAlive())
+      await()
+          .atMost(Duration.ofMinutes(5))
+          .ignoreExceptions()
+          .failFast(() -> !keycloak.isAlive())
           .untilAsserted(() -> issuer.toURL().openStream().close());
     } catch (IOException | RuntimeException e) {
       close();

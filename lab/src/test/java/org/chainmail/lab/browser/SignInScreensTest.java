@@ -1,22 +1,21 @@
 package org.chainmail.lab.browser;
 
-import org.chainmail.client.SendOptions;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.chainmail.client.Device;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.chainmail.protocol.UserId;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.gson.JsonParser;
 import com.microsoft.playwright.CDPSession;
+import java.io.IOException;
+import java.util.List;
 import org.chainmail.client.Conversation;
-import org.chainmail.client.Message;
+import org.chainmail.client.Device;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
+import org.chainmail.protocol.UserId;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Signing in, spare keys, shared PCs and Web Push, as a clinician meets them in a browser. */
 class SignInScreensTest extends BrowserTest {
@@ -34,12 +33,12 @@ class SignInScreensTest extends BrowserTest {
   void start() throws IOException {
     hospital = once(ProviderHospital.class, ProviderHospital::new);
     colleague = hospital.device("oscar");
- network = new Network();
+    network = new Network();
   }
 
   @AfterEach
   void stop() throws IOException {
- network.close();
+    network.close();
     colleague.close();
   }
 
@@ -109,7 +108,9 @@ class SignInScreensTest extends BrowserTest {
     network.mend();
     assertThat(pc.button("Sign in as someone else")).isVisible();
     pc.screenshot("shared-pc-locked");
-    assertThat(stored(pc)).contains("sealed ").doesNotContain("ben", "half a thought", "stuck", "Theatres");
+    assertThat(stored(pc))
+        .contains("sealed ")
+        .doesNotContain("ben", "half a thought", "stuck", "Theatres");
     pc.press("Unlock with my passkey");
     assertThat(pc.open("Theatres").composer()).hasValue("half a thought");
     assertThat(pc.find(".banners")).containsText("stuck in the outbox");
@@ -121,7 +122,12 @@ class SignInScreensTest extends BrowserTest {
     assertThat(pc.find("h1")).hasText("Sign in to Chainmail");
     assertThat(stored(pc)).isEqualTo("shared,yes");
     colleague.resume();
-    await().untilAsserted(() -> assertThat(ward.last(3).join()).map(it -> it.text().orElse("")).containsExactly("bed 4 is ready", "on my way", "arrived"));
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(ward.last(3).join())
+                    .map(it -> it.text().orElse(""))
+                    .containsExactly("bed 4 is ready", "on my way", "arrived"));
   }
 
   /** One tab plays both phones, since a virtual security key cannot be moved to another. */
@@ -158,8 +164,12 @@ class SignInScreensTest extends BrowserTest {
     Tab phone = browse(hospital.page());
     phone.page().context().grantPermissions(List.of("notifications"));
     // A browser can subscribe only at its maker's service, so the local one takes that place.
-    phone.page().context().addInitScript(
-        "if (globalThis.PushManager) PushManager.prototype.subscribe = async () => ({ endpoint: '%s/cleo' });".formatted(hospital.pushOrigin()));
+    phone
+        .page()
+        .context()
+        .addInitScript(
+            "if (globalThis.PushManager) PushManager.prototype.subscribe = async () => ({ endpoint: '%s/cleo' });"
+                .formatted(hospital.pushOrigin()));
     joinBySigningIn(phone, "cleo");
     phone.press("Wake me for urgent messages");
     assertThat(phone.button("Wake me for urgent messages")).isHidden();
@@ -175,7 +185,8 @@ class SignInScreensTest extends BrowserTest {
   private static void plugInSecurityKey(Tab tab) {
     CDPSession devTools = tab.page().context().newCDPSession(tab.page());
     devTools.send("WebAuthn.enable");
-    devTools.send("WebAuthn.addVirtualAuthenticator", JsonParser.parseString(SECURITY_KEY).getAsJsonObject());
+    devTools.send(
+        "WebAuthn.addVirtualAuthenticator", JsonParser.parseString(SECURITY_KEY).getAsJsonObject());
   }
 
   private Conversation ward(String title, UserId member, String text) {
@@ -199,8 +210,10 @@ class SignInScreensTest extends BrowserTest {
 
   /** What is in web storage, but for ciphertext, and the names of any files. */
   private static String stored(Tab tab) {
-    return (String) tab.page().evaluate(
-        """
+    return (String)
+        tab.page()
+            .evaluate(
+                """
         async () => [
           ...Object.entries(localStorage).map(([key, value]) => [key, value.replace(/"sealed":"[^"]*"/, "")]),
           ...Object.entries(sessionStorage),

@@ -89,7 +89,7 @@ class SpareKeysTest {
     Device pc = signIn();
 
     saved(in(pc).send("from the ward PC"));
-    assertThat(get(in(pc).summary()).oldest()).isPositive();
+    assertThat(get(in(pc).summary()).status().checkpointSigners()).contains(bob.user());
     assertThat(texts(pc, ward)).startsWith("first epoch").endsWith("routine", "from the ward PC");
   }
 

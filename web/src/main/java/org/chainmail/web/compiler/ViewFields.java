@@ -9,7 +9,9 @@ public final class ViewFields extends SimpleReflectionPolicy {
     selectClasses(
             type ->
                 type.name().startsWith("org.chainmail.page.View$")
-                    || type.name().matches("org\\.chainmail\\.web\\.worker\\.(Entrance|SharedPc|ProviderRoutes)\\$[A-Z]\\w*")
+                    || type.name()
+                        .matches(
+                            "org\\.chainmail\\.web\\.worker\\.(Entrance|SharedPc|ProviderRoutes)\\$[A-Z]\\w*")
                     || type.name().endsWith(".Spans$Span")
                     || type.name().endsWith(".MessageSearch$Match"))
         .reflectableFields(INSTANCE);

@@ -72,7 +72,14 @@ final class Entrance {
     page = new PageService(opened.device(), opened);
     if (account.signer().certificate().signIn().isEmpty()) {
       page.routes().add("POST leave", call -> leave(opened, call));
-      page.routes().add("POST wake-through", call -> opened.device().wakeThrough(call.request().json().text("endpoint"), call.then(_ -> call.done())));
+      page.routes()
+          .add(
+              "POST wake-through",
+              call ->
+                  opened
+                      .device()
+                      .wakeThrough(
+                          call.request().json().text("endpoint"), call.then(_ -> call.done())));
     }
     return opened;
   }
@@ -127,7 +134,11 @@ final class Entrance {
         Callback.of(
             pc -> {
               BrowserHost opened = open(pc.account(), pc.store());
-              pc.start(opened, Objects.requireNonNull(page).routes(), () -> browser.restart("", 0), reply::answer);
+              pc.start(
+                  opened,
+                  Objects.requireNonNull(page).routes(),
+                  () -> browser.restart("", 0),
+                  reply::answer);
             },
             why -> {
               joining = false;

@@ -1,6 +1,5 @@
 package org.chainmail.web.worker;
 
-import org.chainmail.protocol.Signer;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Iterator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.chainmail.client.content.Legible;
 import org.chainmail.device.host.Callback;
+import org.chainmail.protocol.Signer;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.identity.ServerRole;
@@ -30,7 +30,8 @@ final class GuestCall implements Channel.Listener {
   private @Nullable Channel channel;
   private int deadline;
 
-  private GuestCall(@Nullable Signer signer, Site site, byte[] question, Callback<AuthorityReply> answer) {
+  private GuestCall(
+      @Nullable Signer signer, Site site, byte[] question, Callback<AuthorityReply> answer) {
     this.signer = signer;
     this.site = site;
     this.question = question;
@@ -44,7 +45,11 @@ final class GuestCall implements Channel.Listener {
   }
 
   /** For a locked sign-in, which has an identity but no device yet. */
-  static void askAs(@Nullable Signer signer, Site site, AuthorityRequest.Builder request, Callback<AuthorityReply> answer) {
+  static void askAs(
+      @Nullable Signer signer,
+      Site site,
+      AuthorityRequest.Builder request,
+      Callback<AuthorityReply> answer) {
     new GuestCall(signer, site, request.setRequest(1).build().toByteArray(), answer)
         .tryNext("its address is not set");
   }

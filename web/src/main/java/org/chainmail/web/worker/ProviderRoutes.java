@@ -1,21 +1,19 @@
 package org.chainmail.web.worker;
 
-import org.chainmail.wire.authority.AuthorityReply;
-import org.chainmail.wire.authority.AuthorityRequest;
-import org.chainmail.web.js.Browser;
-import org.chainmail.device.host.Callback;
-import java.util.function.Function;
+import java.security.SecureRandom;
 import java.util.HashMap;
-import org.chainmail.wire.directory.Invitation;
 import java.util.List;
 import java.util.Map;
-import org.chainmail.wire.authority.ProviderSignIn;
-import org.chainmail.wire.directory.ProviderSignIns;
-import java.security.SecureRandom;
+import java.util.function.Function;
+import org.chainmail.device.host.Callback;
 import org.chainmail.page.Fields;
-import org.chainmail.page.Problem;
 import org.chainmail.page.Reply;
 import org.chainmail.page.Request;
+import org.chainmail.web.js.Browser;
+import org.chainmail.wire.authority.AuthorityReply;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.ProviderSignIn;
+import org.chainmail.wire.directory.ProviderSignIns;
 
 /** The two halves of a sign-in with the hospital's provider. The tab is away between them. */
 record ProviderRoutes(Browser browser) {
@@ -24,22 +22,31 @@ record ProviderRoutes(Browser browser) {
   record Vouched(String user, String invitation) {}
 
   void start(Request request, Reply reply) {
-    ProviderSignIn.Builder attempt = ProviderSignIns.begin(request.json().text("redirect"), new SecureRandom());
-    ask(AuthorityRequest.newBuilder().setStartSignIn(attempt), reply, answer -> new Started(answer.getSignInAddress(), attempt.getVerifier()));
+    ProviderSignIn.Builder attempt =
+        ProviderSignIns.begin(request.json().text("redirect"), new SecureRandom());
+    ask(
+        AuthorityRequest.newBuilder().setStartSignIn(attempt),
+        reply,
+        answer -> new Started(answer.getSignInAddress(), attempt.getVerifier()));
   }
 
   void finish(Request request, Reply reply) {
     Fields asked = request.json();
     Map<String, String> returned = new HashMap<>();
-    List.of("code", "state").forEach(name -> asked.optionalText(name).ifPresent(value -> returned.put(name, value)));
-    ProviderSignIn.Builder attempt = ProviderSignIn.newBuilder().setRedirect(asked.text("redirect")).setVerifier(asked.text("verifier"));
+    List.of("code", "state")
+        .forEach(name -> asked.optionalText(name).ifPresent(value -> returned.put(name, value)));
+    ProviderSignIn.Builder attempt =
+        ProviderSignIn.newBuilder()
+            .setRedirect(asked.text("redirect"))
+            .setVerifier(asked.text("verifier"));
     ask(
         ProviderSignIns.finish(attempt, returned),
         reply,
         answer -> new Vouched(answer.getVouched().getUser(), answer.getVouched().getInvitation()));
   }
 
-  private void ask(AuthorityRequest.Builder question, Reply reply, Function<AuthorityReply, Record> view) {
+  private void ask(
+      AuthorityRequest.Builder question, Reply reply, Function<AuthorityReply, Record> view) {
     Callback<Record> outcome = Callback.of(reply::answer, why -> Entrance.refuse(reply, why));
     Site.fetch(browser, outcome.after(site -> GuestCall.ask(site, question, outcome.from(view))));
   }

@@ -1,41 +1,42 @@
 package org.chainmail.web.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
-import org.chainmail.device.host.Callback;
-import org.chainmail.protocol.Certificate;
 import java.util.Comparator;
-import java.util.function.Consumer;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Decoder;
-import org.chainmail.device.DeviceCore;
-import org.chainmail.client.store.DeviceStore;
-import java.time.Duration;
-import org.chainmail.protocol.Ed25519;
-import org.chainmail.protocol.Encoder;
-import org.chainmail.wire.directory.Enrolling;
-import org.chainmail.protocol.Hash;
-import org.chainmail.client.content.Legible;
 import java.util.List;
-import org.chainmail.client.store.MemoryStore;
-import org.chainmail.client.store.Notices;
 import java.util.Optional;
-import org.chainmail.client.store.Outgoing;
-import org.chainmail.page.PageService;
-import java.security.SecureRandom;
-import org.chainmail.protocol.SignIn;
-import org.chainmail.protocol.Signer;
-import org.chainmail.device.spare.SigningIn;
-import org.chainmail.protocol.SigningKey;
-import org.chainmail.client.crypto.SpareKey;
-import org.chainmail.page.SpareKeyRoutes;
-import org.chainmail.device.spare.Stay;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.chainmail.page.Call;
-import org.chainmail.page.Fields;
-import org.chainmail.page.Routes;
+import java.util.function.Consumer;
 import org.chainmail.client.Notice;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Legible;
+import org.chainmail.client.crypto.SpareKey;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.MemoryStore;
+import org.chainmail.client.store.Notices;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.spare.SigningIn;
+import org.chainmail.device.spare.Stay;
+import org.chainmail.page.Call;
+import org.chainmail.page.Fields;
+import org.chainmail.page.PageService;
+import org.chainmail.page.Routes;
+import org.chainmail.page.SpareKeyRoutes;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.SignIn;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.SigningKey;
+import org.chainmail.wire.directory.Enrolling;
 
 /** One user's stay at a shared PC, which lasts as long as this worker. */
 final class SharedPc {
@@ -67,8 +68,10 @@ final class SharedPc {
     String invitation = asked.text("invitation");
     List<Stay.Unlocked> earlier =
         asked.texts("locked").stream()
-            .flatMap(sealed -> Stay.unlock(Base64.getDecoder().decode(sealed), key).stream())
-            .sorted(Comparator.comparing(it -> it.signer().certificate().signIn().map(SignIn::number).orElse(0L)))
+            .flatMap(box -> Stay.unlock(Base64.getDecoder().decode(box), key).stream())
+            .sorted(
+                Comparator.comparing(
+                    it -> it.signer().certificate().signIn().map(SignIn::number).orElse(0L)))
             .toList();
     Signer asker = earlier.isEmpty() || !invitation.isEmpty() ? null : earlier.getLast().signer();
     byte[] seed = new byte[Ed25519.KEY_BYTES];
@@ -76,13 +79,20 @@ final class SharedPc {
     SigningIn signingIn = new SigningIn(key, new SigningKey(Ed25519.portable(), seed));
     Consumer<Site> ask =
         site ->
-            GuestCall.askAs(asker, site, signingIn.request(invitation),
-                result.from(reply -> new SharedPc(site, signingIn.accept(reply.getSignedIn(), site.trust()), earlier)));
+            GuestCall.askAs(
+                asker,
+                site,
+                signingIn.request(invitation),
+                result.from(
+                    reply ->
+                        new SharedPc(
+                            site, signingIn.accept(reply.getSignedIn(), site.trust()), earlier)));
     if (!asked.flag("isNew")) {
       return ask;
     }
     Enrolling enrolling = new Enrolling(Certificate.noSigningKey(), key.publicKey(), "Passkey");
-    return site -> GuestCall.ask(site, enrolling.redeem(invitation), result.after(_ -> ask.accept(site)));
+    return site ->
+        GuestCall.ask(site, enrolling.redeem(invitation), result.after(_ -> ask.accept(site)));
   }
 
   Account account() {
@@ -102,7 +112,10 @@ final class SharedPc {
         () -> {
           device.startFrom(stay.heads());
           earlier.forEach(unlocked -> restore(device, unlocked.kept()));
-          then.accept(new Begun(sealed(device), earlier.stream().map(it -> nameOf(it.signer().certificate())).toList()));
+          then.accept(
+              new Begun(
+                  sealed(device),
+                  earlier.stream().map(it -> nameOf(it.signer().certificate())).toList()));
         });
   }
 
@@ -120,7 +133,11 @@ final class SharedPc {
           }
         };
     host.after(Duration.ofMillis(FAREWELL_MILLIS), answer);
-    onceSent(host, () -> host.device().whenReadyToClose(Callback.of(_ -> host.step(answer), _ -> host.step(answer))));
+    onceSent(
+        host,
+        () ->
+            host.device()
+                .whenReadyToClose(Callback.of(_ -> host.step(answer), _ -> host.step(answer))));
   }
 
   private void onceSent(BrowserHost host, Runnable then) {
@@ -134,7 +151,9 @@ final class SharedPc {
   /** The outbox cannot pass to the next sign-in, so its author is told what was in it. */
   private Sealed sealed(DeviceCore device) {
     List<String> unsent = new ArrayList<>();
-    device.notices().stream().filter(it -> it.kind() == Notice.Kind.UNSENT).forEach(it -> unsent.add(it.text()));
+    device.notices().stream()
+        .filter(it -> it.kind() == Notice.Kind.UNSENT)
+        .forEach(it -> unsent.add(it.text()));
     for (ConversationId id : store.withPendingSends()) {
       for (Outgoing send : store.pending(id, Integer.MAX_VALUE)) {
         if (send.intent() instanceof Outgoing.Post post) {
@@ -147,13 +166,18 @@ final class SharedPc {
             .blob(device.note(PageService.DRAFTS_NOTE).orElse(new byte[0]))
             .list(unsent, (text, out) -> out.blob(text.getBytes(UTF_8)))
             .toBytes();
-    return new Sealed(nameOf(stay.signer().certificate()), stay.expiresAtMillis(), Base64.getEncoder().encodeToString(stay.lock(kept)));
+    return new Sealed(
+        nameOf(stay.signer().certificate()),
+        stay.expiresAtMillis(),
+        Base64.getEncoder().encodeToString(stay.lock(kept)));
   }
 
   private String wording(ConversationId id, Content content) {
-    String title = Optional.ofNullable(store.view(id)).map(view -> view.keyring().title()).orElse("");
+    String title =
+        Optional.ofNullable(store.view(id)).map(view -> view.keyring().title()).orElse("");
     return "When this computer locked, a message of yours%s had not been saved. Look for it before you send it again: %s"
-        .formatted(title.isEmpty() ? "" : " to " + Legible.line(title), Legible.line(content.describe()));
+        .formatted(
+            title.isEmpty() ? "" : " to " + Legible.line(title), Legible.line(content.describe()));
   }
 
   private void restore(DeviceCore device, byte[] kept) {
@@ -166,7 +190,13 @@ final class SharedPc {
             device.putNote(PageService.DRAFTS_NOTE, drafts);
           }
           for (byte[] text : in.list(Decoder::blob)) {
-            Notices.add(store, new Notice(Hash.digest(text).toString(), Notice.Kind.UNSENT, new String(text, UTF_8), System.currentTimeMillis()));
+            Notices.add(
+                store,
+                new Notice(
+                    Hash.digest(text).toString(),
+                    Notice.Kind.UNSENT,
+                    new String(text, UTF_8),
+                    System.currentTimeMillis()));
           }
           return kept;
         });

@@ -45,8 +45,9 @@ class RestoreIT {
 
       assertThat(ward.onCluster("cluster", "status").succeeds().out()).startsWith("DATA LOST");
       ward.as("bob", "send", chat, "would reuse an index", "--wait=3").exitsWith(Exit.PENDING);
-      assertThat(ward.as("alice", "read", chat).exitsWith(Exit.PENDING).out())
-          .containsSubsequence("before the backup", "after the backup");
+      assertThat(
+              Ward.texts(ward.as("alice", "read", chat, "--json").exitsWith(Exit.PENDING).lines()))
+          .containsExactly("before the backup", "after the backup");
       ward.as("alice", "status").exitsWith(Exit.PENDING);
       Typed waiting = ward.bot("lab", bot);
       ward.onCluster("cluster", "grow", "--shards=4").succeeds();

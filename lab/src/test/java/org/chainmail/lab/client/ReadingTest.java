@@ -219,6 +219,9 @@ class ReadingTest {
     assertThat(texts(doctor, ward))
         .containsExactly("[urgent] bed 4", "[acknowledges #1]", "thanks", "[replies to #1] bed 5");
     assertThat(messages(doctor, ward)).noneMatch(Message::crossed);
+    assertThat(Seat.of(doctor, ward).overview().unread().count())
+        .as("neither one's own messages nor acknowledgements are unread")
+        .isOne();
   }
 
   @Test

@@ -46,8 +46,10 @@ It is stricter in four places. Messages in the five seconds after an addition ar
 to a removal's index. A removal that never lands excuses nothing. A read by a non-member is caught when it
 happens, even if they are added again later. And a user who was never added may hold no key at all.
 
-One case has no slot in the ledger: a message that was scheduled before its reader's first addition, and
-landed after it. Slots are laid out in one pass over the schedule, which has not met that addition yet.
+Two holes were closed later. A message that was scheduled before its reader's first addition, and landed after
+it, had no slot, because slots were laid out in one pass over the schedule. A first pass now finds everyone whom a change
+names. And the keys to look for were only those that removers saw open. Once a removal could land alone, the next sender opened
+the epoch, so senders now look too.
 
 ## Full devices
 

@@ -179,6 +179,7 @@ final class Actor implements DeviceListener {
                   long now = stage.clock.nowMicros();
                   if (!stage.isOver(now)) {
                     stage.sends.settled(send, outcome, sending.signatures(), now);
+                    stage.epochs.note(this, send.conversation());
                   }
                 });
   }

@@ -10,15 +10,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
-import org.chainmail.client.store.View;
 import org.chainmail.lab.bench.control.Fates;
 import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Landing;
 import org.chainmail.lab.bench.control.Latencies;
-import org.chainmail.lab.bench.control.OpenedEpoch;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.workload.Event;
-import org.chainmail.wire.Protos;
 import org.jspecify.annotations.Nullable;
 
 /** Makes this worker's changes of members, and checks that each landed no more than once. */
@@ -29,7 +26,6 @@ final class Replacements {
   private final Fleet fleet;
   private final List<Event.Replace> own;
   private final Map<Event.Replace, Result> results = new ConcurrentHashMap<>();
-  private final Set<OpenedEpoch> epochs = ConcurrentHashMap.newKeySet();
 
   Replacements(WorkerContext stage, Fleet fleet) {
     this.stage = stage;
@@ -62,19 +58,7 @@ final class Replacements {
   }
 
   private void noteOpenEpochs(Event.Replace change) {
-    View view = fleet.actor(change.device()).view(stage.library.id(change.conversation()));
-    if (view != null) {
-      view.access()
-          .openEpochs()
-          .forEach(
-              (commitment, index) ->
-                  epochs.add(
-                      OpenedEpoch.newBuilder()
-                          .setConversation(change.conversation())
-                          .setIndex(index)
-                          .setCommitment(Protos.bytes(commitment))
-                          .build()));
-    }
+    stage.epochs.note(fleet.actor(change.device()), change.conversation());
   }
 
   List<Integer> refused() {
@@ -99,7 +83,7 @@ final class Replacements {
                     : Latencies.INFINITE);
       }
     }
-    fates.addAllLandings(stage.landings.known()).addAllEpochs(epochs);
+    fates.addAllLandings(stage.landings.known()).addAllEpochs(stage.epochs.all());
   }
 
   private boolean isExcused(Event.Replace change, @Nullable Result result) {

@@ -43,7 +43,7 @@ record Script(
     private final List<Event> own = new ArrayList<>();
     private final List<Event.Replace> changes = new ArrayList<>();
 
-    /** By conversation, the users here whom a change has named, so that only its chain can tell. */
+    /** By conversation, the users here whom any change names, so that only its chain can tell. */
     private final SetMultimap<Integer, Integer> unsure = LinkedHashMultimap.create();
 
     private final BitSet devicesHere = new BitSet();
@@ -67,9 +67,19 @@ record Script(
     }
 
     Script read() {
+      // A pass of its own, since a message may land after an addition that was scheduled later.
+      run.schedule().forEachRemaining(this::noteNamed);
       Schedule schedule = run.schedule();
       schedule.forEachRemaining(this::take);
       return new Script(own, new DeliveryBook(ledger), attendance, changes, schedule.unsendable());
+    }
+
+    private void noteNamed(Event event) {
+      if (event instanceof Event.Replace change) {
+        IntStream.of(change.removed(), change.added())
+            .filter(run::isHere)
+            .forEach(user -> unsure.put(change.conversation(), user));
+      }
     }
 
     private void take(Event event) {
@@ -86,9 +96,6 @@ record Script(
         case Event.Replace change -> {
           attendance.note(change);
           changes.add(change);
-          IntStream.of(change.removed(), change.added())
-              .filter(run::isHere)
-              .forEach(user -> unsure.put(change.conversation(), user));
         }
         case Event.Drop _, Event.Return _, Event.Join _ -> {
           if (isOwn) {

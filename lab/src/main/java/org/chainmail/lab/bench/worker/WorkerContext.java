@@ -22,6 +22,7 @@ final class WorkerContext {
   final RunClock clock;
   final SendLog sends;
   final Landings landings;
+  final OpenedEpochs epochs;
   final Cohorts cohorts;
   final Findings findings = new Findings();
 
@@ -39,6 +40,7 @@ final class WorkerContext {
     this.sends = new SendLog(run.workload(), script);
     this.cohorts = Cohorts.of(run);
     this.landings = new Landings(script.changes(), cast, library, findings);
+    this.epochs = new OpenedEpochs(script, library);
   }
 
   /** A bug in the generator or the library, after which no figure would mean anything. */

@@ -295,7 +295,7 @@ public final class Plan implements Contention {
    * A sender is not to blame for the relay's queues, of which an answer meets more than a commit.
    */
   private static long graceNanos(Tail tail) {
-    return 3 * tail.strainNanos();
+    return 2 * tail.strainNanos();
   }
 
   private ChainState plannedState(Tail tail) {

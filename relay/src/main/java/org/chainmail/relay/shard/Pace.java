@@ -26,12 +26,16 @@ final class Pace {
   /** Each commit counts for one part in this many of the mean. */
   private static final int SMOOTHING = 8;
 
+  /** A slow commit is forgotten over about this many more, a second or two of a busy shard. */
+  private static final int FADING = 128;
+
   private static final long LONGEST_COMMIT_NANOS = MILLISECONDS.toNanos(100);
 
   private long proposedNanos;
   private long gapNanos;
   private long nextHurriedNanos;
   private long commitNanos;
+  private long slowestNanos;
 
   Pace(long nowNanos) {
     proposedNanos = nowNanos;
@@ -60,11 +64,13 @@ final class Pace {
   }
 
   void onCommitted(long tookNanos) {
-    commitNanos += (Math.min(tookNanos, LONGEST_COMMIT_NANOS) - commitNanos) / SMOOTHING;
+    long counted = Math.min(tookNanos, LONGEST_COMMIT_NANOS);
+    commitNanos += (counted - commitNanos) / SMOOTHING;
+    slowestNanos = Math.max(counted, slowestNanos - slowestNanos / FADING);
   }
 
-  /** How much longer than on a relay at ease a commit has lately taken. */
+  /** How much longer than on a relay at ease the slowest recent commit took. */
   long strainNanos() {
-    return Math.max(0, commitNanos - HURRIED_GAP_NANOS);
+    return Math.max(0, slowestNanos - HURRIED_GAP_NANOS);
   }
 }

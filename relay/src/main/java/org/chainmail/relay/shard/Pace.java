@@ -11,7 +11,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * <p>Commits slow down when the machines are short of CPU, and then every batch gathers for longer.
  */
 final class Pace {
-  private static final long USUAL_GAP_NANOS = MILLISECONDS.toNanos(16);
+  private static final long USUAL_GAP_NANOS = MILLISECONDS.toNanos(12);
   private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(24);
 
   /** The gap grows only while it gathers something, so a lone sender hardly waits. */

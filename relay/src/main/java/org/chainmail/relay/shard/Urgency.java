@@ -9,8 +9,8 @@ import org.chainmail.wire.relay.Append;
 
 /**
  * Which runs should not wait for the {@link Pace}. They are few of the messages and nearly all of
- * the slow deliveries: those in a race, and those in a wide conversation, where anybody else who
- * posts before the delivery loses one.
+ * the slow deliveries: those in a race, foundings, behind which a first message waits, and those in
+ * a wide conversation, where anybody else who posts before the delivery loses a race.
  *
  * <p>It tells them by their frames alone, so that the sequencer is woken for these and sleeps
  * through the rest. It forgets and confuses conversations now and then, which costs only a wait or
@@ -27,7 +27,7 @@ final class Urgency {
   private final AtomicLongArray free = new AtomicLongArray(PLACES);
 
   static boolean isUrgent(PendingChain chain) {
-    return chain.hasRaced() || isWide(chain.state());
+    return chain.hasRaced() || chain.state().head().index() == 0 || isWide(chain.state());
   }
 
   private static boolean isWide(ChainState state) {
@@ -50,6 +50,6 @@ final class Urgency {
     boolean loses =
         (int) (word >>> 32) == code
             && Integer.compareUnsigned((int) run.getIndex(), (int) word) < 0;
-    return loses || wide.contains(run.getConversation());
+    return loses || run.getIndex() == 0 || wide.contains(run.getConversation());
   }
 }

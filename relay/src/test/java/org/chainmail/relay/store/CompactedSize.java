@@ -14,7 +14,9 @@ import org.rocksdb.OptionsUtil;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-/** Compacts every replica under a stopped cluster's folder, of any release, and prints the bytes. */
+/**
+ * Compacts every replica under a stopped cluster's folder, of any release, and prints the bytes.
+ */
 public final class CompactedSize {
   private CompactedSize() {}
 

@@ -3,9 +3,7 @@ package org.chainmail.device;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -139,7 +137,7 @@ public final class DeviceCore {
     nodes = new RelayNodes(self.subject(), setup.relays(), store);
     relay = new RelayConnection(host, steps, nodes, events);
     requests = new Requests(steps, relay);
-    sync = new ShardSync(steps, relay, requests, nodes, this::headsTold);
+    sync = new ShardSync(steps, relay, requests, nodes, listeners::toldThrough);
     readiness = new Readiness(listeners, relay, nodes, sync, conversations);
     clock = new AuthorityClock(steps, store, this::authority, this::onClockChecked);
     revocations = new Revocations(setup.trust(), store, clock::onSigned);
@@ -658,11 +656,7 @@ public final class DeviceCore {
     revocationWatch.onNews();
   }
 
-  private Map<ConversationId, Long> headsTold() {
-    Map<ConversationId, Long> told = new HashMap<>(store.headIndexes());
-    told.replaceAll(listeners::toldThrough);
-    return told;
-  }
+
 
   /** Another process may have settled this one's sends, or died and left its own. */
   private void pollSharedStore() {

@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * first searched.
  */
 final class Labels {
-  private static final String LABELLED =
-      "SELECT views.id FROM views LEFT JOIN parts ON parts.id = views.id AND name = 'label' WHERE ";
 
-  private final SqliteConnection db;
+
+  private static final String UNLABELLED = "SELECT id FROM views WHERE id NOT IN (SELECT id FROM parts WHERE name = 'label')";
+
+private final SqliteConnection db;
   private final Function<ConversationId, @Nullable View> views;
   private final Supplier<byte[]> secret;
 
@@ -40,7 +41,9 @@ final class Labels {
   /** Those with this title, and all that name a predecessor. */
   List<ConversationId> titledOrSucceeding(String title) {
     HashFunction keyed = Hashing.hmacSha256(secret.get());
-    for (ConversationId id : db.all(LABELLED + "value IS NULL", ViewTable::id)) {
+    db.run("CREATE INDEX IF NOT EXISTS labels ON parts (value, id) WHERE name = 'label'");
+boolean whole = db.number("SELECT count(*) FROM parts WHERE name = 'label'") == db.number("SELECT count(*) FROM views");
+for (ConversationId id : whole ? List.<ConversationId>of() : db.all(UNLABELLED, ViewTable::id)) {
       View view = views.apply(id);
       if (view != null) {
         boolean succeeds = view.origin().predecessor().isPresent();
@@ -49,7 +52,10 @@ final class Labels {
       }
     }
     return db.all(
-        LABELLED + "value = ? OR value >= x'01'", ViewTable::id, label(false, title, keyed));
+        """
+        SELECT id FROM parts WHERE name = 'label' AND value = ?
+          UNION ALL SELECT id FROM parts WHERE name = 'label' AND value >= x'01'\
+        """, ViewTable::id, label(false, title, keyed));
   }
 
   private static byte[] label(boolean succeeds, String title, HashFunction keyed) {

@@ -90,7 +90,7 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public List<ConversationId> conversations() {
-    return views.all();
+    return freshViews().all();
   }
 
   @Override
@@ -120,26 +120,22 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public long headIndex(ConversationId id) {
-    return views.headIndex(id);
+    return freshViews().headIndex(id);
   }
 
-  @Override
-  public long entryTotal() {
-    return views.entryTotal();
-  }
+
 
   @Override
   public Map<ConversationId, Long> headIndexes() {
-    return views.headIndexes();
+    return freshViews().headIndexes();
   }
 
-  @Override
-  public @Nullable View view(ConversationId id) {
-    if (!inTransaction) {
-      views.noticeOtherProcesses();
-    }
-    return views.get(id);
-  }
+@Override public @Nullable View view(ConversationId id) { return freshViews().get(id); }
+
+private ViewTable freshViews() {
+if (!inTransaction) { views.noticeOtherProcesses(); }
+return views;
+}
 
   @Override
   public void put(View view) {

@@ -56,7 +56,7 @@ public interface DeviceStore extends AutoCloseable {
     return headIndexes().values().stream().mapToLong(index -> index + 1).sum();
   }
 
-  /** That of every conversation. Asked at each connection. */
+  /** That of every conversation. Good until the store next changes. */
   default Map<ConversationId, Long> headIndexes() {
     return conversations().stream().collect(Collectors.toMap(id -> id, this::headIndex));
   }

@@ -312,7 +312,8 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
         }
       }
     } finally {
-      ask.answer(dossier);
+      reconciler.lookAgain(conversation);
+ask.answer(dossier);
     }
   }
 
@@ -359,20 +360,19 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
       return;
     }
     long nowMillis = steps.nowMillis();
-    nextPostMillis = nowMillis + PostLimits.SPACING.toMillis();
+    
     PostDraft draft = new PostDraft();
     while (!borrowed.isEmpty() && draft.hasRoom()) {
       draft.report(borrowed.remove());
     }
     // Asks wait for the reports, so that an answer covers them.
-    if (!reconciler.fill(draft, nowMillis)
-        || !asks.fill(draft, reconciler::isReachable, nowMillis)) {
-      postSoon();
-    }
+boolean fitted = reconciler.fill(draft, nowMillis) && asks.fill(draft, reconciler::isReachable, nowMillis);
     int backlog = reconciler.backlogSize();
     if (!draft.isEmpty() || backlog > announcedBacklog) {
       connector.send(draft.sign(self, backlog, steps.wallMillis()).toByteArray());
-    }
+nextPostMillis = nowMillis + PostLimits.SPACING.toMillis();
+}
+if (!fitted) { postSoon(); }
     announcedBacklog = backlog;
     reconciler.nextDueMillis().ifPresent(due -> poster.at(Math.max(due, nextPostMillis)));
   }

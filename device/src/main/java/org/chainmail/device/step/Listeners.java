@@ -55,7 +55,10 @@ public final class Listeners {
     return store.isShared() ? Math.min(stored, toldThrough.getOrDefault(id, -1L)) : stored;
   }
 
-  public void setToldThrough(ConversationId id, long index) {
+  /** That of every conversation, for this step. */
+public Map<ConversationId, Long> toldThrough() { return store.isShared() ? toldThrough : store.headIndexes(); }
+
+public void setToldThrough(ConversationId id, long index) {
     if (store.isShared()) {
       toldThrough.put(id, index);
     }

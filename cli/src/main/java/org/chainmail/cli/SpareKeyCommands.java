@@ -9,7 +9,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
-import org.chainmail.device.SpareKeys;
+import org.chainmail.device.spare.SpareKeys;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

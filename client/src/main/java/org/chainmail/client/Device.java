@@ -11,7 +11,7 @@ import org.chainmail.client.people.Colleagues;
 import org.chainmail.client.people.OnCall;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
-import org.chainmail.device.SpareKeys;
+import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;

@@ -13,7 +13,7 @@ import org.chainmail.client.host.LocalDevice;
 import org.chainmail.client.host.NettyHost;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.Setup;
-import org.chainmail.device.spare.KeptHeads;
+import org.chainmail.device.heads.KeptHeads;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;

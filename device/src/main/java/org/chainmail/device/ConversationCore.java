@@ -45,12 +45,17 @@ import org.chainmail.device.content.ReadMarkKeeper;
 import org.chainmail.device.content.RecentMessages;
 import org.chainmail.device.content.SealedMarks;
 import org.chainmail.device.content.TranscriptParts;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.conversation.DeviceServices;
+import org.chainmail.device.conversation.Succession;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.receiving.ArrivalTimes;
 import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Steps;
+import org.chainmail.device.wards.Extraction;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -81,7 +86,7 @@ public final class ConversationCore {
     this.conversations = conversations;
     this.services = services;
     steps = services.steps();
-    store = services.setup().store();
+    store = services.shared().store();
   }
 
   public ConversationId id() {
@@ -143,8 +148,7 @@ public final class ConversationCore {
 
   /** The messages of some dates and their files, in a form that {@code Audit} checks. */
   public Extraction extract(long fromMillis, long untilMillis) {
-    return new Extraction(
-        this, conversations, services, device.callerRequests(), fromMillis, untilMillis);
+    return new Extraction(device.signer(), conversations, chunks(), fromMillis, untilMillis);
   }
 
   public void cancel(SendId send) {
@@ -248,7 +252,7 @@ public final class ConversationCore {
         Callback.of(
             successor -> device.found(successor, send, watcher),
             why -> steps.afterCommit(() -> watcher.onFailed(why)));
-    boolean hasWitness = !services.setup().witnesses().isEmpty();
+    boolean hasWitness = device.heads().hasWitness();
     // In this order: the witness may show that entries are missing, and the relay then gets its
     // turn.
     device
@@ -256,31 +260,26 @@ public final class ConversationCore {
         .removals(
             id,
             removals ->
-                whenCaughtUp(
-                    found.after(
-                        summary ->
-                            Succession.describe(
-                                active().state,
-                                summary.status(),
-                                removals,
-                                hasWitness,
-                                leavers(),
-                                found))));
+                active()
+                    .whenCaughtUp(
+                        found.after(
+                            summary ->
+                                Succession.describe(
+                                    active().state,
+                                    summary.status(),
+                                    removals,
+                                    hasWitness,
+                                    leavers(),
+                                    found))));
   }
 
   /** Empty if the device has not heard of this conversation. */
   public Optional<Summary> summary() {
-    return Optional.of(active()).filter(it -> it.state.exists()).map(device.summaries()::of);
+    return Optional.of(active()).filter(it -> it.state.exists()).map(ActiveConversation::summary);
   }
 
   public void summary(Callback<Summary> result) {
-    summarize(steps.deferred(result));
-  }
-
-  private void summarize(Callback<Summary> result) {
-    summary()
-        .ifPresentOrElse(
-            result::accept, () -> result.fail("this user is not a member of a conversation " + id));
+    active().summarize(steps.deferred(result));
   }
 
   /**
@@ -288,37 +287,17 @@ public final class ConversationCore {
    */
   public void catchUp(Callback<Summary> result) {
     Callback<Summary> caller = steps.deferred(result);
-    whenCaughtUp(
-        caller.after(
-            summary -> {
-              if (summary.restore().isPresent() && summary.successor().isEmpty()) {
-                // Its successor, if it has one, is known only from the relay's list.
-                device.whenCaughtUp(() -> summarize(caller));
-              } else {
-                caller.accept(summary);
-              }
-            }));
-  }
-
-  void whenCaughtUp(Callback<Summary> result) {
-    ActiveConversation conversation = active();
-    long ticket = conversation.gap.refresh();
-    if (conversation.state.view().chain().isEmpty()) {
-      services.foreground().enter(id);
-    }
-    conversation.waiters.until(
-        () -> {
-          boolean heard =
-              conversation.gap.isAnswered(ticket)
-                  || conversation.state.view().standing().isForked();
-          if (!heard || conversation.isCatchingUp()) {
-            return false;
-          }
-          services.foreground().leave(id);
-          conversation.inspect();
-          summarize(result);
-          return true;
-        });
+    active()
+        .whenCaughtUp(
+            caller.after(
+                summary -> {
+                  if (summary.restore().isPresent() && summary.successor().isEmpty()) {
+                    // Its successor, if it has one, is known only from the relay's list.
+                    device.whenCaughtUp(() -> active().summarize(caller));
+                  } else {
+                    caller.accept(summary);
+                  }
+                }));
   }
 
   public Optional<Long> metAtMillis() {
@@ -346,8 +325,8 @@ public final class ConversationCore {
     Runnable leadOn =
         () ->
             services
-                .restoration()
-                .get()
+                .summaries()
+                .sequels()
                 .successorOf(id)
                 .filter(_ -> !ledOn[0])
                 .ifPresent(
@@ -474,7 +453,7 @@ public final class ConversationCore {
         .toList();
   }
 
-  Chunks chunks() {
+  private Chunks chunks() {
     return new Chunks(id, predecessor(id), steps, device.callerRequests());
   }
 
@@ -488,7 +467,7 @@ public final class ConversationCore {
   }
 
   private List<ConversationId> line() {
-    return services.restoration().get().line(id);
+    return services.summaries().sequels().line(id);
   }
 
   private Optional<ConversationId> predecessor(ConversationId of) {
@@ -504,7 +483,7 @@ public final class ConversationCore {
         known != null
             && !known.conversation().equals(id)
             && (line().contains(known.conversation())
-                || services.restoration().get().line(known.conversation()).contains(id));
+                || services.summaries().sequels().line(known.conversation()).contains(id));
     return known != null && related ? conversations.get(known.conversation()) : active();
   }
 
@@ -523,10 +502,11 @@ public final class ConversationCore {
     public void isLevel(Callback<Boolean> result) {
       Consumer<Boolean> first = steps.within(PATIENCE, false, steps.deferred(result)::accept);
       if (services.relay().isOnline()) {
-        whenCaughtUp(
-            Callback.of(
-                it -> first.accept(it.status().missing().isEmpty() && !it.status().isStopped()),
-                _ -> first.accept(false)));
+        active()
+            .whenCaughtUp(
+                Callback.of(
+                    it -> first.accept(it.status().missing().isEmpty() && !it.status().isStopped()),
+                    _ -> first.accept(false)));
       } else {
         first.accept(false);
       }
@@ -558,7 +538,7 @@ public final class ConversationCore {
 
     @Override
     public Summary summary() {
-      return device.summaries().of(active());
+      return active().summary();
     }
 
     @Override

@@ -5,8 +5,6 @@ import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -14,25 +12,34 @@ import org.chainmail.client.Arrival;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.DeviceTime;
+import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
-import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.people.Chats;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
-import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoreFailure;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.content.NameSearch;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.conversation.DeviceServices;
+import org.chainmail.device.conversation.Founder;
+import org.chainmail.device.conversation.HeadFindings;
+import org.chainmail.device.conversation.Readiness;
+import org.chainmail.device.conversation.Sequels;
+import org.chainmail.device.conversation.Summaries;
+import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.directory.AddressBook;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.ColleagueLookups;
@@ -42,28 +49,36 @@ import org.chainmail.device.directory.NewDevices;
 import org.chainmail.device.directory.RevocationWatch;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.heads.KeptHeads;
 import org.chainmail.device.history.Foreground;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.keys.KeyWrapper;
 import org.chainmail.device.link.AuthorityConnection;
 import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.link.Requests;
+import org.chainmail.device.restoring.HandBack;
+import org.chainmail.device.restoring.Restoration;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.RunWindow;
 import org.chainmail.device.sending.SendingServices;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.device.sending.Warrants;
-import org.chainmail.device.spare.KeptHeads;
+import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.syncing.ShardSync;
+import org.chainmail.device.wards.Escalations;
+import org.chainmail.device.wards.OnCallRoles;
+import org.chainmail.device.wards.RecordSearch;
+import org.chainmail.device.wards.WarrantSweep;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
@@ -71,7 +86,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.RecordsPolicy;
-import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
@@ -98,6 +112,7 @@ public final class DeviceCore {
   private static final long SHARED_STORE_POLL_MILLIS = 1000;
   private static final String APPLICATION_NOTES = "app/";
 
+  private final Setup setup;
   private final Host host;
   private final DeviceStore store;
   private final Steps steps;
@@ -127,6 +142,7 @@ public final class DeviceCore {
   private @Nullable Restoration restoration;
 
   public DeviceCore(Setup setup, Host host) {
+    this.setup = setup;
     this.host = host;
     store = setup.store();
     Certificate self = setup.signer().certificate();
@@ -158,7 +174,15 @@ public final class DeviceCore {
         new Verifier(setup.trust(), steps, revocations, relay, requests, listeners, this::onFork);
     findings =
         new HeadFindings(
-            setup, host, steps, conversations, listeners, revocations, verifier, callerRequests());
+            store,
+            chains ->
+                new HeadChecks(
+                    host, steps, setup.signer(), setup.trust(), setup.witnesses(), chains),
+            conversations,
+            listeners,
+            revocations,
+            verifier,
+            callerRequests());
     RunWindow window =
         new RunWindow(id -> conversations.get(id).outboxInUse().ifPresent(Outbox::wake), steps);
     SendingServices sending =
@@ -179,7 +203,9 @@ public final class DeviceCore {
             warrants);
     spareKeys =
         new SpareKeys(
-            setup,
+            setup.signer(),
+            setup.trust(),
+            store,
             steps,
             conversations,
             readiness,
@@ -200,7 +226,8 @@ public final class DeviceCore {
     Foreground foreground = new Foreground(steps, requests, conversations::reviewAll);
     services =
         new DeviceServices(
-            setup,
+            setup.wrappingKey(),
+            setup.verified(),
             steps,
             listeners,
             relay,
@@ -211,9 +238,16 @@ public final class DeviceCore {
             () -> new Arrival(clock.now().hospitalMillis(), readiness.hasCaughtUp()),
             shared,
             sending,
-            spareKeys,
-            this::escalations,
-            this::restoration);
+            new Summaries(
+                steps,
+                relay,
+                nodes,
+                revocationWatch,
+                findings.heads(),
+                decrees,
+                new Sequels(decrees, store),
+                warrants),
+            events);
     colleagues = Suppliers.memoize(this::newColleagues);
   }
 
@@ -313,7 +347,7 @@ public final class DeviceCore {
 
   /** At any time, on any thread. */
   public Signer signer() {
-    return services.setup().signer();
+    return setup.signer();
   }
 
   /** Why the device has ended, if it has. At any time, on any thread. */
@@ -349,7 +383,7 @@ public final class DeviceCore {
   }
 
   public List<Summary> conversations() {
-    return summaries(store.conversations());
+    return conversations.summaries(store.conversations());
   }
 
   public List<ConversationId> conversationIds() {
@@ -357,15 +391,7 @@ public final class DeviceCore {
   }
 
   public List<Summary> conversationsNamed(String name) {
-    return summaries(NameSearch.find(store, name));
-  }
-
-  private List<Summary> summaries(Collection<ConversationId> ids) {
-    return ids.stream()
-        .map(conversations::get)
-        .filter(it -> it.state.exists())
-        .map(summaries()::of)
-        .toList();
+    return conversations.summaries(NameSearch.find(store, name));
   }
 
   /** Once the device is connected and has verified all that the relay lists. */
@@ -382,56 +408,14 @@ public final class DeviceCore {
   }
 
   public void found(NewConversation conversation, SendId send, SendWatcher watcher) {
-    found(Founding.of(conversation, signer().certificate(), steps.secrets()), send, watcher);
+    founder().found(conversation, send, watcher);
   }
 
   /**
    * It is queued once the device has been connected. The watcher then hears the conversation's id.
    */
   public void found(Founding founding, SendId send, SendWatcher watcher) {
-    readiness.whenClusterKnown(
-        () -> {
-          // A founding record carries revocations and can never change, so it is worth a fresh
-          // list.
-          if (relay.isOnline() && !revocations.isCurrent(clock.nowMillis())) {
-            directory.lookUp(Set.of(), _ -> queue(founding, send, watcher));
-          } else {
-            queue(founding, send, watcher);
-          }
-        });
-  }
-
-  private void queue(Founding founding, SendId send, SendWatcher watcher) {
-    OptionalInt shard = nodes.pickShard(steps.chance());
-    if (shard.isEmpty()) {
-      String why = "the relay takes no new conversations until its operator adds shards";
-      afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
-      return;
-    }
-    var _ =
-        queue(
-            founding,
-            revocations.ofNewcomers(founding.draft().members(), Access.NONE),
-            shard.getAsInt(),
-            send,
-            watcher);
-  }
-
-  ConversationId queue(
-      Founding founding, List<Revocation> carried, int shard, SendId send, SendWatcher watcher) {
-    Control.Found first = founding.draft().with(carried);
-    ActiveConversation conversation =
-        conversations.review(ConversationId.foundedBy(shard, first.encode()));
-    ConversationState state = conversation.state;
-    Keyring.Opener founder = new Keyring.Opener(state.user(), state.device(), 0);
-    state.put(
-        state
-            .view()
-            .with(Keyring.of(founding.title(), founding.key(), founder, steps.wallMillis())));
-    conversation
-        .outbox()
-        .enqueue(send, new Outgoing.Change(first), SendOptions.DEFAULT.expiry(), watcher);
-    return state.id();
+    founder().found(founding, send, watcher);
   }
 
   /** The user's one chat with a colleague, which is started if there is none. */
@@ -457,12 +441,12 @@ public final class DeviceCore {
   }
 
   public Audit audit() {
-    return new Audit(services.setup().trust(), revocations.certificates()::contains);
+    return new Audit(setup.trust(), revocations.certificates()::contains);
   }
 
   /** At any time, on any thread. */
   public HeadChecks heads() {
-    return findings.heads;
+    return findings.heads();
   }
 
   public ColleagueLookups colleagues() {
@@ -484,14 +468,22 @@ public final class DeviceCore {
   }
 
   public OnCallRoles roles() {
-    return new OnCallRoles(this, services, decrees);
+    return new OnCallRoles(
+        signer(),
+        setup.trust(),
+        steps,
+        conversations,
+        founder(),
+        decrees,
+        directory,
+        callerRequests(),
+        this::askInStep);
   }
 
   /** For the records keeper. Each conversation that matches, in no order. */
   public void findRecords(
       String titleWords, Optional<UserId> person, Callback<List<Summary>> result) {
-    new RecordSearch(this, conversations, services, titleWords, person, steps.deferred(result))
-        .advance();
+    new RecordSearch(conversations, steps, titleWords, person, steps.deferred(result)).advance();
   }
 
   public List<Notice> notices() {
@@ -526,7 +518,7 @@ public final class DeviceCore {
     askInStep(request, steps.deferred(result));
   }
 
-  void askInStep(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
+  private void askInStep(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
     readiness.whenClusterKnown(() -> authority().ask(request, result));
   }
 
@@ -575,20 +567,21 @@ public final class DeviceCore {
     store.putNote(APPLICATION_NOTES + name, value);
   }
 
-  Summaries summaries() {
-    return new Summaries(
-        steps,
-        relay,
-        nodes,
-        revocationWatch,
-        heads(),
-        decrees,
-        restoration(),
-        services.sending().warrants());
-  }
-
   CallerRequests callerRequests() {
     return new CallerRequests(steps, relay, requests);
+  }
+
+  private Founder founder() {
+    return new Founder(
+        signer().certificate(),
+        steps,
+        conversations,
+        readiness,
+        relay,
+        nodes,
+        directory,
+        revocations,
+        clock);
   }
 
   private DeviceServices services() {
@@ -641,22 +634,29 @@ public final class DeviceCore {
 
   private Restoration restoration() {
     restoration =
-        restoration == null ? new Restoration(this, conversations, services, decrees) : restoration;
+        restoration == null
+            ? new Restoration(conversations, steps, store, decrees, revocations, heads(), founder())
+            : restoration;
     return restoration;
   }
 
   private Escalations escalations() {
     escalations =
-        escalations == null ? new Escalations(this, conversations, services) : escalations;
+        escalations == null
+            ? new Escalations(conversations, steps, store, clock, this::escalate)
+            : escalations;
     return escalations;
+  }
+
+  private void escalate(Message urgent) {
+    conversation(urgent.conversation())
+        .remark(Citation.of(Citation.Kind.ESCALATED, urgent), SendWatcher.NONE);
   }
 
   private void onClockChecked() {
     conversations.reviewAll();
     revocationWatch.onNews();
   }
-
-
 
   /** Another process may have settled this one's sends, or died and left its own. */
   private void pollSharedStore() {
@@ -677,7 +677,10 @@ public final class DeviceCore {
 
   /** Passes each frame from the relay, and each change in the device's lot, to whom it concerns. */
   private final class Events
-      implements Steps.Hooks, RelayConnection.Events, RevocationWatch.Events {
+      implements Steps.Hooks,
+          RelayConnection.Events,
+          RevocationWatch.Events,
+          ActiveConversation.Features {
     @Override
     public void onFrame(RelayFrame frame) {
       if (frame.getRequest() != 0 && requests.onReply(frame)) {
@@ -791,10 +794,26 @@ public final class DeviceCore {
     }
 
     @Override
+    public Optional<KeyFinder.Borrowed> spareKey() {
+      return spareKeys.opened();
+    }
+
+    @Override
+    public void onMessageToRole(Message message) {
+      escalations().watch(message);
+    }
+
+    @Override
+    public ActiveConversation.Restorer restorer() {
+      return restoration();
+    }
+
+    @Override
     public void beforeCommit() {
       relay.watch();
       steps.runQueued(); // It may have given the connection up.
       readiness.check();
+      steps.runQueued(); // And whoever was waiting may have more to do.
       conversations.save();
     }
 

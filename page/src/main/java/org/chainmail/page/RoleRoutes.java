@@ -3,7 +3,7 @@ package org.chainmail.page;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.chainmail.device.OnCallRoles;
+import org.chainmail.device.wards.OnCallRoles;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.UserId;
 

@@ -4,7 +4,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
-import org.chainmail.device.SpareKeys;
+import org.chainmail.device.spare.SpareKeys;
 
 /** The page's calls that add a spare key, or read history through one. */
 public final class SpareKeyRoutes {

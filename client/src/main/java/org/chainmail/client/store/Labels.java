@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Labels {
 
+  private static final String UNLABELLED =
+      "SELECT id FROM views WHERE id NOT IN (SELECT id FROM parts WHERE name = 'label')";
 
-  private static final String UNLABELLED = "SELECT id FROM views WHERE id NOT IN (SELECT id FROM parts WHERE name = 'label')";
-
-private final SqliteConnection db;
+  private final SqliteConnection db;
   private final Function<ConversationId, @Nullable View> views;
   private final Supplier<byte[]> secret;
 
@@ -42,8 +42,11 @@ private final SqliteConnection db;
   List<ConversationId> titledOrSucceeding(String title) {
     HashFunction keyed = Hashing.hmacSha256(secret.get());
     db.run("CREATE INDEX IF NOT EXISTS labels ON parts (value, id) WHERE name = 'label'");
-boolean whole = db.number("SELECT count(*) FROM parts WHERE name = 'label'") == db.number("SELECT count(*) FROM views");
-for (ConversationId id : whole ? List.<ConversationId>of() : db.all(UNLABELLED, ViewTable::id)) {
+    boolean whole =
+        db.number("SELECT count(*) FROM parts WHERE name = 'label'")
+            == db.number("SELECT count(*) FROM views");
+    for (ConversationId id :
+        whole ? List.<ConversationId>of() : db.all(UNLABELLED, ViewTable::id)) {
       View view = views.apply(id);
       if (view != null) {
         boolean succeeds = view.origin().predecessor().isPresent();
@@ -55,7 +58,9 @@ for (ConversationId id : whole ? List.<ConversationId>of() : db.all(UNLABELLED, 
         """
         SELECT id FROM parts WHERE name = 'label' AND value = ?
           UNION ALL SELECT id FROM parts WHERE name = 'label' AND value >= x'01'\
-        """, ViewTable::id, label(false, title, keyed));
+        """,
+        ViewTable::id,
+        label(false, title, keyed));
   }
 
   private static byte[] label(boolean succeeds, String title, HashFunction keyed) {

@@ -123,19 +123,22 @@ public final class SqliteStore implements DeviceStore {
     return freshViews().headIndex(id);
   }
 
-
-
   @Override
   public Map<ConversationId, Long> headIndexes() {
     return freshViews().headIndexes();
   }
 
-@Override public @Nullable View view(ConversationId id) { return freshViews().get(id); }
+  @Override
+  public @Nullable View view(ConversationId id) {
+    return freshViews().get(id);
+  }
 
-private ViewTable freshViews() {
-if (!inTransaction) { views.noticeOtherProcesses(); }
-return views;
-}
+  private ViewTable freshViews() {
+    if (!inTransaction) {
+      views.noticeOtherProcesses();
+    }
+    return views;
+  }
 
   @Override
   public void put(View view) {

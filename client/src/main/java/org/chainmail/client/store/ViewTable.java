@@ -1,9 +1,9 @@
 package org.chainmail.client.store;
 
-import java.util.Collections;
 import com.google.common.collect.ImmutableMap;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +25,11 @@ final class ViewTable {
   private final SqliteConnection db;
   private final DataKey key;
   private final Map<ConversationId, View> cache = new LinkedHashMap<>(16, 0.75f, true);
-  /** Every view's head, oldest view first, if that has been read since another process wrote. */
-private @Nullable Map<ConversationId, Long> heads;
 
-private long dataVersion;
+  /** Every view's head, oldest view first, if that has been read since another process wrote. */
+  private @Nullable Map<ConversationId, Long> heads;
+
+  private long dataVersion;
   private boolean othersWrote;
   private long revisionSeen;
 
@@ -45,7 +46,7 @@ private long dataVersion;
       dataVersion = version;
       othersWrote = true;
       cache.clear();
-heads = null;
+      heads = null;
     }
   }
 
@@ -63,7 +64,9 @@ heads = null;
     return db.number("SELECT coalesce(max(revision), 0) FROM views");
   }
 
-List<ConversationId> all() { return List.copyOf(headIndexes().keySet()); }
+  List<ConversationId> all() {
+    return List.copyOf(headIndexes().keySet());
+  }
 
   List<ConversationId> newestFirst() {
     return db.all("SELECT id FROM views ORDER BY revision DESC", ViewTable::id);
@@ -74,21 +77,24 @@ List<ConversationId> all() { return List.copyOf(headIndexes().keySet()); }
   }
 
   long headIndex(ConversationId id) {
-if (heads != null) { return heads.getOrDefault(id, -1L); }
+    if (heads != null) {
+      return heads.getOrDefault(id, -1L);
+    }
     return db.first("SELECT head FROM views WHERE id = ?", row -> row.getLong(1), id.encode())
         .orElse(-1L);
   }
 
-
-
-Map<ConversationId, Long> headIndexes() {
-if (heads == null) {
-  Map<ConversationId, Long> read = new LinkedHashMap<>();
-  db.all("SELECT id, head FROM views ORDER BY number", row -> Map.entry(id(row), row.getLong(2))).forEach(head -> read.put(head.getKey(), head.getValue()));
-  heads = read;
-}
-return Collections.unmodifiableMap(heads);
-}
+  Map<ConversationId, Long> headIndexes() {
+    if (heads == null) {
+      Map<ConversationId, Long> read = new LinkedHashMap<>();
+      db.all(
+              "SELECT id, head FROM views ORDER BY number",
+              row -> Map.entry(id(row), row.getLong(2)))
+          .forEach(head -> read.put(head.getKey(), head.getValue()));
+      heads = read;
+    }
+    return Collections.unmodifiableMap(heads);
+  }
 
   /** The short name under which a conversation's entries are stored. */
   long number(ConversationId id) {
@@ -161,11 +167,13 @@ return Collections.unmodifiableMap(heads);
     if (before == null || Labels.differ(before, view)) {
       db.run("DELETE FROM parts WHERE id = ? AND name = 'label'", id);
     }
-    if (heads != null) { heads.put(view.id(), view.head().index()); }
-remember(view);
-}
+    if (heads != null) {
+      heads.put(view.id(), view.head().index());
+    }
+    remember(view);
+  }
 
-private void putPart(byte[] id, String name, byte[] value) {
+  private void putPart(byte[] id, String name, byte[] value) {
     db.run(
         "INSERT INTO parts VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET value = ?3",
         id,
@@ -177,7 +185,9 @@ private void putPart(byte[] id, String name, byte[] value) {
     db.run("DELETE FROM views WHERE id = ?", id.encode());
     db.run("DELETE FROM parts WHERE id = ?", id.encode());
     cache.remove(id);
-if (heads != null) { heads.remove(id); }
+    if (heads != null) {
+      heads.remove(id);
+    }
   }
 
   private View remember(View view) {

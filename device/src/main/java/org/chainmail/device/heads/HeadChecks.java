@@ -57,6 +57,10 @@ public final class HeadChecks {
     rounds = new WitnessRounds(host, steps, self, witnesses, chains, examiner, confirmations);
   }
 
+  public boolean hasWitness() {
+    return rounds.hasWitness();
+  }
+
   public WitnessRounds rounds() {
     return rounds;
   }

@@ -55,10 +55,13 @@ final class Reconciler {
     void borrowProof(Receipt own, long index);
   }
 
-  /** Each look loads a chain, and a user may have thousands that changed. The rest go in the next post. */
-private static final int LOOKS_PER_POST = 256;
+  /**
+   * Each look loads a chain, and a user may have thousands that changed. The rest go in the next
+   * post.
+   */
+  private static final int LOOKS_PER_POST = 256;
 
-private record Lag(long index, long dueMillis) {}
+  private record Lag(long index, long dueMillis) {}
 
   private final Chains chains;
   private final UserId self;
@@ -80,17 +83,20 @@ private record Lag(long index, long dueMillis) {}
   /** The open conversations in which the witness is ahead. */
   private final Map<ConversationId, Lag> lagging = new HashMap<>();
 
-  /** Those found to be lagging since their last notice. Until their head moves, a second look shows nothing new. */
-private final Set<ConversationId> seenLagging = new HashSet<>(0);
+  /**
+   * Those found to be lagging since their last notice. Until their head moves, a second look shows
+   * nothing new.
+   */
+  private final Set<ConversationId> seenLagging = new HashSet<>(0);
 
-/** Conversations that the witness did not list, and in which nothing has happened since. */
+  /** Conversations that the witness did not list, and in which nothing has happened since. */
   private final Set<ConversationId> backlog = new HashSet<>();
 
   /** Forked conversations whose removals have been posted on this connection. */
   private final Set<ConversationId> removalsReported = new HashSet<>(0);
 
   private int looksLeft;
-private boolean busy;
+  private boolean busy;
   private int partitions = 1;
 
   /** Notices of unknown conversations that were taken while {@link #OPEN} others were open. */
@@ -110,7 +116,7 @@ private boolean busy;
 
   /** Without a notice since, the witness holds the head that this device had before. */
   void advanced(ConversationId conversation, long previousIndex) {
-seenLagging.remove(conversation);
+    seenLagging.remove(conversation);
     if (!open.containsKey(conversation)) {
       boolean held = !backlog.remove(conversation) && previousIndex >= 0;
       open.put(conversation, held ? assumed(previousIndex) : Notice.getDefaultInstance());
@@ -128,14 +134,16 @@ seenLagging.remove(conversation);
   /** Reports the conversation with the next post, without waiting for a bulletin. */
   void announce(ConversationId conversation) {
     advanced(conversation, -1);
-seenLagging.remove(conversation);
-inTurn = true;
+    seenLagging.remove(conversation);
+    inTurn = true;
   }
 
   /** Something has been learned of it that may change what is owed. */
-void lookAgain(ConversationId conversation) { seenLagging.remove(conversation); }
+  void lookAgain(ConversationId conversation) {
+    seenLagging.remove(conversation);
+  }
 
-/** Reports the conversation next time, if the witness may lack it. */
+  /** Reports the conversation next time, if the witness may lack it. */
   void promote(ConversationId conversation) {
     if (backlog.remove(conversation)) {
       open.put(conversation, Notice.getDefaultInstance());
@@ -145,7 +153,7 @@ void lookAgain(ConversationId conversation) { seenLagging.remove(conversation); 
   void onDisconnected() {
     doubt(_ -> true);
     lagging.clear();
-seenLagging.clear();
+    seenLagging.clear();
     removalsReported.clear();
     strangers = 0;
     reachable = _ -> false;
@@ -198,7 +206,7 @@ seenLagging.clear();
     }
     open.put(conversation, notice);
     unanswered.remove(conversation);
-seenLagging.remove(conversation);
+    seenLagging.remove(conversation);
     backlog.remove(conversation);
   }
 
@@ -284,7 +292,7 @@ seenLagging.remove(conversation);
     Map<ConversationId, Notice> due = open;
     open = new HashMap<>();
     boolean fitted = true;
-looksLeft = LOOKS_PER_POST;
+    looksLeft = LOOKS_PER_POST;
     for (Map.Entry<ConversationId, Notice> each : due.entrySet()) {
       ConversationId conversation = each.getKey();
       fitted &= draft.hasRoom() && looksLeft > 0;
@@ -292,8 +300,8 @@ looksLeft = LOOKS_PER_POST;
       if (fitted
           && (inTurn || lagging.containsKey(conversation) || help.isAskedAbout(conversation))
           && isReachable(conversation)
-&& isWorthALook(conversation, nowMillis)
-&& settle(conversation, each.getValue(), draft, nowMillis)) {
+          && isWorthALook(conversation, nowMillis)
+          && settle(conversation, each.getValue(), draft, nowMillis)) {
         lagging.remove(conversation);
         if (draft.heads() > headsBefore || isTroubled(each.getValue())) {
           unanswered.putIfAbsent(conversation, each.getValue());
@@ -309,11 +317,12 @@ looksLeft = LOOKS_PER_POST;
   }
 
   private boolean isWorthALook(ConversationId conversation, long nowMillis) {
-Lag lag = lagging.get(conversation);
-return !seenLagging.contains(conversation) || (lag == null ? lagging.size() < LAGGING : nowMillis >= lag.dueMillis);
-}
+    Lag lag = lagging.get(conversation);
+    return !seenLagging.contains(conversation)
+        || (lag == null ? lagging.size() < LAGGING : nowMillis >= lag.dueMillis);
+  }
 
-/** Every connection tries these again. */
+  /** Every connection tries these again. */
   private static boolean isTroubled(Notice held) {
     return held.getUnresolvedCount() > 0 || !held.getEvidence().isEmpty();
   }
@@ -322,9 +331,9 @@ return !seenLagging.contains(conversation) || (lag == null ? lagging.size() < LA
   private boolean settle(
       ConversationId conversation, Notice held, PostDraft draft, long nowMillis) {
     looksLeft--;
-seenLagging.remove(conversation);
-if (!held.getEvidence().isEmpty()) {
-help.examine(conversation, held.getEvidence()); // The chain may have arrived after it.
+    seenLagging.remove(conversation);
+    if (!held.getEvidence().isEmpty()) {
+      help.examine(conversation, held.getEvidence()); // The chain may have arrived after it.
     }
     Chain chain = chains.chain(conversation).orElse(null);
     if (chain != null && chain.evidence().isPresent()) {
@@ -342,7 +351,7 @@ help.examine(conversation, held.getEvidence()); // The chain may have arrived af
     long own = chain == null ? -1 : chain.receipt().head().index();
     if (held.hasIndex() && held.getIndex() > own) {
       lag(conversation, held.getIndex(), chain, draft, nowMillis);
-seenLagging.add(conversation);
+      seenLagging.add(conversation);
       return false;
     }
     if (chain != null && !chains.isRevoked(chain.receipt().node().id())) {

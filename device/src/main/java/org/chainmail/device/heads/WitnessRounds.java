@@ -83,8 +83,12 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
     silence = steps.task(this::checkSilence);
   }
 
+  boolean hasWitness() {
+    return !witnesses.isEmpty();
+  }
+
   public void connect() {
-    if (!witnesses.isEmpty()) {
+    if (hasWitness()) {
       connector.resume();
       if (canGiveWay()) {
         connector.rest();
@@ -313,7 +317,7 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
       }
     } finally {
       reconciler.lookAgain(conversation);
-ask.answer(dossier);
+      ask.answer(dossier);
     }
   }
 
@@ -360,19 +364,22 @@ ask.answer(dossier);
       return;
     }
     long nowMillis = steps.nowMillis();
-    
+
     PostDraft draft = new PostDraft();
     while (!borrowed.isEmpty() && draft.hasRoom()) {
       draft.report(borrowed.remove());
     }
     // Asks wait for the reports, so that an answer covers them.
-boolean fitted = reconciler.fill(draft, nowMillis) && asks.fill(draft, reconciler::isReachable, nowMillis);
+    boolean fitted =
+        reconciler.fill(draft, nowMillis) && asks.fill(draft, reconciler::isReachable, nowMillis);
     int backlog = reconciler.backlogSize();
     if (!draft.isEmpty() || backlog > announcedBacklog) {
       connector.send(draft.sign(self, backlog, steps.wallMillis()).toByteArray());
-nextPostMillis = nowMillis + PostLimits.SPACING.toMillis();
-}
-if (!fitted) { postSoon(); }
+      nextPostMillis = nowMillis + PostLimits.SPACING.toMillis();
+    }
+    if (!fitted) {
+      postSoon();
+    }
     announcedBacklog = backlog;
     reconciler.nextDueMillis().ifPresent(due -> poster.at(Math.max(due, nextPostMillis)));
   }

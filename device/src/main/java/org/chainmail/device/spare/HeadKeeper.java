@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
+import org.chainmail.device.heads.KeptHeads;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.AuthorityAsker;
 import org.chainmail.device.step.Steps;

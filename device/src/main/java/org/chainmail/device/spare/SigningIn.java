@@ -2,6 +2,7 @@ package org.chainmail.device.spare;
 
 import java.util.Arrays;
 import org.chainmail.client.crypto.SpareKey;
+import org.chainmail.device.heads.KeptHeads;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Purpose;

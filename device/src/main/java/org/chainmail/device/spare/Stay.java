@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.crypto.WrappingKey;
+import org.chainmail.device.heads.KeptHeads;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Ed25519;

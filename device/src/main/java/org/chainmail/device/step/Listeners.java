@@ -56,9 +56,11 @@ public final class Listeners {
   }
 
   /** That of every conversation, for this step. */
-public Map<ConversationId, Long> toldThrough() { return store.isShared() ? toldThrough : store.headIndexes(); }
+  public Map<ConversationId, Long> toldThrough() {
+    return store.isShared() ? toldThrough : store.headIndexes();
+  }
 
-public void setToldThrough(ConversationId id, long index) {
+  public void setToldThrough(ConversationId id, long index) {
     if (store.isShared()) {
       toldThrough.put(id, index);
     }

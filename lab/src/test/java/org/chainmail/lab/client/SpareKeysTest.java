@@ -29,7 +29,7 @@ import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.Server;
-import org.chainmail.device.SpareKeys;
+import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.BeforeEach;

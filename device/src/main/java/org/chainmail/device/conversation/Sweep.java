@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.conversation;
 
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
@@ -14,11 +14,11 @@ import org.chainmail.protocol.ConversationId;
  * Goes through all of a device's conversations once for each piece of the authority's news, so that
  * one which nobody opens is seen to as well.
  */
-final class Sweep {
+public final class Sweep {
   private static final int CONVERSATIONS_PER_STEP = 128;
 
   /** Every device hears the news at once, so the work that it leads to must be spread out. */
-  interface Job {
+  public interface Job {
     /** Changes with the news. Zero while there has been none. */
     long version();
 
@@ -36,7 +36,7 @@ final class Sweep {
   private int underWay;
 
   /** {@code width} is how many conversations may be under way at once. */
-  Sweep(String note, Steps steps, DeviceStore store, int width, Job job) {
+  public Sweep(String note, Steps steps, DeviceStore store, int width, Job job) {
     this.note = note;
     this.store = store;
     this.job = job;
@@ -44,7 +44,7 @@ final class Sweep {
     task = steps.task(this::advance);
   }
 
-  void review() {
+  public void review() {
     if (job.version() != sweeping) {
       sweeping = job.version();
       if (!Arrays.equals(store.note(note), Longs.toByteArray(sweeping))) {

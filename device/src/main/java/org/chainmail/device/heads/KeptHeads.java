@@ -1,4 +1,4 @@
-package org.chainmail.device.spare;
+package org.chainmail.device.heads;
 
 import java.util.List;
 import java.util.Optional;
@@ -16,14 +16,14 @@ import org.chainmail.protocol.UserId;
 
 /** The heads that one of a user's devices had verified, for a sign-in to start from. */
 public record KeptHeads(Certificate device, List<Receipt> receipts) {
-  static byte[] sign(List<Receipt> receipts, Signer device) {
+  public static byte[] sign(List<Receipt> receipts, Signer device) {
     byte[] list = new Encoder().list(receipts, Receipt::write).toBytes();
     byte[] signature = device.sign(Purpose.KEPT_HEADS, Purpose.KEPT_HEADS.hash(list));
     return device.certificate().write(new Encoder()).blob(list).raw(signature).toBytes();
   }
 
   /** Empty unless a device of the user signed it. Whether that is revoked is checked later. */
-  static Optional<KeptHeads> ofOwnDevice(byte[] signed, UserId user, Trust trust) {
+  public static Optional<KeptHeads> ofOwnDevice(byte[] signed, UserId user, Trust trust) {
     try {
       return Decoder.whole(signed, "kept heads", in -> read(in, trust))
           .filter(kept -> kept.device.subject().equals(user));

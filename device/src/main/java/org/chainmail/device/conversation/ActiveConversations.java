@@ -1,33 +1,36 @@
-package org.chainmail.device;
+package org.chainmail.device.conversation;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.chainmail.client.Summary;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
 /** The conversations with work under way. An idle one takes no memory outside the store. */
-final class ActiveConversations {
+public final class ActiveConversations {
   private final Map<ConversationId, ActiveConversation> active = new HashMap<>();
   private final Queue<ActiveConversation> used = new ArrayDeque<>(4);
   private final Set<ConversationId> sending = new HashSet<>(2);
   private final DeviceStore store;
   private final Supplier<DeviceServices> services;
 
-  ActiveConversations(DeviceStore store, Supplier<DeviceServices> services) {
+  public ActiveConversations(DeviceStore store, Supplier<DeviceServices> services) {
     this.store = store;
     this.services = services;
   }
 
   /** Good for this step. If the store shows unfinished work, that is taken up. */
-  ActiveConversation get(ConversationId id) {
+  public ActiveConversation get(ConversationId id) {
     ActiveConversation conversation = active.get(id);
     if (conversation == null) {
       conversation = new ActiveConversation(id, this, services.get());
@@ -40,36 +43,50 @@ final class ActiveConversations {
   }
 
   /** As {@link #get}, for news that any of its parts may be waiting for. */
-  ActiveConversation review(ConversationId id) {
+  public ActiveConversation review(ConversationId id) {
     ActiveConversation conversation = get(id);
     conversation.review();
     return conversation;
   }
 
-  void reviewAll() {
+  public void reviewAll() {
     active.values().forEach(ActiveConversation::review);
   }
 
   /** No conversation may be taken up while this is read. */
-  Stream<ActiveConversation> stream() {
+  public Stream<ActiveConversation> stream() {
     return active.values().stream();
   }
 
-  int size() {
+  /** All that the device has heard of, active or not. */
+  public List<ConversationId> stored() {
+    return store.conversations();
+  }
+
+  /** Leaves out those of which there is nothing to show. */
+  public List<Summary> summaries(Collection<ConversationId> ids) {
+    return ids.stream()
+        .map(this::get)
+        .filter(it -> it.state.exists())
+        .map(ActiveConversation::summary)
+        .toList();
+  }
+
+  public int size() {
     return active.size();
   }
 
   /** Those in which a send waits for the relay. */
-  Set<ConversationId> sending() {
+  public Set<ConversationId> sending() {
     return sending;
   }
 
   /** With this step's changes, and without taking the conversation up. */
-  @Nullable View view(ConversationId id) {
+  public @Nullable View view(ConversationId id) {
     return isInUse(id) ? get(id).state.view() : store.view(id);
   }
 
-  long headIndex(ConversationId id) {
+  public long headIndex(ConversationId id) {
     return isInUse(id) ? get(id).state.view().head().index() : store.headIndex(id);
   }
 
@@ -83,7 +100,7 @@ final class ActiveConversations {
   }
 
   /** Writes the views that this step has changed, and drops the conversations that are idle. */
-  void save() {
+  public void save() {
     for (ActiveConversation each = used.poll(); each != null; each = used.poll()) {
       each.state.save();
       if (each.isIdle()) {

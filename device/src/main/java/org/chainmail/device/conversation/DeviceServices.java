@@ -1,8 +1,10 @@
-package org.chainmail.device;
+package org.chainmail.device.conversation;
 
 import java.util.function.Supplier;
 import org.chainmail.client.Arrival;
+import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.VerifiedDeliveries;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.history.Foreground;
 import org.chainmail.device.link.RelayConnection;
@@ -10,10 +12,12 @@ import org.chainmail.device.sending.SendingServices;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.syncing.ShardSync;
+import org.jspecify.annotations.Nullable;
 
 /** What a device has one of, for {@link ActiveConversation} to hand to the parts that need it. */
-record DeviceServices(
-    Setup setup,
+public record DeviceServices(
+    WrappingKey wrappingKey,
+    @Nullable VerifiedDeliveries verified,
     Steps steps,
     Listeners listeners,
     RelayConnection relay,
@@ -24,6 +28,5 @@ record DeviceServices(
     Supplier<Arrival> now,
     ConversationState.Shared shared,
     SendingServices sending,
-    SpareKeys spareKeys,
-    Supplier<Escalations> escalations,
-    Supplier<Restoration> restoration) {}
+    Summaries summaries,
+    ActiveConversation.Features features) {}

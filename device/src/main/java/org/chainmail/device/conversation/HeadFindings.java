@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.conversation;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.BrokenChain;
@@ -20,12 +21,10 @@ import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.heads.Chains;
 import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.heads.KeptHeads;
 import org.chainmail.device.host.Callback;
-import org.chainmail.device.host.Host;
 import org.chainmail.device.link.CallerRequests;
-import org.chainmail.device.spare.KeptHeads;
 import org.chainmail.device.step.Listeners;
-import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -42,10 +41,10 @@ import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.witness.Progress;
 
 /** Shows the head exchange the chains, and acts on what it finds. */
-final class HeadFindings implements Chains {
+public final class HeadFindings implements Chains {
   private static final String PROGRESS_NOTE = "witness-progress";
 
-  final HeadChecks heads;
+  private final HeadChecks heads;
   private final DeviceStore store;
   private final ActiveConversations conversations;
   private final Listeners listeners;
@@ -60,10 +59,9 @@ final class HeadFindings implements Chains {
    */
   private long entriesTold;
 
-  HeadFindings(
-      Setup setup,
-      Host host,
-      Steps steps,
+  public HeadFindings(
+      DeviceStore store,
+      Function<Chains, HeadChecks> newHeads,
       ActiveConversations conversations,
       Listeners listeners,
       Revocations revocations,
@@ -74,11 +72,15 @@ final class HeadFindings implements Chains {
     this.revocations = revocations;
     this.verifier = verifier;
     this.requests = requests;
-    store = setup.store();
-    heads = new HeadChecks(host, steps, setup.signer(), setup.trust(), setup.witnesses(), this);
+    this.store = store;
+    heads = newHeads.apply(this);
   }
 
-  void load() {
+  public HeadChecks heads() {
+    return heads;
+  }
+
+  public void load() {
     if (!store.isShared()) {
       return; // It does not outlast this process.
     }
@@ -95,7 +97,7 @@ final class HeadFindings implements Chains {
   }
 
   /** As the device closes. */
-  void save() {
+  public void save() {
     if (store.isShared()) {
       store.putNote(
           PROGRESS_NOTE,
@@ -110,7 +112,7 @@ final class HeadFindings implements Chains {
   }
 
   /** Asks the witness until the checkpoint is confirmed. Only a member gets an answer. */
-  void watchIfProvisional(ConversationState state) {
+  public void watchIfProvisional(ConversationState state) {
     if (state.view().standing().provisional() && state.isMember() && watched.add(state.id())) {
       heads.watch(state.id());
     }
@@ -137,7 +139,7 @@ final class HeadFindings implements Chains {
   }
 
   /** A sign-in is owed all that its user's other devices had verified, and nothing else will do. */
-  void startFrom(List<KeptHeads> kept) {
+  public void startFrom(List<KeptHeads> kept) {
     record Held(Receipt receipt, Certificate by) {}
     kept.stream()
         .flatMap(

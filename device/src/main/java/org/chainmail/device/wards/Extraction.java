@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.wards;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,10 +20,14 @@ import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.EntryProof;
+import org.chainmail.device.content.Chunks;
 import org.chainmail.device.content.Parts;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.link.CallerRequests;
+import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
@@ -32,6 +36,7 @@ import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.evidence.Disclosure;
 import org.chainmail.protocol.evidence.ExportWriter;
 import org.chainmail.protocol.evidence.Extent;
@@ -49,9 +54,11 @@ import org.jspecify.annotations.Nullable;
 public final class Extraction implements Parts {
   private static final int PAGE_ENTRIES = 1024;
 
-  private final ConversationCore conversation;
+  private final Signer signer;
   private final ActiveConversations conversations;
-  private final DeviceServices services;
+  private final Chunks chunks;
+  private final ConversationId id;
+  private final Steps steps;
   private final CallerRequests requests;
   private final long fromMillis;
   private final long untilMillis;
@@ -72,17 +79,18 @@ public final class Extraction implements Parts {
     void run() throws IOException;
   }
 
-  Extraction(
-      ConversationCore conversation,
+  public Extraction(
+      Signer signer,
       ActiveConversations conversations,
-      DeviceServices services,
-      CallerRequests requests,
+      Chunks chunks,
       long fromMillis,
       long untilMillis) {
-    this.conversation = conversation;
+    this.signer = signer;
     this.conversations = conversations;
-    this.services = services;
-    this.requests = requests;
+    this.chunks = chunks;
+    id = chunks.id();
+    steps = chunks.steps();
+    requests = chunks.requests();
     this.fromMillis = Math.max(0, fromMillis);
     this.untilMillis = Math.clamp(untilMillis, 0, Long.MAX_VALUE / 4);
   }
@@ -94,7 +102,7 @@ public final class Extraction implements Parts {
 
   @Override
   public void next(Callback<byte[]> part) {
-    reader = services.steps().deferred(part);
+    reader = steps.deferred(part);
     Objects.requireNonNull(rest).run();
   }
 
@@ -104,16 +112,17 @@ public final class Extraction implements Parts {
   }
 
   private void start() {
-    conversation.whenCaughtUp(
-        result.after(
-            summary -> {
-              if (summary.status().waitingFor().contains(Status.Wait.KEY)) {
-                result.fail(
-                    "this device has yet to be given the conversation's key: a member's device must come online");
-              } else {
-                later(() -> findRange(0, summary.shown()));
-              }
-            }));
+    active()
+        .whenCaughtUp(
+            result.after(
+                summary -> {
+                  if (summary.status().waitingFor().contains(Status.Wait.KEY)) {
+                    result.fail(
+                        "this device has yet to be given the conversation's key: a member's device must come online");
+                  } else {
+                    later(() -> findRange(0, summary.shown()));
+                  }
+                }));
   }
 
   private void findRange(long from, long through) {
@@ -146,7 +155,7 @@ public final class Extraction implements Parts {
   }
 
   private void prove(Receipt receipt) {
-    ConversationId id = conversation.id();
+
     requests.ask(
         id.shard(),
         EntryProof.request(id, last, receipt.head().index()),
@@ -178,11 +187,11 @@ public final class Extraction implements Parts {
             .limit(1)
             .toList();
     requests.ask(
-        conversation.id().shard(),
+        id.shard(),
         DeviceFrame.newBuilder()
             .setFetchCheckpoint(
                 FetchCheckpoint.newBuilder()
-                    .setConversation(Protos.bytes(conversation.id()))
+                    .setConversation(Protos.bytes(id))
                     .setIndex(checkpoint)),
         RelayFrame.KindCase.CHECKPOINT,
         reply ->
@@ -206,8 +215,7 @@ public final class Extraction implements Parts {
     write(
         () ->
             copy(
-                new ExportWriter(
-                    receipt, Optional.of(extent), services.setup().signer(), unwritten),
+                new ExportWriter(receipt, Optional.of(extent), signer, unwritten),
                 Extent.checkpointFor(first) + 1));
   }
 
@@ -263,23 +271,21 @@ public final class Extraction implements Parts {
       then.accept(got);
       return;
     }
-    conversation
-        .chunks()
-        .get(
-            chunks.get(got.size()),
-            Callback.of(
-                chunk -> {
-                  got.add(chunk);
-                  fetchFile(chunks, got, then);
-                },
-                why -> {
-                  if (services.relay().isOnline()) {
-                    missingFiles++;
-                    then.accept(List.of());
-                  } else {
-                    result.fail(why);
-                  }
-                }));
+    this.chunks.get(
+        chunks.get(got.size()),
+        Callback.of(
+            chunk -> {
+              got.add(chunk);
+              fetchFile(chunks, got, then);
+            },
+            why -> {
+              if (requests.relay().isOnline()) {
+                missingFiles++;
+                then.accept(List.of());
+              } else {
+                result.fail(why);
+              }
+            }));
   }
 
   private void write(Writing writing) {
@@ -302,6 +308,6 @@ public final class Extraction implements Parts {
   }
 
   private ActiveConversation active() {
-    return conversations.get(conversation.id());
+    return conversations.get(id);
   }
 }

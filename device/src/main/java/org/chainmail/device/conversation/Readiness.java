@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.conversation;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +9,7 @@ import org.chainmail.device.step.Listeners;
 import org.chainmail.device.syncing.ShardSync;
 
 /** Holds those who wait for the device as a whole to reach some state. */
-final class Readiness {
+public final class Readiness {
   private final Listeners listeners;
   private final RelayConnection relay;
   private final RelayNodes nodes;
@@ -21,7 +21,7 @@ final class Readiness {
   private boolean catchingUp;
   private boolean hasCaughtUp;
 
-  Readiness(
+  public Readiness(
       Listeners listeners,
       RelayConnection relay,
       RelayNodes nodes,
@@ -34,7 +34,7 @@ final class Readiness {
     this.conversations = conversations;
   }
 
-  void whenClusterKnown(Runnable work) {
+  public void whenClusterKnown(Runnable work) {
     // Shards may have been added since an offline device heard that all are closed.
     if (nodes.shards() > 0 && (relay.isOnline() || nodes.hasOpenShard())) {
       work.run();
@@ -43,32 +43,32 @@ final class Readiness {
     }
   }
 
-  void whenCaughtUp(Runnable then) {
+  public void whenCaughtUp(Runnable then) {
     awaitingCatchUp.add(then);
   }
 
-  void whenOthersAreServed(Runnable then) {
+  public void whenOthersAreServed(Runnable then) {
     awaitingOthersServed.add(then);
   }
 
   /** Whether it has done so at any time since the device was opened. */
-  boolean hasCaughtUp() {
+  public boolean hasCaughtUp() {
     return hasCaughtUp;
   }
 
-  boolean isWaiting() {
+  public boolean isWaiting() {
     return !awaitingCatchUp.isEmpty()
         || !awaitingCluster.isEmpty()
         || (catchingUp && relay.isOnline());
   }
 
-  void onConnected() {
+  public void onConnected() {
     catchingUp = true;
     release(awaitingCluster);
   }
 
   /** At the end of every step. */
-  void check() {
+  public void check() {
     if ((catchingUp || !awaitingCatchUp.isEmpty())
         && sync.isComplete()
         && conversations.stream().noneMatch(ActiveConversation::isCatchingUp)) {

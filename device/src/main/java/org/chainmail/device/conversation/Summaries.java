@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.conversation;
 
 import java.util.Collections;
 import java.util.EnumSet;
@@ -28,17 +28,17 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 
 /** Describes a conversation to its user. */
-record Summaries(
+public record Summaries(
     Steps steps,
     RelayConnection relay,
     RelayNodes nodes,
     RevocationWatch revocationWatch,
     HeadChecks heads,
     KnownDecrees decrees,
-    Restoration restoration,
+    Sequels sequels,
     Warrants warrants) {
 
-  Summary of(ActiveConversation conversation) {
+  public Summary of(ActiveConversation conversation) {
     ConversationState state = conversation.state;
     View view = state.view();
     Optional<UserId> role = view.access().role();
@@ -59,8 +59,8 @@ record Summaries(
         view.origin().predecessor(),
         view.access().charter(),
         duty,
-        restoration.noticeFor(view),
-        restoration.successorOf(view.id()),
+        sequels.noticeFor(view),
+        sequels.successorOf(view.id()),
         status(conversation, view));
   }
 
@@ -150,7 +150,7 @@ record Summaries(
         outbox.filter(Outbox::isFrozen).isPresent()
             || conversation.gap.isRolledBack()
             || nodes.isClosed(state.id().shard());
-    if (restoration.noticeFor(view).isPresent() ? restoration.isRefuted(view.id()) : closed) {
+    if (sequels.noticeFor(view).isPresent() ? sequels.isRefuted(view.id()) : closed) {
       waits.add(Status.Wait.SUCCESSOR);
     }
     return Collections.unmodifiableSet(waits);

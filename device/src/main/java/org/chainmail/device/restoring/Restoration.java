@@ -1,22 +1,29 @@
-package org.chainmail.device;
+package org.chainmail.device.restoring;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.SendId;
 import org.chainmail.client.Status;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Sequel;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.conversation.Founder;
+import org.chainmail.device.conversation.Sequels;
 import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
@@ -35,53 +42,41 @@ import org.chainmail.wire.relay.Directory;
  * Carries conversations on after a restore that the authority has announced. The first member who
  * has something to send founds the successor, so a conversation that nobody writes in needs none.
  */
-final class Restoration {
+public final class Restoration implements ActiveConversation.Restorer {
   private static final long RETRY_MILLIS = 1000;
 
-  private final DeviceCore device;
   private final ActiveConversations conversations;
-  private final DeviceServices services;
-  private final KnownDecrees decrees;
+  private final Steps steps;
   private final DeviceStore store;
+  private final KnownDecrees decrees;
+  private final Revocations revocations;
+  private final HeadChecks heads;
+  private final Founder founder;
+
+  private final Sequels sequels;
   private final Set<ConversationId> preparing = new HashSet<>(0);
 
-  Restoration(
-      DeviceCore device,
+  public Restoration(
       ActiveConversations conversations,
-      DeviceServices services,
-      KnownDecrees decrees) {
-    this.device = device;
+      Steps steps,
+      DeviceStore store,
+      KnownDecrees decrees,
+      Revocations revocations,
+      HeadChecks heads,
+      Founder founder) {
     this.conversations = conversations;
-    this.services = services;
+    this.steps = steps;
+    this.store = store;
     this.decrees = decrees;
-    store = services.setup().store();
-  }
-
-  /** A proved fork is never passed off as a restore. */
-  Optional<RestoreNotice> noticeFor(View view) {
-    return decrees.notice(view.id()).filter(_ -> !view.standing().isForked());
-  }
-
-  Optional<ConversationId> successorOf(ConversationId id) {
-    return decrees.notice(id).flatMap(_ -> Sequel.of(id, store).successor());
-  }
-
-  /** Whether the one successor that the relay allows has the wrong members. */
-  boolean isRefuted(ConversationId id) {
-    Sequel sequel = Sequel.of(id, store);
-    return sequel.refuted() && sequel.successor().isEmpty();
-  }
-
-  /** The conversation, and those that have continued it in turn. */
-  List<ConversationId> line(ConversationId first) {
-    return Stream.iterate(
-            Optional.of(first), Optional::isPresent, id -> id.flatMap(this::successorOf))
-        .map(Optional::orElseThrow)
-        .toList();
+    this.revocations = revocations;
+    this.heads = heads;
+    this.founder = founder;
+    sequels = new Sequels(decrees, store);
   }
 
   /** The device has met a founding with a notice, which may have come before the notice itself. */
-  void onSuccessorMet(Control.Predecessor cited) {
+  @Override
+  public void onSuccessorMet(Control.Predecessor cited) {
     decrees.learn(
         Directory.newBuilder()
             .addRestoreNotices(Protos.bytes(cited.notice().orElseThrow().encode()))
@@ -94,7 +89,8 @@ final class Restoration {
   }
 
   /** Whenever a restored conversation has taken something in. */
-  void review(ActiveConversation old) {
+  @Override
+  public void review(ActiveConversation old) {
     ConversationId id = old.state.id();
     Sequel before = Sequel.of(id, store);
     if (!before.claims().isEmpty()
@@ -184,7 +180,8 @@ final class Restoration {
   }
 
   /** For a restored conversation in which sends wait: they move on, or a successor is founded. */
-  void carryOn(ActiveConversation old) {
+  @Override
+  public void carryOn(ActiveConversation old) {
     ConversationId id = old.state.id();
     Sequel sequel = Sequel.of(id, store);
     if (sequel.successor().isPresent()) {
@@ -192,7 +189,7 @@ final class Restoration {
       if (old.outbox().hasExposed() && !isSettled(old)) {
         old.outbox().wakeIn(RETRY_MILLIS);
       } else {
-        old.outbox().moveTo(conversations.review(line(id).getLast()).outbox());
+        old.outbox().moveTo(conversations.review(sequels.line(id).getLast()).outbox());
       }
     } else if (!sequel.refuted()
         && sequel.claims().isEmpty()
@@ -211,38 +208,34 @@ final class Restoration {
    * of.
    */
   private boolean isSettled(ActiveConversation old) {
-    Optional<Status.Missing> missing = device.summaries().of(old).status().missing();
+    Optional<Status.Missing> missing = old.summary().status().missing();
     return missing.map(Status.Missing::overdue).orElseGet(old.gap::isCurrent);
   }
 
   /** The witness first, as it may show entries or removals that nobody has handed back yet. */
   private void prepare(ConversationId id) {
-    device
-        .heads()
-        .removals(
-            id,
-            witnessed -> {
-              ActiveConversation old = conversations.get(id);
-              long ticket = old.gap.refresh();
-              old.waiters.until(
-                  () -> {
-                    if (!old.gap.isAnswered(ticket) && !old.state.view().standing().isForked()) {
-                      return false;
-                    }
-                    boolean informed =
-                        witnessed.isPresent() || services.setup().witnesses().isEmpty();
-                    boolean founded = informed && found(old, witnessed.orElse(List.of()));
-                    services
-                        .steps()
-                        .task(
-                            () -> {
-                              preparing.remove(id);
-                              conversations.get(id).outboxInUse().ifPresent(Outbox::wake);
-                            })
-                        .in(founded ? 0 : services.steps().jittered(RETRY_MILLIS));
-                    return true;
-                  });
-            });
+    heads.removals(
+        id,
+        witnessed -> {
+          ActiveConversation old = conversations.get(id);
+          long ticket = old.gap.refresh();
+          old.waiters.until(
+              () -> {
+                if (!old.gap.isAnswered(ticket) && !old.state.view().standing().isForked()) {
+                  return false;
+                }
+                boolean informed = witnessed.isPresent() || !heads.hasWitness();
+                boolean founded = informed && found(old, witnessed.orElse(List.of()));
+                steps
+                    .task(
+                        () -> {
+                          preparing.remove(id);
+                          conversations.get(id).outboxInUse().ifPresent(Outbox::wake);
+                        })
+                    .in(founded ? 0 : steps.jittered(RETRY_MILLIS));
+                return true;
+              });
+        });
   }
 
   private boolean found(ActiveConversation old, List<RosterChange> witnessed) {
@@ -259,7 +252,7 @@ final class Restoration {
             .map(change -> new Warrant.LostRemoval(change.previous(), change.entry()))
             .toList();
     List<Control.Seat> seats = SuccessorSeats.of(state);
-    RestoreNotice notice = noticeFor(view).orElse(null);
+    RestoreNotice notice = sequels.noticeFor(view).orElse(null);
     if (notice == null
         || sequel.successor().isPresent()
         || !sequel.claims().isEmpty()
@@ -280,16 +273,20 @@ final class Restoration {
         Founding.of(
             new NewConversation(view.title(), seats, Optional.of(cited)),
             state.self(),
-            services.steps().secrets());
+            steps.secrets());
     // A departure that the old chain had not acted on must still drop its leaver.
     List<Revocation> carried =
-        services.sending().revocations().ofNewcomers(seats, Access.NONE).stream()
+        revocations.ofNewcomers(seats, Access.NONE).stream()
             .filter(
                 each -> !each.isDeparture() || view.access().revoked().contains(each.certificate()))
             .toList();
     ConversationId own =
-        device.queue(
-            founding, carried, notice.successorShard(), device.newSendId(), SendWatcher.NONE);
+        founder.queue(
+            founding,
+            carried,
+            notice.successorShard(),
+            SendId.random(steps.secrets()),
+            SendWatcher.NONE);
     sequel.withFounding(Optional.of(own)).withLost(lost, List.of()).save(state.id(), store);
     return true;
   }

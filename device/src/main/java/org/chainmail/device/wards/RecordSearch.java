@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.wards;
 
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -8,7 +8,9 @@ import java.util.stream.Stream;
 import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.View;
+import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
@@ -17,46 +19,44 @@ import org.chainmail.wire.Folding;
 /**
  * Finds conversations by words of any title that they have had, and by anyone who was ever in them.
  */
-final class RecordSearch {
+public final class RecordSearch {
   private static final int CONVERSATIONS_PER_STEP = 512;
 
-  private final DeviceCore device;
   private final ActiveConversations conversations;
-  private final DeviceServices services;
+  private final Steps steps;
   private final List<String> words;
   private final Optional<UserId> person;
   private final Callback<List<Summary>> result;
   private final Iterator<ConversationId> left;
   private final List<Summary> found = new ArrayList<>();
 
-  RecordSearch(
-      DeviceCore device,
+  public RecordSearch(
       ActiveConversations conversations,
-      DeviceServices services,
+      Steps steps,
       String titleWords,
       Optional<UserId> person,
       Callback<List<Summary>> result) {
-    this.device = device;
+
     this.conversations = conversations;
-    this.services = services;
+    this.steps = steps;
     this.words = Folding.query(titleWords).words();
     this.person = person;
     this.result = result;
-    left = List.copyOf(services.setup().store().conversations()).iterator();
+    left = conversations.stored().iterator();
   }
 
-  void advance() {
+  public void advance() {
     for (int i = 0; i < CONVERSATIONS_PER_STEP && left.hasNext(); i++) {
       View view = conversations.view(left.next());
       if (view != null
           && !view.chain().isEmpty()
           && hasHad(view)
           && titles(view).anyMatch(this::holdsWords)) {
-        found.add(device.summaries().of(conversations.get(view.id())));
+        found.add(conversations.get(view.id()).summary());
       }
     }
     if (left.hasNext()) {
-      services.steps().task(this::advance).in(0);
+      steps.task(this::advance).in(0);
     } else {
       result.accept(found);
     }

@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.conversation;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ import org.chainmail.wire.heads.RosterChange;
  * in entries that a restore has lost. The founder leaves out those that the witness knows of, and
  * the other devices remove the rest.
  */
-final class Succession {
+public final class Succession {
 
   private Succession() {}
 
@@ -37,7 +37,7 @@ final class Succession {
    *
    * @param removals from any branch, this device's own included; empty if no witness answered
    */
-  static void describe(
+  public static void describe(
       ConversationState state,
       Status status,
       Optional<List<RosterChange>> removals,
@@ -107,7 +107,7 @@ final class Succession {
   /**
    * The device has just met a successor. Once it has all of it, it repeats what the founder missed.
    */
-  static void review(
+  public static void review(
       ActiveConversation successor, Control.Predecessor cited, ActiveConversations all) {
     successor.waiters.until(
         () -> {

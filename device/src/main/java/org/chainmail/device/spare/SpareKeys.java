@@ -1,10 +1,13 @@
-package org.chainmail.device;
+package org.chainmail.device.spare;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.conversation.Readiness;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.NewDevices;
 import org.chainmail.device.directory.Revocations;
@@ -12,11 +15,11 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.link.AuthorityAsker;
-import org.chainmail.device.spare.HeadKeeper;
-import org.chainmail.device.spare.Stocking;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.Trust;
 import org.chainmail.wire.directory.Enrolling;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,9 @@ public final class SpareKeys {
    */
   public record Added(Hash id, int waiting) {}
 
-  private final Setup setup;
+  private final Signer signer;
+  private final Trust trust;
+  private final DeviceStore store;
   private final Steps steps;
   private final ActiveConversations conversations;
   private final Readiness readiness;
@@ -41,8 +46,10 @@ public final class SpareKeys {
   private @Nullable HeadKeeper headKeeper;
   private KeyFinder.@Nullable Borrowed opened;
 
-  SpareKeys(
-      Setup setup,
+  public SpareKeys(
+      Signer signer,
+      Trust trust,
+      DeviceStore store,
       Steps steps,
       ActiveConversations conversations,
       Readiness readiness,
@@ -50,7 +57,9 @@ public final class SpareKeys {
       NewDevices newDevices,
       Revocations revocations,
       AuthorityAsker authority) {
-    this.setup = setup;
+    this.signer = signer;
+    this.trust = trust;
+    this.store = store;
     this.steps = steps;
     this.conversations = conversations;
     this.readiness = readiness;
@@ -78,7 +87,7 @@ public final class SpareKeys {
             authority.ask(
                 enrolling.redeem(invitation),
                 caller.after(
-                    reply -> stock(enrolling.accept(reply.getEnrolled(), setup.trust()), caller))));
+                    reply -> stock(enrolling.accept(reply.getEnrolled(), trust), caller))));
   }
 
   private void stock(Certificate spare, Callback<Added> caller) {
@@ -90,7 +99,7 @@ public final class SpareKeys {
   public void recover(SpareKey key, Callback<Done> result) {
     Callback<Done> caller = steps.deferred(result);
     directory.lookUp(
-        Set.of(setup.signer().certificate().subject()),
+        Set.of(signer.certificate().subject()),
         found -> {
           Optional<Certificate> spare =
               found.orElse(List.of()).stream().filter(key::isKeyOf).findFirst();
@@ -99,7 +108,7 @@ public final class SpareKeys {
             return;
           }
           opened = new KeyFinder.Borrowed(spare.get().id(), key.wrappingKey());
-          setup.store().unfinished().forEach(id -> conversations.review(id).keys.fetchAgain());
+          store.unfinished().forEach(id -> conversations.review(id).keys.fetchAgain());
           readiness.whenCaughtUp(
               () -> {
                 opened = null;
@@ -108,33 +117,33 @@ public final class SpareKeys {
         });
   }
 
-  Optional<KeyFinder.Borrowed> opened() {
+  public Optional<KeyFinder.Borrowed> opened() {
     return Optional.ofNullable(opened);
   }
 
-  void start() {
-    if (Stocking.isUnfinished(setup.store())) {
+  public void start() {
+    if (Stocking.isUnfinished(store)) {
       stocking().resume();
     }
   }
 
   /** With all of the user's devices. Most users have no spare key, and then nothing is made. */
-  void onListed(List<Certificate> devices) {
+  public void onListed(List<Certificate> devices) {
     List<Certificate> spareKeys = devices.stream().filter(Certificate::isSpareKey).toList();
     if (headKeeper == null && !spareKeys.isEmpty()) {
-      headKeeper = new HeadKeeper(steps, setup.store(), setup.signer(), authority);
+      headKeeper = new HeadKeeper(steps, store, signer, authority);
     }
     if (headKeeper != null) {
       headKeeper.onSpareKeys(spareKeys);
     }
   }
 
-  void refresh() {
+  public void refresh() {
     directory.lookUp(
-        Set.of(setup.signer().certificate().subject()), found -> found.ifPresent(this::onListed));
+        Set.of(signer.certificate().subject()), found -> found.ifPresent(this::onListed));
   }
 
-  void beforeClosing(Runnable then) {
+  public void beforeClosing(Runnable then) {
     if (headKeeper == null) {
       then.run();
     } else {
@@ -147,8 +156,8 @@ public final class SpareKeys {
       stocking =
           new Stocking(
               steps,
-              setup.store(),
-              setup.signer().certificate().subject(),
+              store,
+              signer.certificate().subject(),
               (id, device, then) -> conversations.review(id).grants().give(device, then),
               revocations::isRevoked,
               readiness::whenCaughtUp);

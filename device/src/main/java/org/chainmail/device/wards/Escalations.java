@@ -1,18 +1,21 @@
-package org.chainmail.device;
+package org.chainmail.device.wards;
 
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
-import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.content.RecentMessages;
-import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.directory.AuthorityClock;
+import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -24,36 +27,44 @@ import org.chainmail.protocol.UserId;
  * Passes an urgent message on to a role's backup if its holder has not acknowledged it in time. The
  * backup's own device does that, so the sender's may be off. Any other does it a little later.
  */
-final class Escalations {
+public final class Escalations {
   private static final String NOTE = "escalations";
   private static final long OTHERS_LATER_MILLIS = 5000;
   private static final long RETRY_MILLIS = 2000;
 
   private record Watched(ConversationId conversation, long index, long atMillis) {}
 
-  private final DeviceCore device;
   private final ActiveConversations conversations;
   private final DeviceStore store;
+  private final AuthorityClock clock;
+  private final Consumer<Message> escalate;
+
   private final Task task;
 
-  Escalations(DeviceCore device, ActiveConversations conversations, DeviceServices services) {
-    this.device = device;
+  public Escalations(
+      ActiveConversations conversations,
+      Steps steps,
+      DeviceStore store,
+      AuthorityClock clock,
+      Consumer<Message> escalate) {
     this.conversations = conversations;
-    store = services.setup().store();
-    task = services.steps().task(this::review);
+    this.store = store;
+    this.clock = clock;
+    this.escalate = escalate;
+    task = steps.task(this::review);
   }
 
-  static boolean areWatched(DeviceStore store) {
+  public static boolean areWatched(DeviceStore store) {
     return !stored(store).isEmpty();
   }
 
   /** For each new message in a conversation with a role. One that lacks its key may be urgent. */
-  void watch(Message message) {
+  public void watch(Message message) {
     Watched watched =
         new Watched(
             message.conversation(),
             message.index(),
-            isLocked(message) ? device.time().hospitalMillis() : message.atMillis());
+            isLocked(message) ? clock.now().hospitalMillis() : message.atMillis());
     boolean mayCall = isLocked(message) || message.content().filter(Content::urgent).isPresent();
     if (mayCall && !isOld(watched)) {
       Set<Watched> all = new LinkedHashSet<>(stored(store));
@@ -63,7 +74,7 @@ final class Escalations {
     }
   }
 
-  void review() {
+  public void review() {
     List<Watched> all = stored(store);
     List<Watched> open =
         all.stream().filter(watched -> !isOld(watched) && !settle(watched)).toList();
@@ -75,16 +86,14 @@ final class Escalations {
   /** False if it must be looked at again, for which the timer is set. */
   private boolean settle(Watched watched) {
     ActiveConversation conversation = conversations.get(watched.conversation);
-    Summary summary = device.summaries().of(conversation);
+    Summary summary = conversation.summary();
     UserId self = conversation.state.user();
     Duty duty = summary.duty().orElse(null);
     if (!conversation.state.isMember() || summary.isOnlyKeeper(self)) {
       return true;
     }
     long left =
-        duty == null
-            ? RETRY_MILLIS
-            : dueMillis(watched, duty, self) - device.time().hospitalMillis();
+        duty == null ? RETRY_MILLIS : dueMillis(watched, duty, self) - clock.now().hospitalMillis();
     List<Message> since =
         left > 0
             ? List.of()
@@ -103,9 +112,7 @@ final class Escalations {
     since.forEach(annotations::add);
     annotations.update(summary.members(), -1, summary.duty());
     if (annotations.awaitsHolder(since.getFirst()) && !duty.nextCalled().isEmpty()) {
-      device
-          .conversation(watched.conversation)
-          .remark(Citation.of(Citation.Kind.ESCALATED, since.getFirst()), SendWatcher.NONE);
+      escalate.accept(since.getFirst());
     }
     return true;
   }
@@ -121,7 +128,7 @@ final class Escalations {
   }
 
   private boolean isOld(Watched watched) {
-    return device.time().hospitalMillis() - watched.atMillis > RecentMessages.SHIFT.toMillis();
+    return clock.now().hospitalMillis() - watched.atMillis > RecentMessages.SHIFT.toMillis();
   }
 
   private static List<Watched> stored(DeviceStore store) {

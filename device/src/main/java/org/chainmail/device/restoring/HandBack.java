@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.restoring;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -8,6 +8,9 @@ import java.util.Objects;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.link.Requests;
@@ -25,15 +28,15 @@ import org.chainmail.wire.relay.ShowReceipt;
  * Gives a restored relay the saved entries that its backup lacked, each under a receipt. Until the
  * authority announces the restore, that is only as far as an order to erase.
  */
-final class HandBack implements Sweep.Job {
-  static final int AT_ONCE = 8;
+public final class HandBack implements Sweep.Job {
+  public static final int AT_ONCE = 8;
 
   private final ActiveConversations conversations;
   private final Requests requests;
   private final KnownDecrees decrees;
   private final ListMultimap<ConversationId, Runnable> underWay = ArrayListMultimap.create();
 
-  HandBack(ActiveConversations conversations, Requests requests, KnownDecrees decrees) {
+  public HandBack(ActiveConversations conversations, Requests requests, KnownDecrees decrees) {
     this.conversations = conversations;
     this.requests = requests;
     this.decrees = decrees;
@@ -60,7 +63,7 @@ final class HandBack implements Sweep.Job {
   }
 
   /** The relay lists a head that is behind the one that the device holds a receipt for. */
-  void onRelayBehind(ConversationId id, long relayHead) {
+  public void onRelayBehind(ConversationId id, long relayHead) {
     start(id, relayHead, () -> {});
   }
 

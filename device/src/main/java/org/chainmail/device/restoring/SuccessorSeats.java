@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.restoring;
 
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package org.chainmail.device;
+package org.chainmail.device.wards;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -6,10 +6,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
+import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.conversation.Founder;
+import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.link.AuthorityAsker;
+import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Certificate;
@@ -17,6 +23,8 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.AuthorityRequest;
@@ -25,25 +33,21 @@ import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Search;
 
-/** The commands for on-call roles, under the rules of {@link DeviceCore}. */
-public final class OnCallRoles {
-  private final DeviceCore device;
-  private final DeviceServices services;
-  private final KnownDecrees decrees;
-  private final Steps steps;
-  private final Certificate self;
-
-  OnCallRoles(DeviceCore device, DeviceServices services, KnownDecrees decrees) {
-    this.device = device;
-    this.services = services;
-    this.decrees = decrees;
-    steps = services.steps();
-    self = device.signer().certificate();
-  }
+/** The commands for on-call roles, under the rules of {@code DeviceCore}. */
+public record OnCallRoles(
+    Signer signer,
+    Trust trust,
+    Steps steps,
+    ActiveConversations conversations,
+    Founder founder,
+    KnownDecrees decrees,
+    DirectoryLookups directory,
+    CallerRequests requests,
+    AuthorityAsker authority) {
 
   /** Those whose rotas list this user, as last heard. */
   public List<Duty> own() {
-    return decrees.listing(self.subject());
+    return decrees.listing(signer.certificate().subject());
   }
 
   /** The roles whose names hold every word, and who holds each. */
@@ -57,7 +61,7 @@ public final class OnCallRoles {
   /** The user's one conversation with a role, which is started if there is none. */
   public void writeTo(UserId role, Callback<ConversationId> result) {
     Optional<Summary> known =
-        device.conversations().stream()
+        conversations.summaries(conversations.stored()).stream()
             .filter(it -> it.duty().map(Duty::role).equals(Optional.of(role)) && isOwn(it))
             .min(Comparator.comparing(it -> it.id().toString()));
     if (known.isPresent()) {
@@ -69,19 +73,21 @@ public final class OnCallRoles {
 
   /** Anyone can put anyone into a conversation with a role, and then read along. */
   private boolean isOwn(Summary thread) {
-    return thread.isAdmin(self.subject())
+    return thread.isAdmin(signer.certificate().subject())
         && !thread.status().isStopped()
-        && services.setup().store().entries(thread.id(), 0, 0).stream()
-            .anyMatch(founding -> founding.entry().sender().subject().equals(self.subject()));
+        && conversations.get(thread.id()).state.entries(0, 0).stream()
+            .anyMatch(
+                founding ->
+                    founding.entry().sender().subject().equals(signer.certificate().subject()));
   }
 
   private void start(Duty duty, Callback<ConversationId> result) {
     List<UserId> members = new ArrayList<>(duty.rota().people());
     members.add(duty.role());
-    String title = duty.name() + " · " + self.claims().displayName();
-    device.found(
+    String title = duty.name() + " · " + signer.certificate().claims().displayName();
+    founder.found(
         NewConversation.of(title, members),
-        device.newSendId(),
+        SendId.random(steps.secrets()),
         SendWatcher.untilSaved("nothing was started", result));
   }
 
@@ -93,7 +99,7 @@ public final class OnCallRoles {
         caller.after(
             duty -> {
               Handover.Request request =
-                  Handover.Request.sign(role, duty.head(), holder, backup, device.signer());
+                  Handover.Request.sign(role, duty.head(), holder, backup, signer);
               askAuthority(
                   AuthorityRequest.newBuilder().setHandOver(Protos.bytes(request.encode())),
                   caller.after(
@@ -127,7 +133,7 @@ public final class OnCallRoles {
   }
 
   private void askAuthority(AuthorityRequest.Builder request, Callback<List<Handover>> result) {
-    device.askInStep(
+    authority.ask(
         request,
         result.after(
             reply -> {
@@ -135,7 +141,7 @@ public final class OnCallRoles {
                   reply.getSigned().getRecordsList().stream()
                       .map(it -> Handover.decode(it.toByteArray()))
                       .toList();
-              if (steps.inBulk(signed).allMatch(it -> it.isAuthentic(services.setup().trust()))) {
+              if (steps.inBulk(signed).allMatch(it -> it.isAuthentic(trust))) {
                 result.accept(signed);
               } else {
                 result.fail("a handover is not properly signed");
@@ -145,35 +151,30 @@ public final class OnCallRoles {
 
   /** The revocation list comes with it, and shows whether the rota has been replaced. */
   private void lookUp(UserId role, Callback<Duty> result) {
-    device
-        .callerRequests()
-        .<Optional<List<Certificate>>>limited(
-            onReply -> services.sending().directory().lookUp(Set.of(role), onReply),
-            result.after(
-                _ ->
-                    decrees
-                        .rota(role)
-                        .flatMap(_ -> decrees.duty(role))
-                        .filter(duty -> !duty.hasEnded())
-                        .ifPresentOrElse(
-                            result::accept,
-                            () -> result.fail("there is no on-call role " + role))));
+    requests.<Optional<List<Certificate>>>limited(
+        onReply -> directory.lookUp(Set.of(role), onReply),
+        result.after(
+            _ ->
+                decrees
+                    .rota(role)
+                    .flatMap(_ -> decrees.duty(role))
+                    .filter(duty -> !duty.hasEnded())
+                    .ifPresentOrElse(
+                        result::accept, () -> result.fail("there is no on-call role " + role))));
   }
 
   private void ask(DeviceFrame.Builder request, Callback<List<Duty>> result) {
-    device
-        .callerRequests()
-        .ask(
-            Requests.NO_SHARD,
-            request,
-            RelayFrame.KindCase.DIRECTORY,
-            reply -> {
-              try {
-                return Optional.of(decrees.dutiesIn(reply.getDirectory()));
-              } catch (MalformedException e) {
-                return Optional.empty();
-              }
-            },
-            result);
+    requests.ask(
+        Requests.NO_SHARD,
+        request,
+        RelayFrame.KindCase.DIRECTORY,
+        reply -> {
+          try {
+            return Optional.of(decrees.dutiesIn(reply.getDirectory()));
+          } catch (MalformedException e) {
+            return Optional.empty();
+          }
+        },
+        result);
   }
 }

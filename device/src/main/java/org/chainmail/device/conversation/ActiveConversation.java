@@ -1,10 +1,11 @@
-package org.chainmail.device;
+package org.chainmail.device.conversation;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
@@ -12,6 +13,7 @@ import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.content.Timeline;
 import org.chainmail.device.history.Backfill;
+import org.chainmail.device.host.Callback;
 import org.chainmail.device.joining.Join;
 import org.chainmail.device.joining.RosterCheck;
 import org.chainmail.device.keys.Grants;
@@ -25,6 +27,7 @@ import org.chainmail.device.sending.SendingServices;
 import org.chainmail.device.step.Task;
 import org.chainmail.device.syncing.ErasureScout;
 import org.chainmail.device.syncing.Fetcher;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
@@ -37,12 +40,31 @@ import org.jspecify.annotations.Nullable;
  * The work under way in one conversation. It makes the parts, and passes on what one finds to those
  * that it concerns. All that must last is in the store, so it is dropped as soon as it is idle.
  */
-final class ActiveConversation
+public final class ActiveConversation
     implements Outbox.Events, Intake.Events, Announcer.Events, KeyFinder.Events, Fetcher.Detours {
-  final ConversationState state;
-  final Gap gap;
-  final Waiters waiters;
-  final KeyFinder keys;
+  /** What only some conversations have to do with. */
+  public interface Features {
+    /** The user's spare key, while it is open. */
+    Optional<KeyFinder.Borrowed> spareKey();
+
+    void onMessageToRole(Message message);
+
+    Restorer restorer();
+  }
+
+  /** Carries conversations on after a restore. */
+  public interface Restorer {
+    void onSuccessorMet(Control.Predecessor cited);
+
+    void review(ActiveConversation restored);
+
+    void carryOn(ActiveConversation restored);
+  }
+
+  public final ConversationState state;
+  public final Gap gap;
+  public final Waiters waiters;
+  public final KeyFinder keys;
   final Intake intake;
   private final ActiveConversations all;
   private final DeviceServices device;
@@ -60,20 +82,27 @@ final class ActiveConversation
   ActiveConversation(ConversationId id, ActiveConversations all, DeviceServices device) {
     this.all = all;
     this.device = device;
-    Setup setup = device.setup();
+
     state = new ConversationState(id, device.shared(), () -> all.onUse(this));
     catchUp = state.task(this::catchUp);
     gap = new Gap(state, catchUp, device.sync(), device.relay());
     waiters = new Waiters(state, catchUp, all.sending());
     keys =
         new KeyFinder(
-            state, catchUp, device.steps(), gap, waiters, setup.wrappingKey(), setup.trust(), this);
+            state,
+            catchUp,
+            device.steps(),
+            gap,
+            waiters,
+            device.wrappingKey(),
+            device.verifier().trust(),
+            this);
     intake =
-        new Intake(state, catchUp, device.steps(), gap, device.verifier(), setup.verified(), this);
+        new Intake(state, catchUp, device.steps(), gap, device.verifier(), device.verified(), this);
     announcer = new Announcer(state, intake, keys, device.listeners(), this);
   }
 
-  void onPush(Delivery delivery) {
+  public void onPush(Delivery delivery) {
     intake.onPush(delivery);
     if (gap.isLevel()) {
       catchUp();
@@ -83,7 +112,7 @@ final class ActiveConversation
   }
 
   /** Something outside the conversation has changed that its parts may be waiting for. */
-  void review() {
+  public void review() {
     catchUp.soon();
   }
 
@@ -100,7 +129,7 @@ final class ActiveConversation
     receiving |= keys.seek();
     announcer.announce();
     if (state.isRestored()) {
-      device.restoration().get().review(this);
+      device.features().restorer().review(this);
     }
     catchingUp =
         gap.isClosing() || keys.isWorthAwaiting() || keys.isAsking() || announcer.isPaused();
@@ -149,7 +178,7 @@ final class ActiveConversation
           .origin()
           .predecessor()
           .filter(cited -> cited.notice().isPresent())
-          .ifPresent(cited -> device.restoration().get().onSuccessorMet(cited));
+          .ifPresent(cited -> device.features().restorer().onSuccessorMet(cited));
     }
     announcer.onVerified(entries);
     device.findings().onAdvanced(state, previousIndex);
@@ -159,7 +188,7 @@ final class ActiveConversation
   }
 
   /** Has whatever the authority's word calls for posted, without waiting for a send. */
-  void inspect() {
+  public void inspect() {
     if (device.sending().warrants().areDue(state)) {
       outbox().inspect();
     }
@@ -168,7 +197,7 @@ final class ActiveConversation
   @Override
   public void onMessage(Message message) {
     if (state.view().access().role().isPresent()) {
-      device.escalations().get().watch(message);
+      device.features().onMessageToRole(message);
     }
     if (message.payload().flatMap(Content::citationIn).isPresent()) {
       state
@@ -193,7 +222,7 @@ final class ActiveConversation
 
   @Override
   public void carryOn() {
-    device.restoration().get().carryOn(this);
+    device.features().restorer().carryOn(this);
   }
 
   @Override
@@ -208,7 +237,7 @@ final class ActiveConversation
 
   @Override
   public Optional<KeyFinder.Borrowed> spareKey() {
-    return device.spareKeys().opened();
+    return device.features().spareKey();
   }
 
   @Override
@@ -234,6 +263,37 @@ final class ActiveConversation
     nextPage.in(0);
   }
 
+  public Summary summary() {
+    return device.summaries().of(this);
+  }
+
+  public void summarize(Callback<Summary> result) {
+    if (state.exists()) {
+      result.accept(summary());
+    } else {
+      result.fail("this user is not a member of a conversation " + state.id());
+    }
+  }
+
+  /** Once it has all that the relay has, and has asked for any key that it lacks. */
+  public void whenCaughtUp(Callback<Summary> result) {
+    long ticket = gap.refresh();
+    if (state.view().chain().isEmpty()) {
+      device.foreground().enter(state.id());
+    }
+    waiters.until(
+        () -> {
+          boolean heard = gap.isAnswered(ticket) || state.view().standing().isForked();
+          if (!heard || isCatchingUp()) {
+            return false;
+          }
+          device.foreground().leave(state.id());
+          inspect();
+          summarize(result);
+          return true;
+        });
+  }
+
   /** As of the last time that it took something in. */
   boolean isCatchingUp() {
     return catchingUp;
@@ -244,7 +304,7 @@ final class ActiveConversation
     return (outbox != null && outbox.hasChores()) || (grants != null && !grants.isIdle());
   }
 
-  boolean isIdle() {
+  public boolean isIdle() {
     return !receiving
         && !announcer.isBusy()
         && !waiters.hasAny()
@@ -253,23 +313,23 @@ final class ActiveConversation
   }
 
   /** Empty unless this process has had a send in hand. */
-  Optional<Outbox> outboxInUse() {
+  public Optional<Outbox> outboxInUse() {
     return Optional.ofNullable(outbox);
   }
 
-  Outbox outbox() {
+  public Outbox outbox() {
     if (outbox == null) {
       outbox = new Outbox(state, gap, waiters, keys, this, device.sending());
     }
     return outbox;
   }
 
-  Timeline timeline() {
+  public Timeline timeline() {
     return new Timeline(
         state, device.steps(), waiters, backfill(), announcer, keys, device.relay());
   }
 
-  Grants grants() {
+  public Grants grants() {
     if (grants == null) {
       SendingServices sending = device.sending();
       grants = new Grants(state, gap, sending.signer(), sending.directory(), sending.wrapper());

@@ -1,0 +1,90 @@
+package org.chainmail.device.conversation;
+
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.directory.AuthorityClock;
+import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.link.RelayNodes;
+import org.chainmail.device.sending.Founding;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Revocation;
+
+/** Picks the shard of a new conversation, and queues its first entry. */
+public record Founder(
+    Certificate self,
+    Steps steps,
+    ActiveConversations conversations,
+    Readiness readiness,
+    RelayConnection relay,
+    RelayNodes nodes,
+    DirectoryLookups directory,
+    Revocations revocations,
+    AuthorityClock clock) {
+  public void found(NewConversation conversation, SendId send, SendWatcher watcher) {
+    found(Founding.of(conversation, self, steps.secrets()), send, watcher);
+  }
+
+  /**
+   * It is queued once the device has been connected. The watcher then hears the conversation's id.
+   */
+  public void found(Founding founding, SendId send, SendWatcher watcher) {
+    readiness.whenClusterKnown(
+        () -> {
+          // A founding record carries revocations and can never change, so it is worth a fresh
+          // list.
+          if (relay.isOnline() && !revocations.isCurrent(clock.nowMillis())) {
+            directory.lookUp(Set.of(), _ -> queue(founding, send, watcher));
+          } else {
+            queue(founding, send, watcher);
+          }
+        });
+  }
+
+  private void queue(Founding founding, SendId send, SendWatcher watcher) {
+    OptionalInt shard = nodes.pickShard(steps.chance());
+    if (shard.isEmpty()) {
+      String why = "the relay takes no new conversations until its operator adds shards";
+      steps.afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
+      return;
+    }
+    var _ =
+        queue(
+            founding,
+            revocations.ofNewcomers(founding.draft().members(), Access.NONE),
+            shard.getAsInt(),
+            send,
+            watcher);
+  }
+
+  public ConversationId queue(
+      Founding founding, List<Revocation> carried, int shard, SendId send, SendWatcher watcher) {
+    Control.Found first = founding.draft().with(carried);
+    ActiveConversation conversation =
+        conversations.review(ConversationId.foundedBy(shard, first.encode()));
+    ConversationState state = conversation.state;
+    Keyring.Opener founder = new Keyring.Opener(state.user(), state.device(), 0);
+    state.put(
+        state
+            .view()
+            .with(Keyring.of(founding.title(), founding.key(), founder, steps.wallMillis())));
+    conversation
+        .outbox()
+        .enqueue(send, new Outgoing.Change(first), SendOptions.DEFAULT.expiry(), watcher);
+    return state.id();
+  }
+}

@@ -1,0 +1,37 @@
+package org.chainmail.device.conversation;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Sequel;
+import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.RestoreNotice;
+
+/** Where conversations go on after a restore, as far as this device knows. */
+public record Sequels(KnownDecrees decrees, DeviceStore store) {
+  /** A proved fork is never passed off as a restore. */
+  public Optional<RestoreNotice> noticeFor(View view) {
+    return decrees.notice(view.id()).filter(_ -> !view.standing().isForked());
+  }
+
+  public Optional<ConversationId> successorOf(ConversationId id) {
+    return decrees.notice(id).flatMap(_ -> Sequel.of(id, store).successor());
+  }
+
+  /** Whether the one successor that the relay allows has the wrong members. */
+  boolean isRefuted(ConversationId id) {
+    Sequel sequel = Sequel.of(id, store);
+    return sequel.refuted() && sequel.successor().isEmpty();
+  }
+
+  /** The conversation, and those that have continued it in turn. */
+  public List<ConversationId> line(ConversationId first) {
+    return Stream.iterate(
+            Optional.of(first), Optional::isPresent, id -> id.flatMap(this::successorOf))
+        .map(Optional::orElseThrow)
+        .toList();
+  }
+}

@@ -190,8 +190,8 @@ final class Flight {
 
   /** The relay answered, by an offer or by delivering the run. */
   void onAnswer() {
-    if (transmissions == 1) {
-      relay.liveness().onAnswer(steps.nowMillis() - sentAtMillis);
+    if (transmissions == 1 && run.firstForItsSeq) {
+ relay.liveness().onAnswer(steps.nowMillis() - sentAtMillis);
     }
   }
 

@@ -3,6 +3,8 @@ package org.chainmail.relay.contention;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.EvictingQueue;
+import java.util.Queue;
 import java.util.Comparator;
 import java.util.List;
 import org.chainmail.protocol.Hash;
@@ -30,11 +32,17 @@ final class Racer {
 
   private static final int FORGIVING_ANSWERS = 128;
 
-  private record Offer(List<Hash> headers, Head head, long atNanos, long deadlineNanos) {}
+  private static final int MOST_OVERTAKEN = 4;
+
+ private record Offer(List<Hash> headers, Head head, long atNanos, long deadlineNanos) {}
 
   private final TransferAllowance transferAllowance = new TransferAllowance();
   final UserId user;
   private @Nullable Offer offer;
+
+ /** The heads of earlier offers that are still unanswered. Each excuses one run. */
+ private final Queue<Head> overtaken = EvictingQueue.create(MOST_OVERTAKEN);
+
   private long answerNanos;
   private long transferNanos;
   private boolean answered;
@@ -52,10 +60,14 @@ final class Racer {
 
   /** Whether a run crossed the latest offer on the way, so that the answer is still to come. */
   boolean crossedOffer(ProposedRun run, long nowNanos) {
-    return offer != null
-        && run.previous().index() < offer.head.index()
-        && nowNanos < offer.deadlineNanos
-        && run.headerDigests().equals(offer.headers);
+    if (offer == null
+        || run.previous().equals(offer.head)
+        || !run.headerDigests().equals(offer.headers)) {
+      return false;
+    }
+    // A link that is slower than its device claims outlasts every deadline.
+    return overtaken.remove(run.previous())
+        || (run.previous().index() < offer.head.index() && nowNanos < offer.deadlineNanos);
   }
 
   /**
@@ -67,6 +79,9 @@ final class Racer {
             && run.previous().equals(offer.head)
             && run.headerDigests().equals(offer.headers);
     ignoredOffer = offer != null && !answered;
+ if (offer != null && !answered) {
+ overtaken.add(offer.head);
+ }
     if (offer == null || run.frame().getUnprompted()) {
       answerNanos = run.claimedRoundTripNanos();
     } else if (answered) {
@@ -81,7 +96,10 @@ final class Racer {
   }
 
   void onOffer(ProposedRun run, Head head, long nowNanos, long deadlineNanos) {
-    offer = new Offer(run.headerDigests(), head, nowNanos, deadlineNanos);
+ if (offer != null) {
+ overtaken.add(offer.head);
+ }
+ offer = new Offer(run.headerDigests(), head, nowNanos, deadlineNanos);
   }
 
   void onMiss(boolean inSlowTurn, long nowNanos) {
@@ -94,7 +112,8 @@ final class Racer {
   }
 
   void onAppended() {
-    offer = null;
+ offer = null;
+ overtaken.clear();
     keptSinceMiss = Math.min(keptSinceMiss + 1, MOST_MISSES * FORGIVING_ANSWERS);
   }
 

@@ -3,6 +3,7 @@ package org.chainmail.relay.contention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.relay.contention.SimulatedWard.quantileMs;
 
+import java.util.OptionalInt;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -79,6 +80,21 @@ class ContentionTest {
     ward.runFor(2);
     assertThat(ward.isIdle()).isTrue();
     assertThat(distant.waitsMs).isEmpty();
+  }
+
+  @Test
+  void aDeviceThatIsFurtherThanItThinksDoesNotChaseItsOwnOffers() {
+    var ward = new SimulatedWard(4);
+    ward.chatter(ward.members.subList(1, 400), 50, 6);
+    ward.runFor(1);
+    Member distant = ward.members.getFirst();
+    distant.habits = new Habits(400, 0, true);
+    distant.claimedRoundTripMs = OptionalInt.of(40);
+    distant.send();
+    ward.runFor(0.2);
+    distant.repeat();
+    ward.runFor(4);
+    assertThat(distant.waitsMs).hasSize(1);
   }
 
   @Test

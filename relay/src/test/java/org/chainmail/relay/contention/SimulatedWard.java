@@ -1,5 +1,6 @@
 package org.chainmail.relay.contention;
 
+import java.util.OptionalInt;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class SimulatedWard implements Tail {
     final List<Double> waitsMs = new ArrayList<>();
     Habits habits = Habits.CLEAN;
     ByteString padding = ByteString.EMPTY;
+ OptionalInt claimedRoundTripMs = OptionalInt.empty();
     private boolean insists;
     int signatures;
     int rejections;
@@ -73,7 +75,12 @@ final class SimulatedWard implements Tail {
       send(seen -> STAFF.message(name, seen, "give dose"));
     }
 
-    /** As a real device does, fetches the new key and seals again if its epoch closes. */
+    /** As after a timeout. */
+ void repeat() {
+ sign(delivered.floorEntry(now - oneWay()).getValue().head());
+ }
+
+ /** As a real device does, fetches the new key and seals again if its epoch closes. */
     void sendThroughRekeying() {
       again = () -> after(2 * oneWay(), this::sendThroughRekeying);
       long first = entry == null ? now : since;
@@ -112,7 +119,7 @@ final class SimulatedWard implements Tail {
           Append.newBuilder()
               .setConversation(Protos.bytes(state.conversation()))
               .addEntries(padding)
-              .setRoundTripMs((int) habits.roundTripMs)
+              .setRoundTripMs(claimedRoundTripMs.orElse((int) habits.roundTripMs))
               .build();
       ProposedRun run =
           new ProposedRun(

@@ -191,7 +191,7 @@ final class Flight {
   /** The relay answered, by an offer or by delivering the run. */
   void onAnswer() {
     if (transmissions == 1 && run.firstForItsSeq) {
- relay.liveness().onAnswer(steps.nowMillis() - sentAtMillis);
+      relay.liveness().onAnswer(steps.nowMillis() - sentAtMillis);
     }
   }
 

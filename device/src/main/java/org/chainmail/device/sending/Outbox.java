@@ -65,7 +65,7 @@ public final class Outbox {
   private boolean mustReview;
   private long nextExpiryMillis = Long.MAX_VALUE;
   private long membershipCheck;
- private long launchedSeq;
+  private long launchedSeq;
   private boolean busy;
 
   public Outbox(
@@ -470,9 +470,10 @@ public final class Outbox {
 
   private void launch(@Nullable Run run) {
     if (run != null) {
- run.firstForItsSeq = run.firstSeq() > launchedSeq && run.sends.stream().noneMatch(Outgoing::exposed);
- launchedSeq = run.firstSeq();
- Iterator<Header> messages =
+      run.firstForItsSeq =
+          run.firstSeq() > launchedSeq && run.sends.stream().noneMatch(Outgoing::exposed);
+      launchedSeq = run.firstSeq();
+      Iterator<Header> messages =
           run.entries.stream()
               .map(Entry::header)
               .filter(it -> it.kind() == Kind.MESSAGE)

@@ -46,8 +46,8 @@ final class Run {
 
   boolean strict;
 
- /** If not, an answer may be to an earlier run, and says nothing of the round trip. */
- boolean firstForItsSeq;
+  /** If not, an answer may be to an earlier run, and says nothing of the round trip. */
+  boolean firstForItsSeq;
 
   private final Signer signer;
   private final ChainState sealedOn;

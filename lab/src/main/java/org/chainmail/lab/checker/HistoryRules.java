@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.chainmail.lab.checker.EventIndex.View;
 import org.chainmail.lab.checker.Observation.Claim;
 import org.chainmail.lab.checker.Observation.CutOff;
+import org.chainmail.lab.checker.Observation.Described;
 import org.chainmail.lab.checker.Observation.Opened;
 import org.chainmail.lab.checker.Observation.Read;
 import org.chainmail.lab.checker.Observation.Receipted;
@@ -59,7 +60,19 @@ final class HistoryRules {
         conflicts.putIfAbsent(Position.of(claim), earlier + " conflicts with " + claim);
       }
     }
-    return conflicts.values().stream();
+    return Stream.concat(conflicts.values().stream(), describedApart(ledger));
+  }
+
+  private static Stream<String> describedApart(EventIndex ledger) {
+    Map<Position, Described> first = new HashMap<>();
+    Stream.Builder<String> conflicts = Stream.builder();
+    for (Described it : ledger.all(Described.class).toList()) {
+      Described earlier = first.putIfAbsent(new Position(it.conversation(), it.index()), it);
+      if (earlier != null && !earlier.description().equals(it.description())) {
+        conflicts.add(earlier + " conflicts with " + it);
+      }
+    }
+    return conflicts.build();
   }
 
   /** Holds across crashes, since a view is durable. Only a restored folder may start lower. */

@@ -39,16 +39,20 @@ final class LieRules {
             .filter(lie -> !alarmed.contains(new View(lie.device(), lie.conversation())))
             .map(lie -> "no alarm after " + lie),
         onBranches(ledger).stream()
-            .filter(view -> !ledger.isRevoked(view.device()) && !frozen.contains(view))
+            .filter(view -> !frozen.contains(view))
             .map(view -> view + " is on one branch of a fork, and does not know"));
   }
 
   /** The views that show a message where another view shows a different one. */
   private static Set<View> onBranches(EventIndex ledger) {
     SetMultimap<Position, String> hashes = LinkedHashMultimap.create();
-    // A restored device has forgotten what it showed, and perhaps the only copy of its branch.
+    // A branch that only a revoked device holds, or that a restore lost, has nobody to post it.
     List<Shown> kept =
-        ledger.all(Shown.class).filter(it -> !ledger.isForgotten(it.device(), it.at())).toList();
+        ledger
+            .all(Shown.class)
+            .filter(
+                it -> !ledger.isRevoked(it.device()) && !ledger.isForgotten(it.device(), it.at()))
+            .toList();
     kept.forEach(shown -> hashes.put(positionOf(shown), shown.hash()));
     return kept.stream()
         .filter(shown -> hashes.get(positionOf(shown)).size() > 1)

@@ -110,6 +110,10 @@ public sealed interface Observation {
   record Read(long at, String device, String conversation, long index, String hash)
       implements Claim {}
 
+  /** Once all has settled: the title and the members that a device shows at its head. */
+  record Described(long at, String device, String conversation, long index, String description)
+      implements Observation {}
+
   /** A device accuses the relay of a broken link or a fork. */
   record Alarm(long at, String device, String conversation, String detail) implements Observation {}
 

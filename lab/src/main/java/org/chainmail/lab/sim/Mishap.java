@@ -22,6 +22,10 @@ enum Mishap {
   ISOLATE,
   /** A machine's link gains up to 400 ms, or falls to as little as 20 kB a second. */
   SLOW_LINK,
+  /** A node refuses half of its reads, as it does when their queue is full. */
+  FULL_QUEUE,
+  /** A node is down to its floor of free space. */
+  FULL_DISK,
   /** A node gives away the shards that it leads. */
   HAND_OVER,
   /** The wall clock jumps by up to 10 minutes. */

@@ -58,7 +58,7 @@ final class Mishaps {
     Duration lasts = dice.millis(20, dice.oneIn(8) ? 20_000 : 3000);
     Program victim =
         switch (kind) {
-          case ISOLATE, HAND_OVER, BLACKOUT -> anyNode();
+          case ISOLATE, HAND_OVER, BLACKOUT, FULL_QUEUE, FULL_DISK -> anyNode();
           case WIPE -> anyServer();
           default -> devices.isEmpty() || dice.nextInt(5) < 3 ? anyServer() : dice.pick(devices);
         };
@@ -82,6 +82,8 @@ final class Mishaps {
       case ISOLATE -> isolate(machine, lasts);
       case SLOW_LINK -> slowDown(machine, lasts);
       case HAND_OVER -> ((SimulatedNode) victim).handOver();
+      case FULL_QUEUE -> undoAfter(lasts, ((SimulatedNode) victim).fillQueue());
+      case FULL_DISK -> undoAfter(lasts, ((SimulatedNode) victim).fillDisk());
       case CLOCK_JUMP -> jump(machine, lasts);
     }
   }

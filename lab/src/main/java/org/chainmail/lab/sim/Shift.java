@@ -9,6 +9,7 @@ import org.chainmail.client.NewConversation;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Summary;
+import org.chainmail.client.heads.Compared;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.lab.chaos.devices.Texts;
@@ -26,6 +27,9 @@ import org.chainmail.protocol.UserId;
 final class Shift {
   private static final int MOST_CONVERSATIONS = 6;
   private static final int MOST_NEW_DEVICES = 4;
+
+  /** Head, head and proof, and one more if the side that starts is ahead. */
+  private static final int MOST_CODES = 4;
 
   /** Past this a new device joins at a checkpoint. */
   private static final int LONG_HISTORY = 2 * Limits.CHECKPOINT_INTERVAL + 60;
@@ -54,6 +58,14 @@ final class Shift {
     /** A user scrolls back to the start. */
     SCROLL,
     CATCH_UP,
+    RENAMING,
+    /** A member becomes an admin, or ceases to be one. */
+    RIGHTS,
+    /** A user leaves the hospital, and devices drop them from each conversation by themselves. */
+    DEPARTURE,
+    /** Two devices compare their heads directly. */
+    COMPARISON,
+    READ_MARK,
     /** An admin has the relay erase the older messages' bodies. */
     ERASURE,
     /** A device is closed in good order, and opened again. */
@@ -92,6 +104,11 @@ final class Shift {
   /** Founds the first conversation, of everybody. */
   void openWard() {
     found(staff.sister(), staff.users());
+  }
+
+  /** So that every run has saved something. */
+  void greet() {
+    inAnyConversation(staff.sister(), burst(staff.sister(), 1));
   }
 
   void begin(boolean longHistory) {
@@ -160,6 +177,27 @@ final class Shift {
           inAnyConversation(device, (core, it) -> device.recorder().catchUp(core, it.id()));
       case ERASURE -> inAnyConversation(device, (core, it) -> erase(device, core, it, own));
       case REOPENING -> reopen(device, own.millis(20, 8000));
+      case RENAMING -> inAnyConversation(device, (core, it) -> rename(device, core, it));
+      case RIGHTS ->
+          inAnyConversation(
+              device,
+              (core, it) ->
+                  setRights(device, core, it, new Control.Seat(other, own.nextBoolean())));
+      case DEPARTURE -> dismiss(other);
+      case COMPARISON -> {
+        SimulatedDevice colleague = anyDevice();
+        if (!colleague.equals(device)) {
+          inAnyConversation(
+              device,
+              (core, it) ->
+                  compare(it.id(), core.heads().code(it.id()), colleague, device, MOST_CODES));
+        }
+      }
+      case READ_MARK ->
+          inAnyConversation(
+              device,
+              (core, it) ->
+                  core.conversation(it.id()).putMark(own.bytes(8), Callback.of(_ -> {}, _ -> {})));
       case LOOK -> inAnyConversation(device, (core, it) -> core.heads().watch(it.id()));
       case SCROLL ->
           inAnyConversation(
@@ -251,6 +289,51 @@ final class Shift {
             device.recorder().watchChange(name));
   }
 
+  private void rename(SimulatedDevice device, DeviceCore core, Summary summary) {
+    String name = Texts.name(++sends);
+    core.conversation(summary.id())
+        .rename(name, Texts.idOf(name), device.recorder().watchChange(name));
+  }
+
+  private void setRights(
+      SimulatedDevice device, DeviceCore core, Summary summary, Control.Seat seat) {
+    if (!seat.user().equals(staff.sister().user()) && summary.members().containsKey(seat.user())) {
+      String name = Texts.name(++sends);
+      core.conversation(summary.id())
+          .changeRights(List.of(seat), Texts.idOf(name), device.recorder().watchChange(name));
+    }
+  }
+
+  private void dismiss(UserId user) {
+    if (!user.equals(staff.sister().user()) && staff.users().size() > 3) {
+      staff.dismiss(user);
+    }
+  }
+
+  /** The code goes to and fro for as long as there is an answer. */
+  private void compare(
+      ConversationId id,
+      String code,
+      SimulatedDevice reader,
+      SimulatedDevice author,
+      int codesLeft) {
+    if (codesLeft == 0) {
+      world.record(new Observation.Trouble(world.millis(), author.name(), "a comparison goes on"));
+      return;
+    }
+    Callback<Compared> answer =
+        Callback.of(
+            it -> {
+              if (!it.finished()) {
+                compare(id, it.reply().text(), author, reader, codesLeft - 1);
+              }
+            },
+            _ -> {});
+    world.after(
+        Duration.ofMillis(200),
+        () -> in(id, reader, (core, _) -> core.heads().paste(code, answer)));
+  }
+
   private void race(Dice own) {
     List<ConversationId> all = staff.conversations();
     if (!all.isEmpty()) {
@@ -322,7 +405,7 @@ final class Shift {
   }
 
   private boolean enrol(UserId user) {
-    boolean allowed = !over && ++newDevices <= MOST_NEW_DEVICES;
+    boolean allowed = !over && staff.users().contains(user) && ++newDevices <= MOST_NEW_DEVICES;
     if (allowed) {
       staff.enrol(user);
     }

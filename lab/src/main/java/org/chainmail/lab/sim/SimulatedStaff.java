@@ -53,6 +53,13 @@ final class SimulatedStaff {
     devices.getLast().start();
   }
 
+  /** They leave the hospital, for good. */
+  void dismiss(UserId user) {
+    users.remove(user);
+    unrevoked().stream().filter(it -> it.user().equals(user)).forEach(SimulatedDevice::revoke);
+    site.authority().recordDeparture(user);
+  }
+
   static boolean isDistant(SimulatedDevice device) {
     return device.machine().usualUplink().equals(FAR);
   }

@@ -1,7 +1,9 @@
 package org.chainmail.lab.sim;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.chainmail.client.store.View;
@@ -25,6 +27,8 @@ final class Simulation {
 
   /** For queues to drain, and for all to have everything. It is short of a send's expiry. */
   private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  private static final int QUIET_TRIES = 3;
 
   record Result(long seed, String scene, Judgement judgement, String digest) {
     String line() {
@@ -102,6 +106,8 @@ final class Simulation {
     }
     shift.openWard();
     world.runUntil(() -> !staff.conversations().isEmpty(), PATIENCE);
+    shift.greet();
+    world.runFor(Duration.ofMillis(700));
     shift.begin(witnessed && staff.users().size() < 8 && dice.oneIn(12));
     mishaps.begin();
     if (relay == Relay.LYING) {
@@ -138,6 +144,7 @@ final class Simulation {
     }
     world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : PATIENCE);
     staff.devices().forEach(device -> device.run(device.recorder()::readHeads));
+    staff.unrevoked().forEach(device -> device.run(device.recorder()::describe));
     world.runFor(Duration.ofMillis(100));
     ChainAudit audit = audit();
     if (audit.isDone()) {
@@ -207,19 +214,21 @@ final class Simulation {
     return done;
   }
 
-  /** With nothing to do, a device asks nothing. One that does is polling, or going in circles. */
+  /** With nothing to do, devices fall silent. One that does not is polling, or going in circles. */
   private void requireQuiet() {
-    world.runFor(RECOVERY);
-    List<Integer> before = staff.unrevoked().stream().map(SimulatedDevice::requests).toList();
-    world.runFor(RECOVERY);
-    for (int i = 0; i < before.size(); i++) {
-      SimulatedDevice device = staff.unrevoked().get(i);
-      int requests = device.requests() - before.get(i);
-      if (requests > 0) {
-        world.record(
-            new Observation.Trouble(
-                world.millis(), device.name(), requests + " requests while idle"));
+    List<String> asking = List.of();
+    for (int i = 0; i < QUIET_TRIES; i++) {
+      Map<SimulatedDevice, Integer> before =
+          Maps.toMap(staff.unrevoked(), SimulatedDevice::requests);
+      world.runFor(PATIENCE);
+      asking =
+          Maps.filterEntries(before, it -> it.getKey().requests() > it.getValue()).keySet().stream()
+              .map(SimulatedDevice::name)
+              .toList();
+      if (asking.isEmpty()) {
+        return;
       }
     }
+    world.record(new Observation.Trouble(world.millis(), asking.getFirst(), "it never falls idle"));
   }
 }

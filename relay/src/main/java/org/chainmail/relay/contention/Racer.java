@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.EvictingQueue;
-import java.util.Queue;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
@@ -34,14 +34,14 @@ final class Racer {
 
   private static final int MOST_OVERTAKEN = 4;
 
- private record Offer(List<Hash> headers, Head head, long atNanos, long deadlineNanos) {}
+  private record Offer(List<Hash> headers, Head head, long atNanos, long deadlineNanos) {}
 
   private final TransferAllowance transferAllowance = new TransferAllowance();
   final UserId user;
   private @Nullable Offer offer;
 
- /** The heads of earlier offers that are still unanswered. Each excuses one run. */
- private final Queue<Head> overtaken = EvictingQueue.create(MOST_OVERTAKEN);
+  /** The heads of earlier offers that are still unanswered. Each excuses one run. */
+  private final Queue<Head> overtaken = EvictingQueue.create(MOST_OVERTAKEN);
 
   private long answerNanos;
   private long transferNanos;
@@ -79,9 +79,9 @@ final class Racer {
             && run.previous().equals(offer.head)
             && run.headerDigests().equals(offer.headers);
     ignoredOffer = offer != null && !answered;
- if (offer != null && !answered) {
- overtaken.add(offer.head);
- }
+    if (offer != null && !answered) {
+      overtaken.add(offer.head);
+    }
     if (offer == null || run.frame().getUnprompted()) {
       answerNanos = run.claimedRoundTripNanos();
     } else if (answered) {
@@ -96,10 +96,10 @@ final class Racer {
   }
 
   void onOffer(ProposedRun run, Head head, long nowNanos, long deadlineNanos) {
- if (offer != null) {
- overtaken.add(offer.head);
- }
- offer = new Offer(run.headerDigests(), head, nowNanos, deadlineNanos);
+    if (offer != null) {
+      overtaken.add(offer.head);
+    }
+    offer = new Offer(run.headerDigests(), head, nowNanos, deadlineNanos);
   }
 
   void onMiss(boolean inSlowTurn, long nowNanos) {
@@ -112,8 +112,8 @@ final class Racer {
   }
 
   void onAppended() {
- offer = null;
- overtaken.clear();
+    offer = null;
+    overtaken.clear();
     keptSinceMiss = Math.min(keptSinceMiss + 1, MOST_MISSES * FORGIVING_ANSWERS);
   }
 

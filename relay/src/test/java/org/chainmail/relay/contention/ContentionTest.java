@@ -3,11 +3,11 @@ package org.chainmail.relay.contention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.relay.contention.SimulatedWard.quantileMs;
 
-import java.util.OptionalInt;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.chainmail.protocol.Limits;
 import org.chainmail.relay.contention.SimulatedWard.Habits;
 import org.chainmail.relay.contention.SimulatedWard.Member;

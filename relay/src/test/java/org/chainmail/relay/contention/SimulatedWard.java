@@ -1,12 +1,12 @@
 package org.chainmail.relay.contention;
 
-import java.util.OptionalInt;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.TreeMap;
@@ -46,7 +46,7 @@ final class SimulatedWard implements Tail {
     final List<Double> waitsMs = new ArrayList<>();
     Habits habits = Habits.CLEAN;
     ByteString padding = ByteString.EMPTY;
- OptionalInt claimedRoundTripMs = OptionalInt.empty();
+    OptionalInt claimedRoundTripMs = OptionalInt.empty();
     private boolean insists;
     int signatures;
     int rejections;
@@ -76,11 +76,11 @@ final class SimulatedWard implements Tail {
     }
 
     /** As after a timeout. */
- void repeat() {
- sign(delivered.floorEntry(now - oneWay()).getValue().head());
- }
+    void repeat() {
+      sign(delivered.floorEntry(now - oneWay()).getValue().head());
+    }
 
- /** As a real device does, fetches the new key and seals again if its epoch closes. */
+    /** As a real device does, fetches the new key and seals again if its epoch closes. */
     void sendThroughRekeying() {
       again = () -> after(2 * oneWay(), this::sendThroughRekeying);
       long first = entry == null ? now : since;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.DeviceListener;
@@ -28,6 +29,7 @@ import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.UserId;
 
 /** Puts on record what a device tells its user, once that is on the device's disk. */
 public final class Recorder implements DeviceListener {
@@ -121,6 +123,20 @@ public final class Recorder implements DeviceListener {
         record(
             at ->
                 new Observation.Read(at, device.name(), where, head.index(), prefix(head.hash())));
+      }
+    }
+  }
+
+  public void describe(DeviceCore core) {
+    for (Summary it : core.conversations()) {
+      if (it.members().containsKey(device.user())) {
+        List<UserId> unconfirmed = it.unconfirmed().stream().sorted().toList();
+        String text =
+            it.title() + " " + new TreeMap<>(it.members()) + " unconfirmed " + unconfirmed;
+        record(
+            at ->
+                new Observation.Described(
+                    at, device.name(), prefix(it.id()), it.head().index(), text));
       }
     }
   }

@@ -97,6 +97,12 @@ public final class SimulatedAuthority {
     publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(revocation.encode())));
   }
 
+  /** The user has left the hospital. Their devices are to be revoked too. */
+  public void recordDeparture(UserId leaver) {
+    Revocation departure = Revocation.departure(leaver, changes.size(), key);
+    publish(DirectoryChange.newBuilder().addRevocations(Protos.bytes(departure.encode())));
+  }
+
   private void publish(DirectoryChange.Builder change) {
     changes.add(new Change(change.build(), machine.wallMillis()));
   }

@@ -28,12 +28,16 @@ public final class SimulatedNode implements Program {
   private static final long MOST_UNSENT_BYTES = 64 << 20;
   private static final long FREE_BYTES = 1L << 40;
 
+  private static final long FLOOR_BYTES = 1L << 30;
+
   private final SimulatedRelay relay;
   private final Machine machine;
   private final Cluster.Member member;
   private final Signer signer;
   private final SimulatedAuthority.Mirror mirror;
   private @Nullable ClusterMember cluster;
+  private int fullQueues;
+  private int fullDisks;
 
   SimulatedNode(
       SimulatedRelay relay, Machine machine, Signer signer, boolean takesDevices, boolean stores) {
@@ -49,7 +53,7 @@ public final class SimulatedNode implements Program {
   public void start() {
     SimulatedProcess process = machine.start();
     MeterRegistry meters = new CompositeMeterRegistry();
-    Scheduler scheduler = new SimulatedScheduler(process);
+    Scheduler scheduler = new SimulatedScheduler(process, () -> fullQueues > 0);
     SimulatedThreads loops = new SimulatedThreads(process, GATEWAY_THREADS);
     cluster = new ClusterMember(relay, process);
     Shards shards =
@@ -61,7 +65,7 @@ public final class SimulatedNode implements Program {
                 relay.authority().trust(),
                 mirror.directory(),
                 new Tuning(machine.disk().databases(false)),
-                new DataDisk(() -> FREE_BYTES, 0),
+                new DataDisk(() -> fullDisks > 0 ? FLOOR_BYTES - 1 : FREE_BYTES, FLOOR_BYTES),
                 new Budgets(Long.MAX_VALUE),
                 Contention.Policy.OFFERS,
                 meters,
@@ -87,6 +91,18 @@ public final class SimulatedNode implements Program {
     if (running != null) {
       running.thread().execute(() -> running.replicas().forEach(LogReplica::handOver));
     }
+  }
+
+  /** Gives the undoing. */
+  public Runnable fillQueue() {
+    fullQueues++;
+    return () -> fullQueues--;
+  }
+
+  /** Gives the undoing. */
+  public Runnable fillDisk() {
+    fullDisks++;
+    return () -> fullDisks--;
   }
 
   public boolean leadsAShard() {

@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim.servers;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.SimulatedThread;
@@ -9,10 +11,12 @@ import org.chainmail.relay.shard.Scheduler;
 /** Gives a node's shards simulated time and threads. */
 final class SimulatedScheduler implements Scheduler {
   private final SimulatedProcess process;
+  private final BooleanSupplier isQueueFull;
   private final SimulatedThreads readers;
   private final SimulatedThreads spare;
 
-  SimulatedScheduler(SimulatedProcess process) {
+  SimulatedScheduler(SimulatedProcess process, BooleanSupplier isQueueFull) {
+    this.isQueueFull = isQueueFull;
     this.process = process;
     readers = new SimulatedThreads(process, 2);
     spare = new SimulatedThreads(process, 2);
@@ -51,6 +55,9 @@ final class SimulatedScheduler implements Scheduler {
 
   @Override
   public void read(Runnable task) {
+    if (isQueueFull.getAsBoolean() && random().nextBoolean()) {
+      throw new RejectedExecutionException("the queue is full");
+    }
     readers.execute(task);
   }
 

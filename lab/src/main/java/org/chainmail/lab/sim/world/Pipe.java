@@ -11,6 +11,8 @@ public final class Pipe {
   private static final long FIRST_RETRY_NANOS = 200_000_000;
   private static final long LAST_RETRY_NANOS = 3_200_000_000L;
 
+  private static final long LEAST_WINDOW_BYTES = 64 << 10;
+
   private record Packet(long dueNanos, int bytes, Runnable arrive) {}
 
   private final World world;
@@ -41,6 +43,14 @@ public final class Pipe {
     if (packets.size() == 1) {
       world.after(dueNanos - world.nanoTime(), deliver);
     }
+  }
+
+  /** How much may be on its way or unread. As in TCP, it is enough to keep the link busy. */
+  long windowBytes() {
+    long roundTripNanos = 2 * (from.usualUplink().delayNanos() + to.usualUplink().delayNanos());
+    long bytesPerSecond =
+        Math.min(from.usualUplink().bytesPerSecond(), to.usualUplink().bytesPerSecond());
+    return Math.max(LEAST_WINDOW_BYTES, bytesPerSecond * roundTripNanos / 1_000_000_000);
   }
 
   public long bytesUnderWay() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedSocket extends AbstractChannel {
   private static final ChannelMetadata METADATA = new ChannelMetadata(false);
   private static final UnpooledByteBufAllocator HEAP = new UnpooledByteBufAllocator(false, true);
-  private static final int WINDOW_BYTES = 64 << 10;
+
   private static final int SEGMENT_BYTES = 16 << 10;
   private static final byte[] END = {};
 
@@ -93,9 +93,9 @@ final class SimulatedSocket extends AbstractChannel {
   }
 
   private void onReadByPeer(int bytes) {
-    boolean wasFull = unreadByPeer >= WINDOW_BYTES;
+    boolean wasFull = unreadByPeer >= out.windowBytes();
     unreadByPeer -= bytes;
-    if (wasFull && unreadByPeer < WINDOW_BYTES) {
+    if (wasFull && unreadByPeer < out.windowBytes()) {
       thread.execute(((Plumbing) unsafe())::writeOn);
     }
   }
@@ -108,7 +108,7 @@ final class SimulatedSocket extends AbstractChannel {
 
   @Override
   protected void doWrite(ChannelOutboundBuffer flushed) {
-    while (unreadByPeer < WINDOW_BYTES && flushed.current() instanceof ByteBuf bytes) {
+    while (unreadByPeer < out.windowBytes() && flushed.current() instanceof ByteBuf bytes) {
       int length = Math.min(bytes.readableBytes(), SEGMENT_BYTES);
       if (length > 0) {
         transmit(ByteBufUtil.getBytes(bytes, bytes.readerIndex(), length));

@@ -85,7 +85,9 @@ final class ProviderHospital implements AutoCloseable {
 
   /** Under a host name of the user's own, as {@code up} prints it. */
   URI link(String login) throws IOException {
-    return URI.create(Invitation.parse(cluster.invite(login)).linkAt(page().toString().replace("//", "//" + login + ".")));
+    return URI.create(
+        Invitation.parse(cluster.invite(login))
+            .linkAt(page().toString().replace("//", "//" + login + ".")));
   }
 
   Device device(String login) throws IOException {

@@ -83,6 +83,7 @@ final class Sequencer {
   private final Map<ConversationId, PendingChain> pending = new HashMap<>();
   private final Set<PendingChain> contended = new LinkedHashSet<>();
   private final Set<ConversationId> discarding = new HashSet<>();
+  private long tickedNanos;
   private Batch batch = new Batch();
   private CompletableFuture<Void> lastProposal = CompletableFuture.completedFuture(null);
   private OptionalLong timerNanos = OptionalLong.empty();
@@ -102,7 +103,8 @@ final class Sequencer {
       SpaceCheck space,
       Consumer<Throwable> onFailure) {
     this.store = store;
-    pace = new Pace(scheduler.nanoTime());
+    tickedNanos = scheduler.nanoTime();
+    pace = new Pace(tickedNanos);
     this.scheduler = scheduler;
     this.replica = replica;
     this.term = term;
@@ -246,9 +248,13 @@ final class Sequencer {
       work.run.run();
     }
     long now = scheduler.nanoTime();
-    for (PendingChain chain : List.copyOf(contended)) {
-      chain.onTick(now);
-      review(chain);
+    // Every racer's arrival is a turn, and must not cost a visit to every other race.
+    if (now - tickedNanos >= TICK_NANOS / 2) {
+      tickedNanos = now;
+      for (PendingChain chain : List.copyOf(contended)) {
+        chain.onTick(now);
+        review(chain);
+      }
     }
     if (!batch.isEmpty() && waitToPropose(now) == 0) {
       pace.onProposed(batch.size(), now);

@@ -47,3 +47,26 @@ Memory-mapped reads and universal compaction gained less than the noise, and wer
   64 ways, so each part held one file, and two hot files that hashed alike evicted each other on
   every read. A busy leader spent 11% of its CPU reopening files, and that run collapsed,
   as the one before it had. Which files collide changes with every flush, so it came and went.
+
+## The whole hospital's profile
+
+At scale 1, five stores took 1.9 cores each. Applying was 36% of that, links 17%, sequencing 11%, reads 10%, compaction 9%, the collector 6% and
+the log 5%. Nearly all of applying waits for memory.
+
+| Change | Why, or what it gave |
+|---|---|
+| **Entries go under rising addresses, packed** | One write under a random key for each message, where there were two, and no certificate in each |
+| **The leader applies its own verdicts** | It judged each run twice. The compare-and-swap is still repeated, and equal heads mean equal states. Followers judge for themselves |
+| **Conversations' records live in a few large arrays** | As objects they made the collector 14% of a store. It was 6% afterwards, in another run |
+| **Those arrays may take two fifths of the heap** | At a quarter, 1.5 million records did not fit, and reading them back was 5% of a store |
+| **The records' files are compacted at 24, not 8** | Each compaction copies every record. This should save about half of it (computed) |
+| **Bare arrays, and puts through a direct buffer** | A loop that applies messages to 200,000 conversations went from 15.3 and 15.9 µs each to 12.4 and 14.1, run side by side |
+| Encoding on arrays in place of `ByteBuffer` | 14.7 and 18.1 µs against 15.3 and 16.3: noise. Dropped |
+
+Two larger designs were worked out from the profile, and not built.
+
+- **The log as the store**, with followers keeping only an index. Writing entries in order is already under a twentieth of a store. The
+  dear write is the conversation's record, under a random key, and an index needs that too. The log would also have to keep every certificate, and
+  could no longer be cut to erase a body.
+- **Writing records only now and then**, and rebuilding the rest from their entries after a crash. Over a minute, a shard's 300,000 messages
+  touch about 200,000 conversations, so it would spare a third of the writes: 2 to 3% of the relay, for seconds more at each restart.

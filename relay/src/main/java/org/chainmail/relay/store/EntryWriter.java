@@ -52,8 +52,7 @@ final class EntryWriter {
       changes.put(Table.CERTIFICATE, PackedEntry.certificateKey(device), entry.sender().encode());
     }
     long index = step.state().head().index();
-    changes.put(
-        Table.ENTRY, key(nextAddress), PackedEntry.pack(index, step.link(), entry, encoded));
+    changes.put(Table.ENTRY, key(nextAddress), PackedEntry.pack(step, entry, encoded));
     EntryAddresses group = latest.plus(nextAddress++);
     if (index < EntryAddresses.groupEnd(index)) {
       return group;

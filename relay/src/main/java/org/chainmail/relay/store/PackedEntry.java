@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.chainmail.protocol.Ed25519;
@@ -14,18 +15,23 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Link;
+import org.chainmail.protocol.Verdict;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.Protos;
 
 /**
  * An entry as it is stored, without what the store holds elsewhere: the sender's certificate, the
- * hash of its base, and the smallest Merkle subtrees. That saves over a third of a typical message.
+ * hash of its base, its epoch, and the smallest Merkle subtrees. That saves two fifths of a typical
+ * message.
  *
  * <pre>
- * hash (32), the subtrees from level 3 up that end here (32 each), the start of the sender's digest (16),
- * varint distance to the base (0 in a founding), version, varint seq, kind, epoch (32),
- * bool and checkpoint (32) unless it is zero, the entry up to its certificate, signature (64)
+ * hash (32), the subtrees from level 3 up that end here (32 each),
+ * varint distance to the entry that opened its epoch (0 unless it is a message),
+ * the start of the sender's digest (16), varint distance to the base (0 in a founding), version,
+ * varint seq, kind, bool and checkpoint (32) unless it is zero, the entry up to its certificate,
+ * signature (64)
  * </pre>
  */
 final class PackedEntry {
@@ -49,18 +55,28 @@ final class PackedEntry {
     return Table.CERTIFICATE.key().raw(idStart).toBytes();
   }
 
-  /** The link must be that of the entry at the index. */
-  static byte[] pack(long index, Link link, Entry entry, ByteString encoded) {
+  /** The step must be the entry's own. */
+  static byte[] pack(Verdict.Extends step, Entry entry, ByteString encoded) {
+    long index = step.state().head().index();
+    Link link = step.link();
     Encoder links = new Encoder(encoded.size()).hash(link.hash());
     for (int level = LOWEST_LEVEL; level <= link.subtrees().size(); level++) {
       links.hash(link.subtree(level));
     }
-    return pack(links, index, entry, encoded);
+    long opened =
+        entry.header().kind() == Kind.MESSAGE
+            ? Objects.requireNonNull(step.state().access().openEpochs().get(entry.header().epoch()))
+            : index;
+    return pack(links.raw(varint(index - opened)), index, entry, encoded);
   }
 
   /** A record with its entry replaced by another form of the same. */
   static byte[] repack(byte[] record, long index, Entry entry) {
-    Encoder links = new Encoder().raw(Arrays.copyOf(record, linkBytes(index)));
+    int last = linkBytes(index);
+    while (record[last] < 0) { // A varint's top bit says that it goes on.
+      last++;
+    }
+    Encoder links = new Encoder().raw(Arrays.copyOf(record, last + 1));
     return pack(links, index, entry, Protos.bytes(entry.encode()));
   }
 
@@ -68,7 +84,7 @@ final class PackedEntry {
     Header header = entry.header();
     out.raw(Arrays.copyOf(entry.sender().digest().bytes(), ID_BYTES));
     out.raw(varint(index - header.base().index())).u8(encoded.byteAt(0));
-    out.raw(varint(header.seq())).u8(encoded.byteAt(KIND_AT)).hash(header.epoch());
+    out.raw(varint(header.seq())).u8(encoded.byteAt(KIND_AT));
     boolean hasCheckpoint = !header.checkpoint().equals(Hash.ZERO);
     out.bool(hasCheckpoint);
     if (hasCheckpoint) {
@@ -104,10 +120,12 @@ final class PackedEntry {
       byte[] record,
       long index,
       LongFunction<Hash> hashAt,
+      LongFunction<Hash> epochOpenedAt,
       Function<ByteString, byte[]> certificateAt) {
     try {
       CodedInputStream in = CodedInputStream.newInstance(record);
       in.skipRawBytes(linkBytes(index));
+      long opened = index - in.readUInt64();
       byte[] certificate =
           certificateAt.apply(Protos.bytes(certificateKey(in.readRawBytes(ID_BYTES))));
       long base = index - in.readUInt64();
@@ -115,7 +133,7 @@ final class PackedEntry {
       out.u8(in.readRawByte())
           .u64(in.readUInt64())
           .u8(in.readRawByte())
-          .raw(in.readRawBytes(Hash.BYTES));
+          .hash(opened == index ? Hash.ZERO : epochOpenedAt.apply(opened));
       (index == 0 ? Head.ZERO : new Head(base, hashAt.apply(base))).write(out);
       out.raw(in.readBool() ? in.readRawBytes(Hash.BYTES) : Hash.ZERO.bytes());
       out.raw(in.readRawBytes(record.length - in.getTotalBytesRead() - Ed25519.SIGNATURE_BYTES));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -17,6 +18,7 @@ import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Link;
 import org.chainmail.protocol.Merkle;
 import org.chainmail.storage.Changes;
+import org.chainmail.storage.StorageException;
 import org.chainmail.wire.Protos;
 
 /**
@@ -28,6 +30,7 @@ public final class StoredEntries implements Merkle.Subtrees {
   private final ConversationId conversation;
   private final Map<Long, EntryAddresses> fullGroups = new HashMap<>();
   private final Map<Long, Hash> hashes = new HashMap<>();
+  private final Map<Long, Hash> epochs = new HashMap<>();
   private final Map<ByteString, byte[]> certificates = new HashMap<>();
   private ChainRecord chain = ChainRecord.NONE;
 
@@ -45,6 +48,9 @@ public final class StoredEntries implements Merkle.Subtrees {
 
   /** An entry as devices get it: an order to erase holds from the moment that it is committed. */
   public ByteString served(ChainState state, long index) {
+    if (epochs.isEmpty()) { // Most reads are of an open epoch, and need not fetch its opening.
+      state.access().openEpochs().forEach((epoch, opened) -> epochs.put(opened, epoch));
+    }
     if (index >= state.access().erasedBefore()) {
       return encoded(index);
     }
@@ -118,7 +124,24 @@ public final class StoredEntries implements Merkle.Subtrees {
     }
     byte[] record = packed(address);
     hashes.put(index, PackedEntry.hash(record));
-    return PackedEntry.unpack(record, index, this::hashAt, this::certificate);
+    return PackedEntry.unpack(record, index, this::hashAt, this::epochOpenedAt, this::certificate);
+  }
+
+  private Hash epochOpenedAt(long index) {
+    Hash epoch = epochs.get(index);
+    if (epoch == null) {
+      epoch =
+          switch (Control.of(entry(index))) {
+            case Control.Found found -> found.commitment();
+            case Control.Epoch opening -> opening.commitment();
+            default ->
+                throw new StorageException(
+                    StorageException.Cause.DAMAGE,
+                    "entry " + index + " of " + conversation + " opens no epoch");
+          };
+      epochs.put(index, epoch);
+    }
+    return epoch;
   }
 
   private byte[] certificate(ByteString key) {

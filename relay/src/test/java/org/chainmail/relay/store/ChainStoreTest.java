@@ -164,6 +164,32 @@ class ChainStoreTest {
   }
 
   @Test
+  void aMessageKeepsItsEpochOnceThatIsClosedAndItsBodyErased() {
+    found(List.of("alice", "bob", "carol"));
+    List<Entry> sent = new ArrayList<>();
+    for (String leaver : List.of("bob", "carol")) {
+      for (int i = 0; i < 150; i++) {
+        sent.add(staff.message("alice", state(), "dose " + i));
+        append(sent.getLast());
+      }
+      sent.add(staff.removal("alice", state(), leaver));
+      append(sent.getLast());
+      Hash next = Hash.digest(leaver.getBytes(StandardCharsets.UTF_8));
+      var opening = new Control.Epoch(next, state().access().closings(), new byte[0]);
+      sent.add(staff.control("alice", state(), opening));
+      append(sent.getLast());
+    }
+    append(staff.control("alice", state(), new Control.Erase(290)));
+    upkeep.step(store);
+
+    assertThat(store.entries(id).entry(289).isErased()).isTrue();
+    for (int i = 0; i < sent.size(); i++) {
+      Entry served = Entry.decode(id, store.entries(id).served(state(), i + 1).toByteArray());
+      assertThat(served.header()).isEqualTo(sent.get(i).header());
+    }
+  }
+
+  @Test
   void aStoreOfTheFirstReleaseIsReadExtendedAndErased(@TempDir Path snapshot) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/fixtures/format-1.zip"));
         Stream<Path> files = Files.list(zip.getPath("/"))) {

@@ -41,7 +41,7 @@ export function sidebar() {
       <header>
         <p class="brand" aria-hidden="true">Chainmail</p>
         ${state.keepsRecords ? iconButton("file", "Records", records) : nothing}
-        ${iconButton("bell", "On call", onCall)}
+        ${iconButton("clock", "On call", onCall)}
         ${iconButton("compose", "New conversation", newConversation)}
       </header>
       ${searchBox()}
@@ -94,7 +94,7 @@ const isContinued = (summary) =>
 function duty({ name, holder, backup }) {
   const part = holder && isMe(holder) ? "You hold" : backup && isMe(backup) ? "You back up" : "";
   return part
-    ? html`<button class="duty" @click=${onCall}>${icon("bell")}<span>${part} <bdi>${name}</bdi></span></button>`
+    ? html`<button class="duty" @click=${onCall}>${icon("clock")}<span>${part} <bdi>${name}</bdi></span></button>`
     : nothing;
 }
 

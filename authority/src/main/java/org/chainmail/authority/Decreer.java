@@ -52,7 +52,8 @@ final class Decreer {
       requireOnStaff(keeper.get());
     }
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
-    replacePolicy(keeper, order.getCoversChats(), change);
+    // A new policy puts an entry into every conversation that it covers.
+    if (roster.decrees().policy().filter(it -> it.keeper().equals(keeper) && it.coversChats() == order.getCoversChats()).isEmpty()) { replacePolicy(keeper, order.getCoversChats(), change); }
     return change;
   }
 

@@ -1,5 +1,9 @@
 package org.chainmail.authority;
 
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.directory.DirectoryLog;
+import org.chainmail.wire.identity.TrustAnchor;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +86,18 @@ class DecreesTest {
         .filteredOn(Revocation::isDeparture)
         .map(Revocation::subject)
         .containsExactly(user(ann));
+  }
+
+  @Test
+  void aLeaverOfTheFirstReleaseGetsADepartureOnce() throws Exception {
+    TrustAnchor anchor = hospital.authority.anchor();
+    hospital.stop();
+    try (DirectoryLog log = DirectoryLog.open(hospital.folder(), anchor, DirectoryLog.OnDamage.REFUSE, (_, _) -> {})) {
+      log.append(List.of(DirectoryChange.newBuilder().addUninvited("old").setLeft(true).build().toByteArray()));
+    }
+    hospital.restart();
+    hospital.restart();
+    assertThat(hospital.authority.directory().revocations(0)).filteredOn(Revocation::isDeparture).map(Revocation::subject).containsExactly(new UserId("old"));
   }
 
   @Test

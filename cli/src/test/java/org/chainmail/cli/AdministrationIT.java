@@ -60,7 +60,7 @@ class AdministrationIT {
       assertThat(ward.as("bob", "read", chat).succeeds().out())
           .containsSubsequence(
               "records keeper is records",
-              "alice left the hospital",
+              "from the hospital of alice",
               "bob is now one",
               "removed cy");
     }

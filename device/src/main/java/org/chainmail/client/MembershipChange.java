@@ -56,7 +56,7 @@ public record MembershipChange(
     return Optional.ofNullable(
         switch (cause) {
           case CHOSEN -> null;
-          case DEPARTURE -> "recorded that %s left the hospital".formatted(gone);
+          case DEPARTURE -> "recorded the departure from the hospital of %s".formatted(gone);
           case VACANCY ->
               "recorded that no admin was left, so %s is now one"
                   .formatted(nameOf.apply(added.getFirst().user()));

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -473,6 +474,7 @@ public final class DeviceCore {
         setup.trust(),
         steps,
         conversations,
+        services.summaries().sequels(),
         founder(),
         decrees,
         directory,
@@ -544,14 +546,14 @@ public final class DeviceCore {
 
   private void wakeWhoIsCalled(Access access, Payload saved) {
     UserId self = signer().certificate().subject();
-    Optional<Duty> duty = access.role().flatMap(decrees::duty);
-    List<UserId> called =
-        Wakes.calledBy(saved, self, access, duty).stream()
-            .filter(user -> !user.equals(self))
-            .toList();
-    if (!called.isEmpty()) {
-      wake(called);
-    }
+    Runnable wake = () -> {
+      List<UserId> called = Wakes.calledBy(saved, self, access, access.role().flatMap(decrees::duty)).stream().filter(user -> !user.equals(self)).toList();
+      if (!called.isEmpty()) {
+        wake(called);
+      }
+    };
+    // Only those on a rota are told of its handovers, so a sender asks who holds the role now.
+    access.role().ifPresentOrElse(role -> directory.lookUp(Set.of(role), _ -> wake.run()), wake);
   }
 
   private Wakes wakes() {

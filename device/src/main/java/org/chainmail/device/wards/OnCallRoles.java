@@ -10,6 +10,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Founder;
+import org.chainmail.device.conversation.Sequels;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.host.Callback;
@@ -39,6 +40,7 @@ public record OnCallRoles(
     Trust trust,
     Steps steps,
     ActiveConversations conversations,
+    Sequels sequels,
     Founder founder,
     KnownDecrees decrees,
     DirectoryLookups directory,
@@ -65,7 +67,7 @@ public record OnCallRoles(
             .filter(it -> it.duty().map(Duty::role).equals(Optional.of(role)) && isOwn(it))
             .min(Comparator.comparing(it -> it.id().toString()));
     if (known.isPresent()) {
-      steps.deferred(result).accept(known.get().id());
+      steps.deferred(result).accept(sequels.line(known.get().id()).getLast());
     } else {
       lookUp(role, steps.deferred(result).after(duty -> start(duty, result)));
     }

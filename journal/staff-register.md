@@ -68,7 +68,4 @@ person called `total`. It is now skipped.
 
 ## Left open
 
-- The authority knows no conversations, so it cannot say before a revocation which would lose their last admin.
-  Members are told afterwards, and a founder who is the only admin is told at the start.
-- Two admins who leave at the same moment can each see the other still there.
 - A newcomer with the login and the name of someone who was never marked as a leaver cannot be noticed.

@@ -35,3 +35,22 @@ The witness gave out removals only for forked conversations. After a restore the
 been offline since the backup founded a successor with a removed member in it. The founder now asks for removals by
 name, whatever the state. If no witness answers it refuses, since nobody else can say who was removed in entries that it
 never saw. After a fork it still goes on without one, and admins of the other branch repeat their removals.
+
+## A restore that needs nobody's hands
+
+Every admin had to run `continue`, and a bot's sends to the old id waited for ever. Now any member founds the successor, under the authority's notice.
+
+| Exactly one successor, by | What goes wrong |
+|---|---|
+| An id that follows from the old one | It no longer commits to the founding record, so a relay can show a newcomer any members |
+| A last entry on the old chain | Its index may have been used by an entry that the backup lacks |
+| Opening the restored shard again, for successors only | A second restore cannot tell them from the rest, and reuses their indexes |
+| Found first, then register the winner | The losers' conversations remain |
+| **The notice names the shard, which takes one founding for each predecessor** | Chosen. That shard cannot see the old members, so devices check them. A false founding costs the ward a manual `continue` |
+
+Founding all three million at once would wrap every key in the hospital. So a successor is founded at the first send, which also gives the hand-back more time.
+
+A removal can turn up after the founding, on a plain member's device. Waiting for an admin would stop the ward, so the signed removal is itself a warrant.
+
+**The send that was on its way.** Nobody can know whether it landed until every member's device has been heard. Leaving it pending keeps the letter of "lands once", but a busy bot
+always has one such send, and would wait for ever again. So it moves once the hand-back has caught up with the witness, and readers drop whichever copy they meet second.

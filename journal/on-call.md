@@ -1,0 +1,27 @@
+# On call
+
+## Who reads what is sent to a role
+
+| Option | What goes wrong |
+|---|---|
+| One conversation for each role | Every sender reads every other's patients |
+| A key for the role, handed from holder to holder | Readers whom no roster shows, and a handover needs the last holder's device |
+| The sender, the holder and the backup | Each handover must change every open conversation, through an admin who may be asleep |
+| **The sender and the whole rota. Only the holder is called** | Chosen. A handover changes no conversation |
+
+The role is itself a member, under a name that starts with `@`. A mark in the title could be typed by anyone, and would need the key.
+
+## Where handovers are ordered
+
+A chain on the relay was the obvious place. But senders are not its members, so the relay would need a way to show it to outsiders. Someone must found it exactly
+once, a restore would close it, and no entry has a time that can be trusted. The authority's directory is already an ordered, hash-chained file that
+every node holds, and the authority has the hospital's clock. The price is that no role changes hands while it is down, and that the file grows: about 240 MB a year for 500 roles with three
+handovers a day (computed).
+
+A replaced rota is revoked. Otherwise a relay could keep showing it, and senders' devices would add someone who had been taken off.
+
+## Who passes a message on
+
+The relay cannot tell what is urgent, and the sender may be off. The backup already holds the message, so its device keeps the timer.
+It could simply have raised the alarm itself. It posts a remark instead, so that the sender and the record show it, and so that pages and bots, which react to
+entries, need no timers of their own.

@@ -1,0 +1,26 @@
+# Records
+
+## How the keeper gets in
+
+| Option | What goes wrong |
+|---|---|
+| Wrap every key for an escrow key | A reader whom nobody sees |
+| An admin's device adds the keeper | Nothing is covered while the admin is away, and an admin can undo it |
+| **Any member seats the keeper, under the signed policy** | Chosen. The state names the keeper, so the rules can refuse their removal and accept their hold |
+
+The rules cannot check whether a conversation is covered, since they cannot see its title. So a member can seat the keeper in a chat that the policy does not cover. The other member sees it, and
+the first could have passed the messages on anyway. No member can do the opposite.
+
+## What an extract starts from
+
+| Option | |
+|---|---|
+| Entry 0, with bodies left out | The strongest, but about 350 bytes for each earlier entry: 1.7 GB for five million (computed) |
+| The roster's links and the range | A last removal can be left out unnoticed, and the rules cannot run |
+| **A checkpoint beyond the reach of any base in the range** | Chosen. At most 5,120 more entries, and every sender in the range has signed that checkpoint or a later one |
+
+The dates are found by reading every message. A binary search would be far quicker, but one sender with a wrong clock would send it to the wrong place.
+
+## Left open
+
+One user's device cannot keep a whole hospital's records at the peak. A keeper for each shard, or devices that each follow some shards, would be the next step.

@@ -53,7 +53,13 @@ final class Decreer {
     }
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
     // A new policy puts an entry into every conversation that it covers.
-    if (roster.decrees().policy().filter(it -> it.keeper().equals(keeper) && it.coversChats() == order.getCoversChats()).isEmpty()) { replacePolicy(keeper, order.getCoversChats(), change); }
+    if (roster
+        .decrees()
+        .policy()
+        .filter(it -> it.keeper().equals(keeper) && it.coversChats() == order.getCoversChats())
+        .isEmpty()) {
+      replacePolicy(keeper, order.getCoversChats(), change);
+    }
     return change;
   }
 

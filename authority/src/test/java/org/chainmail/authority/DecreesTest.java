@@ -1,9 +1,5 @@
 package org.chainmail.authority;
 
-import org.chainmail.wire.authority.DirectoryChange;
-import org.chainmail.wire.directory.DirectoryLog;
-import org.chainmail.wire.identity.TrustAnchor;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,10 +17,13 @@ import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Handovers;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.Signed;
+import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.Roster;
+import org.chainmail.wire.identity.TrustAnchor;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,12 +91,22 @@ class DecreesTest {
   void aLeaverOfTheFirstReleaseGetsADepartureOnce() throws Exception {
     TrustAnchor anchor = hospital.authority.anchor();
     hospital.stop();
-    try (DirectoryLog log = DirectoryLog.open(hospital.folder(), anchor, DirectoryLog.OnDamage.REFUSE, (_, _) -> {})) {
-      log.append(List.of(DirectoryChange.newBuilder().addUninvited("old").setLeft(true).build().toByteArray()));
+    try (DirectoryLog log =
+        DirectoryLog.open(hospital.folder(), anchor, DirectoryLog.OnDamage.REFUSE, (_, _) -> {})) {
+      log.append(
+          List.of(
+              DirectoryChange.newBuilder()
+                  .addUninvited("old")
+                  .setLeft(true)
+                  .build()
+                  .toByteArray()));
     }
     hospital.restart();
     hospital.restart();
-    assertThat(hospital.authority.directory().revocations(0)).filteredOn(Revocation::isDeparture).map(Revocation::subject).containsExactly(new UserId("old"));
+    assertThat(hospital.authority.directory().revocations(0))
+        .filteredOn(Revocation::isDeparture)
+        .map(Revocation::subject)
+        .containsExactly(new UserId("old"));
   }
 
   @Test

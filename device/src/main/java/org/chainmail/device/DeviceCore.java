@@ -84,7 +84,6 @@ import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Signer;
@@ -546,12 +545,16 @@ public final class DeviceCore {
 
   private void wakeWhoIsCalled(Access access, Payload saved) {
     UserId self = signer().certificate().subject();
-    Runnable wake = () -> {
-      List<UserId> called = Wakes.calledBy(saved, self, access, access.role().flatMap(decrees::duty)).stream().filter(user -> !user.equals(self)).toList();
-      if (!called.isEmpty()) {
-        wake(called);
-      }
-    };
+    Runnable wake =
+        () -> {
+          List<UserId> called =
+              Wakes.calledBy(saved, self, access, access.role().flatMap(decrees::duty)).stream()
+                  .filter(user -> !user.equals(self))
+                  .toList();
+          if (!called.isEmpty()) {
+            wake(called);
+          }
+        };
     // Only those on a rota are told of its handovers, so a sender asks who holds the role now.
     access.role().ifPresentOrElse(role -> directory.lookUp(Set.of(role), _ -> wake.run()), wake);
   }

@@ -1,53 +1,51 @@
 package org.chainmail.lab.client;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.TimeUnit;
-import org.chainmail.cluster.Waiting;
-import org.chainmail.client.Send;
-
-import java.io.IOException;
 import com.google.common.base.Stopwatch;
-import org.chainmail.client.DeviceHost;
-import org.chainmail.cluster.Server;
 import com.google.common.collect.Lists;
-import org.chainmail.client.SendOptions;
-import org.chainmail.protocol.Certificate;
-import org.chainmail.client.Outcome;
-import java.util.concurrent.Callable;
-import org.chainmail.wire.authority.Order;
-import org.chainmail.protocol.UserId;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
-import org.chainmail.protocol.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.DeviceFolder;
+import org.chainmail.client.DeviceHost;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Send;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.crypto.Entropy;
+import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.ClusterPlan;
-import com.google.common.io.MoreFiles;
-import org.chainmail.client.Device;
-import java.util.stream.Stream;
-import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.client.Conversation;
-import java.util.stream.IntStream;
-import org.chainmail.client.crypto.WrappingKey;
-import org.chainmail.wire.authority.ListRole;
-import org.chainmail.protocol.Ed25519;
-import org.chainmail.consensus.admin.ClusterCommand;
-import org.chainmail.wire.transport.Transport;
-import java.io.OutputStream;
-import java.io.InputStream;
-import java.util.Map;
-import org.chainmail.client.DeviceFolder;
-import java.time.Duration;
 import org.chainmail.cluster.LocalCluster;
-import java.util.concurrent.CompletableFuture;
-import java.time.Instant;
-import org.chainmail.client.crypto.Entropy;
-import java.nio.file.Path;
+import org.chainmail.cluster.Server;
+import org.chainmail.cluster.Waiting;
+import org.chainmail.consensus.admin.ClusterCommand;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
-import com.google.common.io.RecursiveDeleteOption;
+import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
-import java.util.List;
-
+import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.transport.Transport;
 
 /**
  * Times heirs, on-call roles, records and a restore on a real cluster of three nodes. Its arguments
@@ -72,7 +70,8 @@ final class AdministrationBenchmark {
 
   public static void main(String[] args) throws Exception {
     Path folder = Path.of(args[0]);
-    try (LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), ClusterPlan.ofNodes(3))) {
+    try (LocalCluster cluster =
+        LocalCluster.create(folder.resolve("cluster"), ClusterPlan.ofNodes(3))) {
       cluster.start();
       new AdministrationBenchmark(folder, Integer.parseInt(args[1]), cluster).run();
     }
@@ -80,11 +79,17 @@ final class AdministrationBenchmark {
   }
 
   private void run() throws Exception {
-    List<UserId> staff = IntStream.range(0, 60_000 * scale).mapToObj(n -> new UserId("user" + n)).toList();
-    authority.draft(Lists.transform(staff, user -> Order.newBuilder().setUser(user.name()).build())).apply();
+    List<UserId> staff =
+        IntStream.range(0, 60_000 * scale).mapToObj(n -> new UserId("user" + n)).toList();
+    authority
+        .draft(Lists.transform(staff, user -> Order.newBuilder().setUser(user.name()).build()))
+        .apply();
     List<UserId> ward = staff.subList(0, 400 * scale - 2);
     // Their devices are never online, but every key is wrapped for them.
-    authority.certify(IntStream.range(0, ward.size() * 5 / 2).mapToObj(n -> claims(ward.get(n % ward.size()))).toList());
+    authority.certify(
+        IntStream.range(0, ward.size() * 5 / 2)
+            .mapToObj(n -> claims(ward.get(n % ward.size())))
+            .toList());
     Device ann = device("ann");
     Device ben = device("ben");
     onCall(staff, ann, ben);
@@ -96,33 +101,63 @@ final class AdministrationBenchmark {
   private void onCall(List<UserId> staff, Device ann, Device ben) throws Exception {
     List<ListRole> roles =
         IntStream.range(0, 500 * scale)
-            .mapToObj(n -> ListRole.newBuilder().setName("Service " + n + " on call").addAllPeople(Lists.transform(staff.subList(20 * n, 20 * n + 19), UserId::name)).addPeople(n == 77 ? "ben" : "user1").build())
+            .mapToObj(
+                n ->
+                    ListRole.newBuilder()
+                        .setName("Service " + n + " on call")
+                        .addAllPeople(
+                            Lists.transform(staff.subList(20 * n, 20 * n + 19), UserId::name))
+                        .addPeople(n == 77 ? "ben" : "user1")
+                        .build())
             .toList();
     time("list roles", () -> authority.listRoles(roles));
-    UserId role = time("find a role", () -> get(ann.onCall().search("service 77 on", 5))).getFirst().role();
+    UserId role =
+        time("find a role", () -> get(ann.onCall().search("service 77 on", 5))).getFirst().role();
     time("hand over", () -> get(ben.onCall().handOver(role, ben.user(), Optional.empty())));
-    time("first message to a role", () -> saved(get(ann.onCall().writeTo(role)).send("chest pain")));
+    time(
+        "first message to a role", () -> saved(get(ann.onCall().writeTo(role)).send("chest pain")));
   }
 
-  private Conversation heirs(List<UserId> staff, List<UserId> members, Device ben) throws Exception {
+  private Conversation heirs(List<UserId> staff, List<UserId> members, Device ben)
+      throws Exception {
     Device admin = device("admin");
-    Conversation ward = ben.conversation(get(admin.create("Ward 7", Stream.concat(members.stream(), Stream.of(ben.user())).toList())).id());
+    Conversation ward =
+        ben.conversation(
+            get(admin.create(
+                    "Ward 7", Stream.concat(members.stream(), Stream.of(ben.user())).toList()))
+                .id());
     saved(ward.send("before"));
     List<Order> leavers =
-        Stream.concat(Stream.of(admin.user()), IntStream.range(1, staff.size() / 100).mapToObj(n -> staff.get(100 * n)))
-            .map(user -> Order.newBuilder().setUser(user.name()).setLeaves(true).build()).toList();
-    time("1% leave", () -> { authority.draft(leavers).apply(); return true; });
-    time("heir and next message", () -> {
-      until(() -> get(ward.catchUp()).isAdmin(ben.user()));
-      return saved(ward.send("after"));
-    });
+        Stream.concat(
+                Stream.of(admin.user()),
+                IntStream.range(1, staff.size() / 100).mapToObj(n -> staff.get(100 * n)))
+            .map(user -> Order.newBuilder().setUser(user.name()).setLeaves(true).build())
+            .toList();
+    time(
+        "1% leave",
+        () -> {
+          authority.draft(leavers).apply();
+          return true;
+        });
+    time(
+        "heir and next message",
+        () -> {
+          until(() -> get(ward.catchUp()).isAdmin(ben.user()));
+          return saved(ward.send("after"));
+        });
     return ward;
   }
 
   private void records(Device ben, Device keeper) throws Exception {
     authority.nameKeeper(Optional.of(keeper.user()), false);
     List<UserId> members = List.of(keeper.user(), new UserId("user1"));
-    List<Conversation> wards = IntStream.range(0, 1000 * scale).mapToObj(n -> ben.create("Team " + n, members)).toList().stream().map(CompletableFuture::join).toList();
+    List<Conversation> wards =
+        IntStream.range(0, 1000 * scale)
+            .mapToObj(n -> ben.create("Team " + n, members))
+            .toList()
+            .stream()
+            .map(CompletableFuture::join)
+            .toList();
     Conversation busy = wards.getFirst();
     send(busy, 18_000 * scale);
     Instant from = Instant.now();
@@ -141,10 +176,16 @@ final class AdministrationBenchmark {
 
   private void restore(Device ben, Conversation ward, List<UserId> members) throws Exception {
     Device cy = device("cy");
-    List<Conversation> own = IntStream.range(0, 50 * scale).mapToObj(n -> get(cy.create("Own " + n, members.subList(1, 3)))).toList();
+    List<Conversation> own =
+        IntStream.range(0, 50 * scale)
+            .mapToObj(n -> get(cy.create("Own " + n, members.subList(1, 3))))
+            .toList();
     try (ClusterAdmin admin = new ClusterAdmin(cluster.operator())) {
       for (Server node : cluster.nodes()) {
-        admin.send(List.of(node.address()), ClusterCommand.newBuilder().setBackupTo(folder.resolve(node.name()).toString()).build(), PATIENCE);
+        admin.send(
+            List.of(node.address()),
+            ClusterCommand.newBuilder().setBackupTo(folder.resolve(node.name()).toString()).build(),
+            PATIENCE);
       }
     }
     own.forEach(each -> send(each, 100));
@@ -159,26 +200,42 @@ final class AdministrationBenchmark {
     cluster.awaitReady();
     cluster.command(ClusterCommand.newBuilder().setGrowToShards(4).build());
     until(() -> cluster.awaitReady().getShardsCount() == 4 && ben.isOnline());
-    time("notice to first message", () -> {
-      authority.announceRestore(Map.of(0, 3, 1, 3, 2, 3));
-      return ward.send("we go on", SendOptions.DEFAULT.withExpiry(PATIENCE)).settled().thenApply(Outcome.Saved.class::cast).join();
-    });
+    time(
+        "notice to first message",
+        () -> {
+          authority.announceRestore(Map.of(0, 3, 1, 3, 2, 3));
+          return ward.send("we go on", SendOptions.DEFAULT.withExpiry(PATIENCE))
+              .settled()
+              .thenApply(Outcome.Saved.class::cast)
+              .join();
+        });
     Device other = device("cy");
-    time("hand back", () -> {
-      cy.resume();
-      own.forEach(each -> until(() -> get(other.conversation(each.id()).catchUp()).head().equals(get(each.summary()).head())));
-      return true;
-    });
+    time(
+        "hand back",
+        () -> {
+          cy.resume();
+          own.forEach(
+              each ->
+                  until(
+                      () ->
+                          get(other.conversation(each.id()).catchUp())
+                              .head()
+                              .equals(get(each.summary()).head())));
+          return true;
+        });
   }
 
   private static void send(Conversation conversation, int messages) {
-    for (List<Integer> some : Lists.partition(IntStream.range(0, messages).boxed().toList(), 2000)) {
+    for (List<Integer> some :
+        Lists.partition(IntStream.range(0, messages).boxed().toList(), 2000)) {
       saved(some.stream().map(n -> conversation.send("observation " + n)).toList().getLast());
     }
   }
 
   private static void until(BooleanSupplier condition) {
-    if (!Waiting.until(PATIENCE, condition)) { throw new IllegalStateException("it did not happen in " + PATIENCE); }
+    if (!Waiting.until(PATIENCE, condition)) {
+      throw new IllegalStateException("it did not happen in " + PATIENCE);
+    }
   }
 
   private static <T> T time(String what, Callable<T> work) throws Exception {
@@ -197,7 +254,12 @@ final class AdministrationBenchmark {
   }
 
   private static Certificate.Claims claims(UserId user) {
-    return new Certificate.Claims(Role.DEVICE, user, user.name(), SigningKey.generate(Ed25519.fastest()).publicKey(), new WrappingKey(Entropy.bytes(WrappingKey.BYTES)).publicKey());
+    return new Certificate.Claims(
+        Role.DEVICE,
+        user,
+        user.name(),
+        SigningKey.generate(Ed25519.fastest()).publicKey(),
+        new WrappingKey(Entropy.bytes(WrappingKey.BYTES)).publicKey());
   }
 
   private static <T> T get(CompletableFuture<T> future) {

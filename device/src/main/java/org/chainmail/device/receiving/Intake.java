@@ -313,6 +313,9 @@ public final class Intake {
         access = access.after(entry.header(), Control.of(entry), stored.head());
       }
       roster = roster.after(entry, stored.index(), before, access, verified.state(), news);
+      if (entry.header().kind() == Kind.REVOKE && entry.header().device().equals(state.device())) {
+        roster = roster.afterOwnClaim(((Control.Revoke) Control.of(entry)).revocation().certificate());
+      }
     }
     return roster;
   }

@@ -260,6 +260,14 @@ public final class RosterLog {
     return sightings.following() ? this : with(sightings.asFollowing());
   }
 
+  /**
+   * This device's claim is on the chain, where it counts as any other's does. Held apart, it would
+   * also disown this user's own admission, which no colleague's device does.
+   */
+  public RosterLog afterOwnClaim(Hash revoked) {
+    return with(sightings.without(revoked));
+  }
+
   public RosterLog reviewed(RevocationNews news) {
     return with(sightings.reviewed(news));
   }

@@ -115,7 +115,7 @@ record Sightings(TreePMap<Hash, Sighting> byDevice, boolean following) {
     return new Sightings(byDevice.plus(device, sighting), following);
   }
 
-  private Sightings without(Hash device) {
+  Sightings without(Hash device) {
     return new Sightings(byDevice.minus(device), following);
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import org.chainmail.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -140,15 +141,19 @@ final class HeldConversation {
   boolean endorse(MemberSignature head, Predicate<MemberSignature> isGood) {
     UserId user = head.user();
     long index = head.index();
+    Predicate<MemberSignature> sameSigner = s -> haveOneSigner(s, head);
     if (seating.isRemoved(user)
-        || signed.stream().anyMatch(s -> isBy(s, user) && s.index() >= index)
+        || signed.stream().anyMatch(s -> sameSigner.test(s) && s.index() >= index)
         || (sawBadSignature && !isGood.test(head))) {
       return false;
     }
-    signed.removeIf(s -> isBy(s, user));
+    signed.removeIf(sameSigner);
+    if (signed.size() == 2 && haveOneSigner(signed.getFirst(), signed.getLast())) {
+      signed.removeLast(); // Their user is no longer alone.
+    }
     signed.add(head);
     signed.sort(Comparator.comparingLong((MemberSignature s) -> s.index()).reversed());
-    return signed.size() <= 2 || !isBy(signed.removeLast(), user);
+    return signed.size() <= 2 || !sameSigner.test(signed.removeLast());
   }
 
   /** Returns whether there were any. */
@@ -158,8 +163,12 @@ final class HeldConversation {
     return found;
   }
 
-  private static boolean isBy(MemberSignature head, UserId user) {
-    return head.user().equals(user);
+  /** Where a user is alone, only their other devices can confirm a joiner's checkpoint. */
+  private boolean haveOneSigner(MemberSignature one, MemberSignature other) {
+    return one.user().equals(other.user())
+        && (one.device().equals(other.device())
+            || one.index() < Limits.CHECKPOINT_INTERVAL
+            || seating.audience().length > 1);
   }
 
   /** Takes checked evidence. The first is kept. */
@@ -201,10 +210,11 @@ final class HeldConversation {
     heads.subList(1, heads.size()).forEach(held -> notice.addUnresolved(held.index()));
     List<MemberSignature> signers =
         signed.stream().filter(s -> s.receipt().statement().equals(top)).toList();
-    if (signers.size() == 1) {
+    boolean wanted = signers.size() < 2 || haveOneSigner(signers.getFirst(), signers.getLast());
+    if (wanted && !signers.isEmpty()) {
       notice.setSigner(signers.getFirst().user().name());
     }
-    return notice.setSignatureWanted(signers.size() < 2).build();
+    return notice.setSignatureWanted(wanted).build();
   }
 
   /** What a former member is told. */

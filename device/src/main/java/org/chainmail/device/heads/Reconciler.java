@@ -1,5 +1,6 @@
 package org.chainmail.device.heads;
 
+import org.chainmail.protocol.Limits;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -355,7 +356,7 @@ final class Reconciler {
       return false;
     }
     if (chain != null && !chains.isRevoked(chain.receipt().node().id())) {
-      Reports.lacking(chain, held, shouldCountersign(conversation, held), chance.get())
+      Reports.lacking(chain, held, shouldCountersign(conversation, chain, held), chance.get())
           .ifPresent(draft::report);
       held.getUnresolvedList().stream()
           .filter(index -> index >= 0 && index < chain.firstIndex())
@@ -365,10 +366,16 @@ final class Reconciler {
     return true;
   }
 
-  private boolean shouldCountersign(ConversationId conversation, Notice held) {
+  private boolean shouldCountersign(ConversationId conversation, Chain chain, Notice held) {
     return held.getSignatureWanted()
         && (!busy || held.getSolicited() || help.isAskedAbout(conversation))
-        && !held.getSigner().equals(self.name());
+        && (!held.getSigner().equals(self.name()) || (held.getSolicited() && isOnlyVoucher(chain)));
+  }
+
+  /** Where the user is alone, only their other devices can confirm a joiner's checkpoint. */
+  private static boolean isOnlyVoucher(Chain chain) {
+    return chain.access().members().size() == 1
+        && chain.receipt().head().index() >= Limits.CHECKPOINT_INTERVAL;
   }
 
   private void lag(

@@ -1,6 +1,5 @@
 package org.chainmail.witness;
 
-import org.chainmail.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.UserId;

@@ -1,6 +1,5 @@
 package org.chainmail.device.heads;
 
-import org.chainmail.protocol.Limits;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.chainmail.device.chain.Chain;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;

@@ -314,7 +314,8 @@ public final class Intake {
       }
       roster = roster.after(entry, stored.index(), before, access, verified.state(), news);
       if (entry.header().kind() == Kind.REVOKE && entry.header().device().equals(state.device())) {
-        roster = roster.afterOwnClaim(((Control.Revoke) Control.of(entry)).revocation().certificate());
+        roster =
+            roster.afterOwnClaim(((Control.Revoke) Control.of(entry)).revocation().certificate());
       }
     }
     return roster;

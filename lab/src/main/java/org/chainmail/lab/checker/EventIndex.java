@@ -32,6 +32,7 @@ public final class EventIndex {
   private final Map<String, Observation.Undecided> lastAnswers = new HashMap<>();
   private final List<Restored> restores = new ArrayList<>();
   private final Set<String> revoked = new HashSet<>();
+  private final Set<String> liedTo = new HashSet<>();
 
   public EventIndex(List<Observation> events) {
     this.events = List.copyOf(events);
@@ -45,6 +46,7 @@ public final class EventIndex {
       case Restored restored -> restores.add(restored);
       case Observation.Revoked revocation -> revoked.add(revocation.device());
       case Observation.Changed changed -> decidedAt.putIfAbsent(changed.id(), changed.at());
+      case Observation.LiedTo lie -> liedTo.add(lie.device());
       case Sending sending -> sends.put(sending.send(), sending);
       case Refused refused -> decidedAt.putIfAbsent(refused.send(), refused.at());
       case Saved saved -> {
@@ -141,6 +143,10 @@ public final class EventIndex {
 
   boolean isRevoked(String device) {
     return revoked.contains(device);
+  }
+
+  boolean wasLiedTo(String device) {
+    return liedTo.contains(device);
   }
 
   boolean wasRestored(String device) {

@@ -106,12 +106,10 @@ final class HistoryRules {
 
   /** A lying relay may withhold the newest entries, and a former member is not owed them. */
   static Stream<String> catchesUp(EventIndex ledger) {
-    Set<String> liedTo = new HashSet<>();
-    ledger.all(Observation.LiedTo.class).forEach(lie -> liedTo.add(lie.device()));
     List<Receipted> receipts = ledger.all(Receipted.class).toList();
     return ledger
         .all(Observation.CaughtUp.class)
-        .filter(read -> !liedTo.contains(read.device()))
+        .filter(read -> !ledger.wasLiedTo(read.device()))
         .filter(
             read -> ledger.chain(read.conversation()).isAlwaysMember(ledger.userOf(read.device())))
         .flatMap(

@@ -19,14 +19,9 @@ final class LieRules {
   private LieRules() {}
 
   static Stream<String> noFalseAlarm(EventIndex ledger) {
-    Set<String> liedTo =
-        ledger
-            .all(Observation.LiedTo.class)
-            .map(Observation.LiedTo::device)
-            .collect(Collectors.toSet());
     return ledger
         .all(Alarm.class)
-        .filter(alarm -> isFork(alarm) || !liedTo.contains(alarm.device()))
+        .filter(alarm -> isFork(alarm) || !ledger.wasLiedTo(alarm.device()))
         .map(Observation::toString);
   }
 
@@ -46,12 +41,19 @@ final class LieRules {
   /** The views that show a message where another view shows a different one. */
   private static Set<View> onBranches(EventIndex ledger) {
     SetMultimap<Position, String> hashes = LinkedHashMultimap.create();
-    // A branch that only a revoked device holds, or that a restore lost, has nobody to post it.
+    // Only the devices that end as members go on posting heads, and a restore can lose a branch.
+    Set<View> members =
+        ledger
+            .all(Observation.Described.class)
+            .map(it -> new View(it.device(), it.conversation()))
+            .collect(Collectors.toSet());
     List<Shown> kept =
         ledger
             .all(Shown.class)
             .filter(
-                it -> !ledger.isRevoked(it.device()) && !ledger.isForgotten(it.device(), it.at()))
+                it ->
+                    members.contains(new View(it.device(), it.conversation()))
+                        && !ledger.isForgotten(it.device(), it.at()))
             .toList();
     kept.forEach(shown -> hashes.put(positionOf(shown), shown.hash()));
     return kept.stream()

@@ -11,6 +11,7 @@ import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,6 +70,12 @@ final class LivenessRules {
             .toList();
     // A long queue takes long, so each one's time begins when all before it have their outcomes.
     Map<String, Long> freeAt = new HashMap<>();
+    // A joiner first waits for the witness's rounds, which is a recovery of its own.
+    Set<View> joined = new HashSet<>();
+    ledger
+        .all(Observation.Holds.class)
+        .filter(it -> joined.add(new View(it.device(), it.conversation())) && it.at() > healed.at())
+        .forEach(it -> freeAt.put(it.device(), it.at() + healed.recoveryMillis()));
     Stream.Builder<String> violations = Stream.builder();
     for (Undertaking it : owed) {
       long free = freeAt.getOrDefault(it.device, healed.at() + healed.recoveryMillis());
@@ -83,7 +90,7 @@ final class LivenessRules {
     return violations.build();
   }
 
-  /** A crash can lose a listener's call, so this is only for devices that had none. */
+  /** A crash can lose a listener's call, and a liar can refuse a joiner's history. */
   private static Stream<String> unannounced(EventIndex ledger) {
     Map<String, Long> openings =
         ledger
@@ -98,7 +105,9 @@ final class LivenessRules {
       }
     }
     return ledger.finalViews().stream()
-        .filter(view -> openings.getOrDefault(view.device(), 0L) == 1)
+        .filter(
+            view ->
+                openings.getOrDefault(view.device(), 0L) == 1 && !ledger.wasLiedTo(view.device()))
         .flatMap(
             view -> {
               FinalChain chain = ledger.chain(view.conversation());

@@ -161,7 +161,7 @@ final class Liar {
         case WITHHOLD -> List.of();
         case REPLAY -> List.of(own.pick(sent), bytes);
         case DENY -> one(denial(frame));
-        case GARBLE -> List.of(frame.hasKeys() ? bytes : garbled(bytes));
+        case GARBLE -> List.of(frame.hasKeys() || frame.hasWelcome() ? bytes : garbled(bytes));
       };
     }
 
@@ -214,7 +214,10 @@ final class Liar {
       return RelayFrame.newBuilder().setRejected(rejected).build();
     }
 
-    /** Not for keys: a wrap's bytes differ from run to run, and so would what follows. */
+    /**
+     * Not for keys, whose wraps differ from run to run. Nor for a welcome: a founding in a shard
+     * that does not exist stays pending, as any send does that a relay will not take.
+     */
     private byte[] garbled(byte[] bytes) {
       byte[] changed = bytes.clone();
       if (changed.length > 0) {

@@ -22,7 +22,7 @@ final class Secrecy {
   private final World world;
   private final SimulatedStaff staff;
 
-  /** For each send, the revoked devices that must not read it. */
+  /** For each send, the revoked devices that must not read it, unless their user is added later. */
   private final Map<String, Set<Hash>> barred = new HashMap<>();
 
   private boolean allKnow;
@@ -67,7 +67,8 @@ final class Secrecy {
         if (entry.header().kind() == Kind.MESSAGE
             && staff.wraps().holdersOf(entry.header().epoch()).contains(holder)
             && (!chain.mayRead(device.user().name(), index)
-                || barredAt.containsEntry(index, holder))) {
+                || (barredAt.containsEntry(index, holder)
+                    && chain.isMember(device.user().name(), index)))) {
           world.record(new Observation.KeyLeak(world.millis(), device.name(), where, index));
           break;
         }

@@ -28,8 +28,8 @@ final class Shift {
   private static final int MOST_CONVERSATIONS = 6;
   private static final int MOST_NEW_DEVICES = 4;
 
-  /** Head, head and proof, and one more if the side that starts is ahead. */
-  private static final int MOST_CODES = 4;
+  /** It takes three at most, and as many again if one side is restored meanwhile. */
+  private static final int MOST_CODES = 8;
 
   /** Past this a new device joins at a checkpoint. */
   private static final int LONG_HISTORY = 2 * Limits.CHECKPOINT_INTERVAL + 60;

@@ -28,7 +28,7 @@ final class Simulation {
   /** For queues to drain, and for all to have everything. It is short of a send's expiry. */
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
-  private static final int QUIET_TRIES = 3;
+  private static final int MOST_TRIES = 8;
 
   record Result(long seed, String scene, Judgement judgement, String digest) {
     String line() {
@@ -131,22 +131,19 @@ final class Simulation {
   }
 
   private Judgement settleAndJudge() {
-    world.runFor(Duration.ofSeconds(3));
-    if (relay == Relay.FORKING) {
-      world.runFor(PATIENCE);
-    } else {
-      world.runUntil(this::hasSettled, PATIENCE);
-    }
-
-    if (!staff.revokedIds().isEmpty()) {
-      world.record(new Observation.Rereading(world.millis()));
-      staff.devices().forEach(device -> device.recorder().rewind());
-    }
-    world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : PATIENCE);
-    staff.devices().forEach(device -> device.run(device.recorder()::readHeads));
-    staff.unrevoked().forEach(device -> device.run(device.recorder()::describe));
-    world.runFor(Duration.ofMillis(100));
-    ChainAudit audit = audit();
+    // Devices also write by themselves, and the record must end with all of that.
+    ChainAudit audit;
+    long before;
+    int tries = 0;
+    do {
+      settle();
+      before = entriesOnDevices();
+      readAll();
+      audit = new ChainAudit(site, staff.sister().certificate(), staff.conversations());
+      world.runUntil(audit::isDone, PATIENCE);
+      world.runFor(Duration.ofSeconds(1));
+    } while (entriesOnDevices() != before && ++tries < MOST_TRIES);
+    staff.unrevoked().forEach(device -> device.recorder().describe());
     if (audit.isDone()) {
       EventIndex ledger = new EventIndex(world.events());
       audit.chains().forEach((id, entries) -> secrecy.findLeaks(id, entries, ledger));
@@ -155,15 +152,22 @@ final class Simulation {
     return Judgement.of(new EventIndex(world.events()));
   }
 
-  /** Devices may still be changing keys by themselves, and the record must end with all of that. */
-  private ChainAudit audit() {
-    ChainAudit audit;
-    long before;
-    do {
-      before = entriesOnDevices();
-      audit = new ChainAudit(site, staff.sister().certificate(), staff.conversations());
-    } while (world.runUntil(audit::isDone, PATIENCE) && entriesOnDevices() != before);
-    return audit;
+  private void settle() {
+    world.runFor(Duration.ofSeconds(3));
+    if (relay == Relay.FORKING) {
+      world.runFor(PATIENCE);
+    } else {
+      world.runUntil(this::hasSettled, PATIENCE);
+    }
+  }
+
+  private void readAll() {
+    if (!staff.revokedIds().isEmpty()) {
+      world.record(new Observation.Rereading(world.millis()));
+      staff.devices().forEach(device -> device.recorder().rewind());
+    }
+    world.runUntil(this::readBack, relay == Relay.FORKING ? Duration.ofSeconds(2) : PATIENCE);
+    staff.devices().forEach(device -> device.run(device.recorder()::readHeads));
   }
 
   private long entriesOnDevices() {
@@ -188,7 +192,12 @@ final class Simulation {
   private boolean isEverywhere(ConversationId id) {
     long newest = newestIndex(id);
     return membersOf(id).stream()
-        .allMatch(device -> device.view(id).filter(it -> it.shown() == newest).isPresent());
+        .allMatch(
+            device ->
+                device
+                    .view(id)
+                    .filter(it -> it.shown() == newest && !it.isUnfinished())
+                    .isPresent());
   }
 
   private List<SimulatedDevice> membersOf(ConversationId id) {
@@ -217,7 +226,7 @@ final class Simulation {
   /** With nothing to do, devices fall silent. One that does not is polling, or going in circles. */
   private void requireQuiet() {
     List<String> asking = List.of();
-    for (int i = 0; i < QUIET_TRIES; i++) {
+    for (int i = 0; i < MOST_TRIES; i++) {
       Map<SimulatedDevice, Integer> before =
           Maps.toMap(staff.unrevoked(), SimulatedDevice::requests);
       world.runFor(PATIENCE);

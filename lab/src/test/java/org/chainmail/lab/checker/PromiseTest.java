@@ -175,6 +175,13 @@ class PromiseTest {
   }
 
   @Test
+  void twoDevicesShowDifferentTitlesAtOneHead() {
+    events.add(new Observation.Described(65, "ann-1", WARD, 4, "Ward 7"));
+    events.add(new Observation.Described(65, "bob-1", WARD, 4, "Ward 8"));
+    assertBroken(Promise.ONE_HISTORY);
+  }
+
+  @Test
   void aKeyReachesAFormerMember() {
     events.add(new Observation.KeyLeak(60, "cy-1", WARD, 4));
     assertBroken(Promise.CONFIDENTIAL);
@@ -194,6 +201,9 @@ class PromiseTest {
   @Test
   void everyDeviceOnABranchMustKnowOfTheFork() {
     events.add(new Observation.Forked(25, List.of("cy-1")));
+    for (String device : List.of("ann-1", "bob-1", "cy-1")) {
+      events.add(new Observation.Described(65, device, WARD, 4, "Ward 7"));
+    }
     events.add(new Shown(40, "cy-1", WARD, 4, "other", "bob", "why", "#why", true, true));
     events.add(new Observation.Alarm(41, "cy-1", WARD, "Fork"));
     events.add(new Observation.Alarm(41, "bob-1", WARD, "Fork"));

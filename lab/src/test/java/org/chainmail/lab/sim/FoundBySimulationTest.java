@@ -85,6 +85,47 @@ class FoundBySimulationTest {
     assertThat(messagesOn(nurse)).singleElement().matches(it -> !it.disowned());
   }
 
+  @Test
+  void someoneWhomADeviceAddsAgainJustAsItIsRevokedCanSend() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    nurse.machine().kill();
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), true))));
+    doctor.revoke();
+    settle();
+    nurse.start();
+    settle();
+    send(nurse, "stop dose");
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void aLoneMembersNewDeviceIsConfirmedByTheirOldOne() {
+    for (int i = 0; i < 2100; i++) {
+      sister.run(
+          it ->
+              it.conversation(ward)
+                  .send(Payload.ofText("note"), SendOptions.DEFAULT, SendWatcher.NONE));
+    }
+    settle();
+    SimulatedDevice tablet = enrol("sister");
+    tablet.machine().kill();
+    settle();
+    // The tablet's key comes with the new epoch, and it is the first to show the witness that head.
+    Runnable cut = sister.machine().cutWayTo(site.witnesses().getFirst().machine());
+    Runnable other = sister.machine().cutWayTo(site.witnesses().getLast().machine());
+    change(sister, new Control.Members(List.of(doctor.user(), nurse.user()), List.of()));
+    tablet.start();
+    send(tablet, "from the tablet");
+    send(tablet, "and again");
+    cut.run();
+    other.run();
+    settle();
+    settle();
+
+    assertThat(outcomes).isNotEmpty().allMatch(Outcome.Saved.class::isInstance);
+  }
+
   private SimulatedDevice enrol(String user) {
     Machine machine = new Machine(world, user + world.nanoTime(), Machine.Uplink.DATA_CENTRE);
     SimulatedDevice device = new SimulatedDevice(site, machine, new UserId(user), new SentWraps());

@@ -127,16 +127,17 @@ public final class Recorder implements DeviceListener {
     }
   }
 
-  public void describe(DeviceCore core) {
-    for (Summary it : core.conversations()) {
+  /** At once, so that the record can end with no more time passing. */
+  public void describe() {
+    for (Summary it : device.summaries()) {
       if (it.members().containsKey(device.user())) {
         List<UserId> unconfirmed = it.unconfirmed().stream().sorted().toList();
         String text =
             it.title() + " " + new TreeMap<>(it.members()) + " unconfirmed " + unconfirmed;
-        record(
-            at ->
+        world()
+            .record(
                 new Observation.Described(
-                    at, device.name(), prefix(it.id()), it.head().index(), text));
+                    world().millis(), device.name(), prefix(it.id()), it.head().index(), text));
       }
     }
   }

@@ -2,6 +2,7 @@ package org.chainmail.lab.sim.devices;
 
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
@@ -129,6 +131,13 @@ public final class SimulatedDevice implements Program {
         .getFirst()
         .entry()
         .isErased();
+  }
+
+  List<Summary> summaries() {
+    SimulatedHost running = Objects.requireNonNull(host);
+    List<Summary> all = new ArrayList<>();
+    running.step(() -> all.addAll(running.core().conversations()));
+    return all;
   }
 
   /** Copies its folder, unless it is in the middle of a write. */

@@ -13,7 +13,7 @@ public final class Pipe {
 
   private static final long LEAST_WINDOW_BYTES = 64 << 10;
 
-  private record Packet(long dueNanos, int bytes, Runnable arrive) {}
+  private record Packet(long queuedNanos, int bytes, Runnable arrive) {}
 
   private final World world;
   private final Machine from;
@@ -32,17 +32,23 @@ public final class Pipe {
 
   /** On arrival the task runs outside any process, so it must hand itself to a thread. */
   public void send(int bytes, Runnable arrive) {
-    long dueNanos = world.nanoTime();
-    if (!from.equals(to)) {
-      long bytesPerSecond = Math.min(from.uplink().bytesPerSecond(), to.uplink().bytesPerSecond());
-      sentUntilNanos = Math.max(sentUntilNanos, dueNanos) + bytes * 1_000_000_000L / bytesPerSecond;
-      dueNanos = sentUntilNanos + delayNanos(from.uplink()) + delayNanos(to.uplink());
-    }
     bytesUnderWay += bytes;
-    packets.add(new Packet(dueNanos, bytes, arrive));
+    packets.add(new Packet(world.nanoTime(), bytes, arrive));
     if (packets.size() == 1) {
-      world.after(dueNanos - world.nanoTime(), deliver);
+      world.after(untilFirstIsDueNanos(), deliver);
     }
+  }
+
+  /** Worked out only now, so that a backlog drains quickly once a slow link has mended. */
+  private long untilFirstIsDueNanos() {
+    if (from.equals(to)) {
+      return 0;
+    }
+    Packet first = packets.element();
+    long bytesPerSecond = Math.min(from.uplink().bytesPerSecond(), to.uplink().bytesPerSecond());
+    sentUntilNanos =
+        Math.max(sentUntilNanos, first.queuedNanos) + first.bytes * 1_000_000_000L / bytesPerSecond;
+    return sentUntilNanos + delayNanos(from.uplink()) + delayNanos(to.uplink()) - world.nanoTime();
   }
 
   /** How much may be on its way or unread. As in TCP, it is enough to keep the link busy. */
@@ -68,15 +74,18 @@ public final class Pipe {
       return;
     }
     retryNanos = FIRST_RETRY_NANOS;
-    while (!packets.isEmpty() && packets.element().dueNanos <= world.nanoTime()) {
+    long waitNanos;
+    do {
       Packet packet = packets.element();
       bytesUnderWay -= packet.bytes;
       world.noteTransfer(packet.bytes);
       packet.arrive.run();
       packets.remove();
-    }
-    if (!packets.isEmpty()) {
-      world.after(packets.element().dueNanos - world.nanoTime(), deliver);
-    }
+      if (packets.isEmpty()) {
+        return;
+      }
+      waitNanos = untilFirstIsDueNanos();
+    } while (waitNanos <= 0);
+    world.after(waitNanos, deliver);
   }
 }

@@ -123,11 +123,14 @@ public final class ActiveConversation
       fetcher().closeGap();
     }
     receiving |= gap.isOpen();
-    receiving |= verifyRoster();
+    if (gap.isLevel() && !state.view().chain().isEmpty()) {
+      state.put(state.view().roster().following());
+    }
     considerUpkeep();
     receiving |= state.roster().awaitsRevocationList();
     receiving |= keys.seek();
     announcer.announce();
+    receiving |= verifyRoster();
     if (state.isRestored()) {
       device.features().restorer().review(this);
     }
@@ -143,11 +146,9 @@ public final class ActiveConversation
   }
 
   private boolean verifyRoster() {
-    if (gap.isLevel() && !state.view().chain().isEmpty()) {
-      state.put(state.view().roster().following());
-    }
     if (rosterCheck == null && RosterCheck.isNeeded(state)) {
-      rosterCheck = new RosterCheck(state, catchUp, device.verifier(), this::considerUpkeep);
+      rosterCheck =
+          new RosterCheck(state, catchUp, device.steps(), device.verifier(), this::considerUpkeep);
     }
     return rosterCheck != null && rosterCheck.verify();
   }

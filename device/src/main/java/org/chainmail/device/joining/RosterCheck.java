@@ -13,6 +13,7 @@ import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.roster.RosterLog;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.device.step.Backoff;
+import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
@@ -36,8 +37,18 @@ import org.jspecify.annotations.Nullable;
 public final class RosterCheck {
   private static final int ADMINS_TRIED = 3;
 
+  /** With so many removals, a roster's entries come to over 100 KB. */
+  private static final long MANY_CLOSINGS = 256;
+
+  /**
+   * A joiner's first screen then gets the link to itself for this long, unless a send is waiting.
+   */
+  private static final long FIRST_SCREEN_MILLIS = 500;
+
   private final ConversationState state;
   private final Task task;
+  private final Steps steps;
+  private final long startAtMillis;
   private final Verifier verifier;
   private final Runnable onVerified;
   private final Backoff failures;
@@ -56,9 +67,17 @@ public final class RosterCheck {
     void take(RelayFrame reply) throws BrokenChain;
   }
 
-  public RosterCheck(ConversationState state, Task task, Verifier verifier, Runnable onVerified) {
+  public RosterCheck(
+      ConversationState state, Task task, Steps steps, Verifier verifier, Runnable onVerified) {
     this.state = state;
     this.task = task;
+    this.steps = steps;
+    boolean justJoined = state.shownBeforeStep() < state.view().origin().joined().size();
+    startAtMillis =
+        steps.nowMillis()
+            + (justJoined && state.view().access().closings() > MANY_CLOSINGS
+                ? FIRST_SCREEN_MILLIS
+                : 0);
     this.verifier = verifier;
     this.onVerified = onVerified;
     failures = new Backoff(task, 200, 30_000);
@@ -75,6 +94,10 @@ public final class RosterCheck {
   public boolean verify() {
     if (asking || !isNeeded(state)) {
       return asking;
+    }
+    if (steps.nowMillis() < startAtMillis && !state.hasPendingSends()) {
+      task.at(startAtMillis);
+      return true;
     }
     if (!failures.isReady()) {
       return true;

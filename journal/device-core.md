@@ -1,0 +1,73 @@
+# A device core without I/O
+
+## Problem
+
+The device was one object in 57 files. 25 of its classes formed a cycle, `room.engine` appeared 109 times, and a static
+clock was read in 44 places. No call led from `send` to the socket: events set a flag, and `Room.advance` ran every part
+again until the flag stayed clear. No test built a device without a cluster, no failure could be replayed, and
+futures, threads and JDBC kept it out of a browser.
+
+## Choices
+
+Only the chosen design was built. The others were rejected by reading the code.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How effects come out | A step calls a `Host`, and holds frames and notices until the store has committed | Returning a list of writes. The device reads its own writes within a step, so it would need a second copy of the store's logic |
+| What replaces the loop | A push calls each stage once, in order. A part that needs another turn asks for its own `Task` | Sealing inside `send`. The first of a burst would leave alone, and the rest a round trip later |
+| The cycle between verifying and fetching | `Gap`, which one writes and the other reads | An interface of seven calls each way |
+| Connections | One `Connector` for relay, witness and authority. Pings belong to the relay's owner of it | Three dialling loops, as before. The witness's did not try a second server beside a silent one |
+| Reading, search and transcripts | Written once against `MessageSource`, which answers at once in a step and by waiting on the JVM | Callbacks throughout, for logic that needs only the store |
+| `Content.sendTo(conversation)` | A generic `Carrier`, so programs compile unchanged | Putting the interfaces with futures into the core |
+
+Announcing in the step of the push had a trap. A send later in that step would have claimed to have seen a message that no
+listener had yet been given. It now declares what was shown before the step.
+
+Within half an hour of the move, restores, roles and records had been added beside `DeviceCore`, each holding it and
+held by it. A rule against cycles between packages does not see that, so they were given packages of their own.
+
+## What it cost
+
+`shift-change` at scale 0.04 (6,003 devices) with `--light`, without races, joins or storms, and with a 20 s peak. Three
+alternating runs on an idle 32-core machine, just before and just after the move. The heap is one class histogram of each.
+
+| | Before | After |
+|---|---|---|
+| Generator's CPU for each delivery, sockets and TLS included | 73.0 to 75.0 µs | 69.1 to 73.8 µs |
+| Delivery p99 | 51 to 54 ms | 52 to 53 ms |
+| Generator's live heap for each device | 82.5 KB | 83.4 KB |
+| Lines in `client` and `device` (13,035 in 0.1.0) | 20,804 | 23,894 |
+
+We had hoped for fewer lines, and that was wrong. Imports alone grew by 550. Each part now declares and assigns what it
+used to reach for, and every command exists twice, with a callback and with a future. One connection manager saved little.
+
+## A user in 20,000 conversations
+
+`BusyUser`, among `lab`'s tests, measures this against three local nodes. Give it a new folder and `start waiting backlog`. These figures are from a busy machine.
+
+| Median of nine in a warm process, from opening | 200 | 20,000 |
+|---|---|---|
+| Until caught up | 42 ms | 92 ms |
+| Until the 50 newest are listed | 17 ms | 40 ms |
+| Until a send is saved | 56 ms | 104 ms |
+
+As whole commands, `send` took 1.7 and 2.0 s, and `status` of one conversation 1.5 and 2.1 s. `status` of all, which prints
+every one, took 1.4 and 4.1 s. A new device that waits for all its keys uses 0.7 s of CPU a minute.
+
+| 300,000 messages behind, one run | First send saved | Caught up |
+|---|---|---|
+| Spread over all | 1.4 s | 31 s |
+| In another conversation | 0.1 s | 10 s |
+| In the same conversation | 8.3 s | 8.3 s |
+
+The first row took 85 and 97 s until a profile showed why. Each post to the witness loaded every chain in which the witness
+was ahead, only to find that it still was. A chain is now looked at again only when something has changed.
+
+The last row stays. An entry can land only on a recent verified head, and skipping ahead to a checkpoint would leave a
+device that could have verified everything trusting another member's word.
+
+## A joiner's roster
+
+With 2,000 changes of members, a joiner was sometimes sent 1.7 MB before its first screen, since the roster's entries raced the
+key. Holding them until the key came left the same maximum. Holding them for 500 ms gave 0.77 MB at most in 19 joins, but
+a comparison made straight after joining then found the roster unverified. So only a roster with over 256 removals waits.

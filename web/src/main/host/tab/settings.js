@@ -67,6 +67,6 @@ const ownBrowser = () => html`
   </p>
   <div class="stack">
     ${wakesUp() ? html`<button class="button" @click=${() => work(stopWaking)}>Stop waking me</button>` : nothing}
-    <button class="button" @click=${askToLeave}>Remove Chainmail from this browser</button>
+    <button class="button" @click=${askToLeave}>Remove from this browser</button>
   </div>
 `;

@@ -223,7 +223,7 @@ class BrowserDeviceTest extends BrowserTest {
     phone.find(".me").click();
     assertThat(phone.find("dialog .device")).containsText("Chrome on Linux");
     phone.screenshot("browser-devices");
-    phone.press("Remove Chainmail from this browser");
+    phone.press("Remove from this browser");
     phone.press("Remove");
 
     assertThat(phone.find(".entrance .panel")).containsText("have been erased");

@@ -14,9 +14,13 @@ abstract class BrowserTest extends HospitalTest {
   private final List<Tab> tabs = new ArrayList<>();
 
   Browser browser() {
+    return chromium().browser();
+  }
+
+  Chromium chromium() {
     assumeTrue(
         Chromium.find().isPresent(), "Chromium is not on the PATH, so this test is skipped.");
-    return once(Chromium.class, () -> new Chromium(Chromium.find().orElseThrow())).browser();
+    return once(Chromium.class, () -> new Chromium(Chromium.find().orElseThrow()));
   }
 
   Tab browse(Clinician clinician) {
@@ -31,7 +35,7 @@ abstract class BrowserTest extends HospitalTest {
     return closedAfterwards(new Tab(browser(), link, network));
   }
 
-  private Tab closedAfterwards(Tab tab) {
+  Tab closedAfterwards(Tab tab) {
     tabs.add(tab);
     return tab;
   }

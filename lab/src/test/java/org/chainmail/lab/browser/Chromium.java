@@ -1,5 +1,6 @@
 package org.chainmail.lab.browser;
 
+import com.microsoft.playwright.BrowserContext;
 import com.google.common.base.Splitter;
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserType;
@@ -20,9 +21,11 @@ final class Chromium implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(Long.getLong("chainmail.patience", 60));
 
   private final Playwright playwright;
+  private final Path executable;
   private final Browser browser;
 
   Chromium(Path executable) {
+    this.executable = executable;
     playwright = startPlaywright();
     browser =
         playwright
@@ -52,6 +55,19 @@ final class Chromium implements AutoCloseable {
 
   Browser browser() {
     return browser;
+  }
+
+  /** Another Chromium, whose storage is really on disk. */
+  BrowserContext launch(Path profile, Network network) {
+    return playwright
+        .chromium()
+        .launchPersistentContext(
+            profile,
+            new BrowserType.LaunchPersistentContextOptions()
+                .setExecutablePath(executable)
+                .setViewportSize(390, 720)
+                .setProxy(network.proxy())
+                .setArgs(List.of("--disable-quic")));
   }
 
   @Override

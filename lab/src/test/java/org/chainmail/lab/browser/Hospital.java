@@ -1,5 +1,8 @@
 package org.chainmail.lab.browser;
 
+import org.chainmail.consensus.admin.ClusterStatus;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.authority.PersonRecord;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -9,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.Invitation;
@@ -41,6 +45,21 @@ final class Hospital implements AutoCloseable {
   /** The caller closes it. */
   PageSite site() throws IOException {
     return new PageSite(cluster.operator().anchor(), cluster.authorityServer().address());
+  }
+
+  LocalCluster cluster() {
+    return cluster;
+  }
+
+  Server leaderOf(ConversationId conversation) {
+    ClusterStatus status = cluster.awaitReady();
+    return cluster.server(status.getShards(conversation.shard() % status.getShardsCount()).getLeader());
+  }
+
+  List<PersonRecord> peopleNamed(String start) throws IOException {
+    try (AuthorityClient authority = authority()) {
+      return authority.people().stream().filter(it -> it.getName().startsWith(start)).toList();
+    }
   }
 
   void revokeLeaver(UserId user) throws IOException {

@@ -69,7 +69,8 @@ final class Tab implements AutoCloseable {
     if (JITTER_MILLIS > 0) {
       context.addInitScript(JITTER);
     }
-    page = context.newPage();
+    // A browser with a profile starts with a blank tab.
+    page = context.pages().stream().filter(it -> it.url().equals("about:blank")).findAny().orElseGet(context::newPage);
     page.onPageError(errors::add);
     page.onConsoleMessage(
         message -> {

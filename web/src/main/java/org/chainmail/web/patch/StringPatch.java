@@ -1,5 +1,8 @@
 package org.chainmail.web.patch;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Formatter;
 import org.chainmail.web.compiler.Patch;
 
@@ -22,5 +25,21 @@ public final class StringPatch {
     String margin = " ".repeat(spaces);
     String lines = text.endsWith("\n") ? text.substring(0, text.length() - 1) : text;
     return text.isEmpty() ? "" : margin + lines.replace("\n", "\n" + margin) + "\n";
+  }
+
+  /** As in {@link CharsetPatch}. */
+  public static byte[] getBytes(String text, Charset charset) {
+    byte[] bytes = new byte[text.length()];
+    int bits = 0;
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) text.charAt(i);
+      bits |= text.charAt(i);
+    }
+    if (bits > Byte.MAX_VALUE || !charset.equals(StandardCharsets.UTF_8)) {
+      ByteBuffer encoded = charset.encode(text);
+      bytes = new byte[encoded.remaining()];
+      encoded.get(bytes);
+    }
+    return bytes;
   }
 }

@@ -1,0 +1,236 @@
+package org.chainmail.lab.browser;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.Collections;
+import java.time.Duration;
+import java.io.File;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import org.chainmail.wire.authority.PersonRecord;
+import com.google.common.math.Quantiles;
+import org.junit.jupiter.api.Test;
+import java.net.URI;
+import org.chainmail.protocol.UserId;
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+import com.microsoft.playwright.BrowserContext;
+import com.microsoft.playwright.Page;
+import com.google.errorprone.annotations.FormatMethod;
+/**
+ * Checks what a browser's device shows at scale, and prints how fast. Each browser has a profile on
+ * disk, and is 20 ms and 20 Mbit/s away. Speed is never asserted: machines differ.
+ */
+class BrowserSpeedTest extends BrowserTest {
+  private static final boolean FULL = Boolean.getBoolean("chainmail.full");
+  private static final int SLOWDOWN = Integer.getInteger("chainmail.slowdown", 1);
+  private static final int VISITS = FULL ? 5 : 1;
+  private static final int CONVERSATIONS = FULL ? 500 : 45;
+  private static final int SENDS = FULL ? 300 : 5;
+  private static final int HISTORY = Integer.getInteger("chainmail.history", 3000);
+  private static final Duration IDLE = Duration.ofSeconds(FULL ? 60 : 1);
+  private static final AtomicInteger LOGINS = new AtomicInteger();
+
+  /**
+   * Presses Join at once, and notes when the frame is drawn that first matches each selector or
+   * holds each message.
+   */
+  private static final String STOPWATCH =
+      """
+      window.drawnAt = {};
+      const note = (name) => name in drawnAt || ((drawnAt[name] = 0),
+          requestAnimationFrame(() => setTimeout(() => (drawnAt[name] = Date.now()))));
+      addEventListener("keydown", ({ key }) => key === "Enter" && (window.sentAt = Date.now()), true);
+      new MutationObserver(() => {
+        const join = document.querySelector(".entrance [autofocus]");
+        if (join && !window.joinedAt) (window.joinedAt = Date.now()), join.click();
+        if (document.querySelector(".sidebar") && !document.querySelector(".outage")) note("online");
+        if (document.querySelector(".line")) note("listed");
+        if (window.opensFirst && !history.state) document.querySelector(".line")?.click();
+        const last = document.querySelector(".timeline")?.querySelectorAll("[data-index] .text");
+        if (last?.length) note("readable"), note(last[last.length - 1].textContent.trim());
+      }).observe(document, { childList: true, subtree: true });
+      """;
+
+  private final UserId mina = newUser();
+  private Hospital hospital;
+  private PageSite site;
+  private Network network;
+  private SlowCpu cpu = new SlowCpu(1);
+
+  @BeforeEach
+  void start() throws IOException {
+    hospital = once(Hospital.class, Hospital::new);
+    site = hospital.site();
+    network = newNetwork();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cpu.close();
+    site.close();
+    network.close();
+  }
+
+  @Test
+  void aFirstVisit() throws IOException {
+    List<Long> millis = new ArrayList<>();
+    cpu = new SlowCpu(SLOWDOWN);
+    long bytes = 0;
+    for (int i = 0; i < VISITS; i++) {
+      long before = network.bytes();
+      try (Tab phone = open("first-" + i, network, link(newUser()))) {
+        millis.add(sinceNavigation(phone, "online"));
+        bytes = Math.max(bytes, network.bytes() - before);
+        assertThat(phone.find(".welcome h2")).containsText("Hello");
+      }
+    }
+    report("First visit, until online: %s ms, %d KB", millis, bytes / 1000);
+  }
+
+  @Test
+  void aLaterVisitWithManyConversations() throws IOException, InterruptedException {
+    Clinician writer = enrol(newUser().name(), "Victor Hale");
+    try (Tab phone = open("later", network, link(mina))) {
+      assertThat(phone.find(".sidebar")).isVisible();
+      IntStream.range(0, CONVERSATIONS)
+          .mapToObj(i -> writer.device().create("Bay " + i, List.of(mina)))
+          .toList()
+          .forEach(bay -> writer.sayMany(bay.join().id(), "Note ", 10));
+      writer.say(writer.device().create("Handover", List.of(mina)).join().id(), "Starting");
+      awaitListed(phone, CONVERSATIONS + 1);
+      phone.page().waitForFunction("() => navigator.serviceWorker.controller");
+    }
+
+    List<Long> first = new ArrayList<>();
+    List<Long> all = new ArrayList<>();
+    cpu = new SlowCpu(SLOWDOWN);
+    for (int i = 0; i < VISITS; i++) {
+      try (Tab phone = open("later", network, site.address())) {
+        first.add(sinceNavigation(phone, "listed"));
+        awaitListed(phone, CONVERSATIONS + 1);
+        all.add(((Number) phone.page().evaluate("performance.now()")).longValue());
+        if (i == VISITS - 1) {
+          assertThat(phone.open("Handover").saved("Starting")).isVisible();
+          report("Idle with a conversation open: %d bytes a minute", bytesAMinute(phone));
+          phone.page().goBack();
+          report("Idle at the list: %d bytes a minute", bytesAMinute(phone));
+        }
+      }
+    }
+    report("Later visit: the newest listed in %s ms, all %d in %s ms", first, CONVERSATIONS, all);
+  }
+
+  @Test
+  void aSendUntilItIsDrawnInAnotherBrowser() throws IOException {
+    UserId ben = newUser();
+    try (Network other = newNetwork();
+        Tab sender = open("sender", network, link(mina));
+        Tab reader = open("reader", other, link(ben))) {
+      assertThat(sender.find(".sidebar")).isVisible();
+      assertThat(reader.find(".sidebar")).isVisible();
+      enrol(newUser().name(), "Uma Nair").device().create("Ward", List.of(mina, ben)).join();
+      sender.open("Ward").send("Good morning");
+      assertThat(reader.open("Ward").saved("Good morning")).isVisible();
+
+      cpu = new SlowCpu(SLOWDOWN);
+      List<Long> millis = new ArrayList<>();
+      for (int i = 0; i < SENDS; i++) {
+        sender.composer().fill("Observation " + i);
+        sender.page().waitForTimeout(100 + i * 37 % 100);
+        sender.keys("Enter");
+        millis.add(drawnAt(reader, "Observation " + i) - number(sender, "sentAt"));
+      }
+
+      assertThat(reader.texts().last()).hasText("Observation " + (SENDS - 1));
+      report(
+          "Send until drawn, of %d: median %.0f ms, p99 %.0f ms, worst %d ms",
+          SENDS,
+          Quantiles.median().compute(millis),
+          Quantiles.percentiles().index(99).compute(millis),
+          Collections.max(millis));
+    }
+  }
+
+  @Test
+  void openingALongChannel() throws IOException {
+    ObjectNode workload = (ObjectNode) new ObjectMapper().readTree(new File("../workloads/join.json"));
+    int members = FULL ? 400 : 10;
+    workload.put("users", members).put("online_share", 0.5).putArray("joins");
+    ((ObjectNode) workload.at("/kinds/0")).put("history", HISTORY).withArray("members").set(0, workload.arrayNode().add(members).add(members).add(1));
+    ((ObjectNode) workload.at("/phases/1")).put("seconds", 10 * VISITS);
+    Path file = Files.writeString(dir.resolve("channel.json"), workload.toString());
+    BackgroundBench colleagues = new BackgroundBench(hospital, List.of(file.toString(), "--workers", FULL ? "4" : "1"));
+
+    List<Long> millis = new ArrayList<>();
+    cpu = new SlowCpu(SLOWDOWN);
+    for (PersonRecord member : hospital.peopleNamed("Bench user").subList(0, VISITS)) {
+      URI link = site.link(hospital.invitation(new UserId(member.getUser()), member.getName()));
+      try (Tab phone = open(member.getUser(), network, link)) {
+        phone.page().evaluate("window.opensFirst = true");
+        millis.add(drawnAt(phone, "readable") - drawnAt(phone, "online"));
+        assertThat(Long.valueOf(phone.find("[data-index]").last().getAttribute("data-index")))
+            .isGreaterThanOrEqualTo(HISTORY);
+      }
+    }
+    cpu.close();
+    colleagues.finish();
+    report("A channel of %d, from a new device's first connection until readable: %s ms", HISTORY, millis);
+  }
+
+  private Tab open(String profile, Network through, URI address) {
+    BrowserContext browser = chromium().launch(dir.resolve(profile), through);
+    browser.addInitScript(STOPWATCH);
+    return closedAfterwards(new Tab(browser, address, new ArrayList<>()));
+  }
+
+  private URI link(UserId user) throws IOException {
+    return site.link(hospital.invitation(user, "Mina Haddad"));
+  }
+
+  private static UserId newUser() {
+    return new UserId("timed-" + LOGINS.incrementAndGet());
+  }
+
+  private static Network newNetwork() throws IOException {
+    return new Network(Duration.ofMillis(20), 20);
+  }
+
+  /** The tab's title counts the conversations that have something unread. */
+  private static void awaitListed(Tab tab, int count) {
+    tab.page().waitForFunction("count => document.title.startsWith(`(${count})`)", count);
+  }
+
+  private long bytesAMinute(Tab tab) {
+    tab.page().waitForTimeout((double) IDLE.toMillis() / 2);
+    long before = network.bytes();
+    tab.page().waitForTimeout((double) IDLE.toMillis());
+    return (network.bytes() - before) * 60 / IDLE.toSeconds();
+  }
+
+  private static long sinceNavigation(Tab tab, String name) {
+    return drawnAt(tab, name) - number(tab, "performance.timeOrigin");
+  }
+
+  private static long drawnAt(Tab tab, String name) {
+    Page.WaitForFunctionOptions seldom = new Page.WaitForFunctionOptions().setPollingInterval(50);
+    return ((Number) tab.page().waitForFunction("name => drawnAt[name]", name, seldom).jsonValue())
+        .longValue();
+  }
+
+  private static long number(Tab tab, String expression) {
+    return ((Number) tab.page().evaluate(expression)).longValue();
+  }
+
+  @FormatMethod
+  private static void report(String format, Object... values) {
+    System.out.println("Slowed " + SLOWDOWN + "x. " + format.formatted(values));
+  }
+}

@@ -1,5 +1,7 @@
 package org.chainmail.witness;
 
+import org.chainmail.wire.witness.Dossier;
+import org.chainmail.protocol.Hash;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
@@ -39,6 +41,8 @@ final class DeviceSession implements FrameHandler {
   /** Past this a bulletin goes at once, so that it always fits in a frame. */
   private static final int OWED_BYTES = Limits.FRAME_BYTES / 4;
 
+  private static final ByteString REPEAT = Dossier.newBuilder().setRepeats(true).build().toByteString();
+
   /** How much may wait unsent before the device counts as gone. */
   private static final int UNSENT_BYTES = Limits.FRAME_BYTES;
 
@@ -50,6 +54,7 @@ final class DeviceSession implements FrameHandler {
   private List<EncodedNotice> notices = new ArrayList<>();
 
   private final List<ByteString> dossiers = new ArrayList<>();
+  private Hash lastDossier = Hash.ZERO;
   private int owedBytes;
 
   private final BitSet listed = new BitSet();
@@ -175,8 +180,11 @@ final class DeviceSession implements FrameHandler {
     switch (dispatch.getKindCase()) {
       case NOTICE -> take(new EncodedNotice(partition, dispatch.getNotice()));
       case DOSSIER -> {
-        dossiers.add(dispatch.getDossier());
-        owe(dispatch.getDossier());
+        Hash digest = Hash.digest(dispatch.getDossier().toByteArray());
+        ByteString dossier = digest.equals(lastDossier) ? REPEAT : dispatch.getDossier();
+        lastDossier = digest;
+        dossiers.add(dossier);
+        owe(dossier);
       }
       case LISTED, RESUMED -> {
         listed.set(partition);

@@ -57,6 +57,7 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   private final Set<ConversationId> borrowing = new HashSet<>();
   private final Deque<Report> borrowed = new ArrayDeque<>(0);
 
+  private Dossier lastDossier = Dossier.getDefaultInstance();
   private boolean briefed;
   private boolean heard;
   private boolean hurried;
@@ -287,7 +288,9 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
     postSoon();
   }
 
-  private void onDossier(Dossier dossier) {
+  private void onDossier(Dossier sent) {
+    Dossier dossier = sent.getRepeats() ? lastDossier : sent;
+    lastDossier = dossier;
     ConversationId conversation = Protos.conversation(dossier.getConversation());
     asks.take(conversation)
         .ifPresent(

@@ -31,7 +31,21 @@ public final class SuiteWriter implements ClassHolderTransformer {
           "org.chainmail.protocol.MerkleTest",
           "org.chainmail.protocol.TamperingTest",
           "org.chainmail.protocol.evidence.AuditTest",
-          "org.chainmail.protocol.evidence.HeadExchangeTest");
+          "org.chainmail.protocol.evidence.HeadExchangeTest",
+"org.chainmail.client.content.AnnotationsTest",
+"org.chainmail.client.content.ContentTest",
+"org.chainmail.client.content.LegibleTest",
+"org.chainmail.client.crypto.MessageBodyTest",
+"org.chainmail.client.crypto.RecoveryPhraseTest",
+"org.chainmail.client.crypto.SealingTest",
+"org.chainmail.device.ConnectingTest",
+"org.chainmail.device.ReceivingTest",
+"org.chainmail.device.SendingTest",
+"org.chainmail.device.directory.RevocationsTest",
+"org.chainmail.device.heads.ReconcilerTest",
+"org.chainmail.device.link.DialPatienceTest",
+"org.chainmail.device.link.LivenessTest",
+"org.chainmail.device.sending.RunWindowTest");
 
   public static List<Method> tests() {
     return CLASSES.stream().flatMap(name -> marked(load(name), Test.class)).toList();

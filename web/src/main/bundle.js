@@ -42,7 +42,7 @@ async function bundle(name, entry, built, options) {
     ...options,
   });
   const made = Object.keys(metafile?.outputs ?? {}).map((path) => basename(path));
-  return made.find((file) => file.startsWith(name)) ?? "";
+  return made.find((file) => file.startsWith(`${name}-`)) ?? "";
 }
 
 /** @param {string} library */

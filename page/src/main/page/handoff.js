@@ -11,6 +11,7 @@ export const handoffs = new Set();
 
 /** Keeps the order in which things were sent. */
 let queue = Promise.resolve();
+let queued = 0;
 
 export class Handoff {
   /** Chosen here, so that repeating a call whose answer was lost cannot post twice. */
@@ -29,7 +30,9 @@ export class Handoff {
   start(seen) {
     this.problem = "";
     handoffs.add(this);
-    queue = queue.then(() => this.#deliver(seen));
+    const deliver = () => this.#deliver(seen).finally(() => queued--);
+    // At once if it can be, so that the message does not wait for the page to be drawn.
+    queue = queued++ === 0 ? deliver() : queue.then(deliver);
     redraw();
   }
 

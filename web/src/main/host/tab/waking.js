@@ -12,8 +12,9 @@ const TOLD = "wakes-at";
 
 const pushes = async () => (await navigator.serviceWorker.ready).pushManager;
 const isOn = () => localStorage.getItem(TOLD) !== null;
-const isPossible = () =>
-  hospital.pushKey && "PushManager" in globalThis && Notification.permission !== "denied";
+/** Kept, because the browser answers from another process while the page stands still. */
+let refused = globalThis.Notification?.permission === "denied";
+const isPossible = () => hospital.pushKey && "PushManager" in globalThis && !refused;
 
 /** Daily, since an endpoint can change and a restored authority may have lost it. */
 async function subscribe() {
@@ -27,6 +28,7 @@ async function subscribe() {
 
 async function turnOn() {
   await askToNotify();
+  refused = Notification.permission === "denied";
   if (Notification.permission !== "granted")
     throw new Error("This browser was not allowed to show notifications.");
   await subscribe();

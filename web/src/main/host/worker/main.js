@@ -1,10 +1,9 @@
 // The worker that runs the device: the Java code, and what it needs of the browser.
 
-import { call, start } from "#device";
 import { ready } from "#libraries";
 import { serveTabs } from "./calls.js";
 import { drawQr, readQr } from "./qr.js";
-import { openKept, openNew, wipe } from "./storage.js";
+import { loadSqlite, openKept, openNew, wipe } from "./storage.js";
 
 const RETRY_MS = 5000;
 
@@ -35,11 +34,14 @@ async function site() {
   return response.text();
 }
 
-try {
-  const [table] = await Promise.all([openKept(), ready]);
+async function run() {
+  // The browser parses the large module while storage opens.
+  const [{ start, call }, table] = await Promise.all([import("#device"), openKept(), ready]);
   // `org.chainmail.web.js.Browser` is the Java face of this object.
   start({ site, openNew, wipe, drawQr, readQr, restart, soon, localTime }, table);
   serveTabs(call);
-} catch (error) {
-  restart(`Its storage did not open: ${error}`, RETRY_MS);
+  // Ready for when the user has read the page and presses Join.
+  if (!table) loadSqlite().catch(() => {});
 }
+
+run().catch((error) => restart(`It did not start: ${error}`, RETRY_MS));

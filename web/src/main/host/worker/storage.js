@@ -10,17 +10,31 @@ const FILE = "/device";
 const ATTEMPTS = 50;
 const PAUSE_MS = 100;
 
-/** @type {Promise<import("@sqlite.org/sqlite-wasm").SAHPoolUtil> | undefined} */
+/** @type {import("@sqlite.org/sqlite-wasm").SAHPoolUtil | undefined} */
 let pool;
 /** @type {import("@sqlite.org/sqlite-wasm").Database | undefined} */
 let db;
+/** @type {ReturnType<typeof instantiate> | undefined} */
+let library;
 
-async function openPool() {
+async function instantiate() {
   // These need headers that a plain web server does not send.
   const vfs = { opfs: true, "opfs-wl": true, "opfs-vfs": true, kvvfs: true };
   Object.assign(globalThis, { sqlite3ApiConfig: { disable: { vfs }, error() {} } });
   const { default: load } = await import("@sqlite.org/sqlite-wasm");
-  const sqlite = await Reflect.apply(load, null, [{ locateFile: () => BUILT.sqlite }]);
+  return Reflect.apply(load, null, [{ locateFile: () => BUILT.sqlite }]);
+}
+
+/** It touches no storage. A failure, as of the network, is not remembered. */
+export const loadSqlite = () =>
+  (library ??= instantiate().catch((error) => {
+    library = undefined;
+    throw error;
+  }));
+
+/** @returns {Promise<NonNullable<typeof pool>>} */
+async function openPool() {
+  const sqlite = await loadSqlite();
   // By default a failure to open deletes the files.
   const options = {
     name: "chainmail",
@@ -40,7 +54,7 @@ async function openPool() {
 
 /** @param {Uint8Array} key */
 async function open(key) {
-  const { OpfsSAHPoolDb } = await (pool ??= openPool());
+  const { OpfsSAHPoolDb } = (pool ??= await openPool());
   await ready;
   const opened = new OpfsSAHPoolDb(FILE);
   db = opened;
@@ -63,5 +77,5 @@ export async function openNew() {
 export async function wipe() {
   await destroyKey();
   db?.close();
-  await (await (pool ??= openPool())).wipeFiles();
+  await (pool ??= await openPool()).wipeFiles();
 }

@@ -12,6 +12,7 @@ const NONCE_BYTES = 24;
 export class Table {
   #db;
   #dataKey;
+  #namingKey;
   #statements;
   #written = false;
 
@@ -23,6 +24,7 @@ export class Table {
       CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, value BLOB NOT NULL)`);
     this.#db = db;
     this.#dataKey = dataKey;
+    this.#namingKey = sodium.crypto_kdf_derive_from_key(32, 1, "disguise", dataKey);
     this.#statements = {
       put: db.prepare("INSERT INTO records VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2"),
       remove: db.prepare("DELETE FROM records WHERE key = ?"),
@@ -65,8 +67,7 @@ export class Table {
 
   /** A key for a name that must not be readable on disk. @param {string} name */
   disguise(name) {
-    const key = sodium.crypto_kdf_derive_from_key(32, 1, "disguise", this.#dataKey);
-    return signed(sodium.crypto_generichash(16, name, key));
+    return signed(sodium.crypto_generichash(16, name, this.#namingKey));
   }
 
   /** Most steps write nothing, and so cost nothing here. */

@@ -1,5 +1,7 @@
 package org.chainmail.lab.browser;
 
+import org.chainmail.client.crypto.RecoveryPhrase;
+import java.security.SecureRandom;
 import org.junit.jupiter.api.AfterEach;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,12 +50,14 @@ class BrowserSpeedTest extends BrowserTest {
       const note = (name) => name in drawnAt || ((drawnAt[name] = 0),
           requestAnimationFrame(() => setTimeout(() => (drawnAt[name] = Date.now()))));
       addEventListener("keydown", ({ key }) => key === "Enter" && (window.sentAt = Date.now()), true);
+      addEventListener("submit", () => (window.submittedAt = Date.now()), true);
       new MutationObserver(() => {
         const join = document.querySelector(".entrance [autofocus]");
         if (join && !window.joinedAt) (window.joinedAt = Date.now()), join.click();
         if (document.querySelector(".sidebar") && !document.querySelector(".outage")) note("online");
         if (document.querySelector(".line")) note("listed");
-        if (window.opensFirst && !history.state) document.querySelector(".line")?.click();
+        if (window.opens && !history.state)
+          [...document.querySelectorAll(".line")].find((it) => it.textContent.includes(opens))?.click();
         const last = document.querySelector(".timeline")?.querySelectorAll("[data-index] .text");
         if (last?.length) note("readable"), note(last[last.length - 1].textContent.trim());
       }).observe(document, { childList: true, subtree: true });
@@ -100,10 +104,7 @@ class BrowserSpeedTest extends BrowserTest {
     Clinician writer = enrol(newUser().name(), "Victor Hale");
     try (Tab phone = open("later", network, link(mina))) {
       assertThat(phone.find(".sidebar")).isVisible();
-      IntStream.range(0, CONVERSATIONS)
-          .mapToObj(i -> writer.device().create("Bay " + i, List.of(mina)))
-          .toList()
-          .forEach(bay -> writer.sayMany(bay.join().id(), "Note ", 10));
+      addBays(writer, CONVERSATIONS);
       writer.say(writer.device().create("Handover", List.of(mina)).join().id(), "Starting");
       awaitListed(phone, CONVERSATIONS + 1);
       phone.page().waitForFunction("() => navigator.serviceWorker.controller");
@@ -126,6 +127,37 @@ class BrowserSpeedTest extends BrowserTest {
       }
     }
     report("Later visit: the newest listed in %s ms, all %d in %s ms", first, CONVERSATIONS, all);
+  }
+
+  @Test
+  void aSignInAtAWardPc() throws IOException {
+    Clinician phone = enrol(mina.name(), "Mina Haddad");
+    RecoveryPhrase phrase = RecoveryPhrase.generate(new SecureRandom());
+    phone.device().addSpareKey(phrase.key(), "phrase", "").join();
+    Clinician writer = enrol(newUser().name(), "Victor Hale");
+    int made = 0;
+    for (int conversations : FULL ? List.of(50, CONVERSATIONS) : List.of(3)) {
+      addBays(writer, conversations - made);
+      made = conversations;
+      writer.say(writer.device().create("Handover " + made, List.of(mina)).join().id(), "Starting");
+      phone.device().catchUp().join();
+
+      List<Long> millis = new ArrayList<>();
+      cpu = new SlowCpu(SLOWDOWN);
+      for (int i = 0; i < VISITS; i++) {
+        try (Tab pc = open("pc-" + made + "-" + i, network, site.address())) {
+          pc.press("This is a shared computer");
+          pc.press("Use my recovery phrase");
+          pc.page().getByLabel("Recovery phrase").fill(String.join(" ", phrase.words()));
+          pc.page().evaluate("title => void (window.opens = title)", "Handover " + made);
+          pc.press("Sign in");
+          millis.add(drawnAt(pc, "Starting") - number(pc, "submittedAt"));
+          assertThat(pc.find("#title")).hasText("Handover " + made);
+        }
+      }
+      cpu.close();
+      report("Sign-in with %d conversations, until the newest is readable: %s ms", made, millis);
+    }
   }
 
   @Test
@@ -174,7 +206,7 @@ class BrowserSpeedTest extends BrowserTest {
     for (PersonRecord member : hospital.peopleNamed("Bench user").subList(0, VISITS)) {
       URI link = site.link(hospital.invitation(new UserId(member.getUser()), member.getName()));
       try (Tab phone = open(member.getUser(), network, link)) {
-        phone.page().evaluate("window.opensFirst = true");
+        phone.page().evaluate("void (window.opens = 'Conversation')");
         millis.add(drawnAt(phone, "readable") - drawnAt(phone, "online"));
         assertThat(Long.valueOf(phone.find("[data-index]").last().getAttribute("data-index")))
             .isGreaterThanOrEqualTo(HISTORY);
@@ -189,6 +221,13 @@ class BrowserSpeedTest extends BrowserTest {
     BrowserContext browser = chromium().launch(dir.resolve(profile), through);
     browser.addInitScript(STOPWATCH);
     return closedAfterwards(new Tab(browser, address, new ArrayList<>()));
+  }
+
+  private void addBays(Clinician writer, int count) {
+    IntStream.range(0, count)
+        .mapToObj(i -> writer.device().create("Bay " + i, List.of(mina)))
+        .toList()
+        .forEach(bay -> writer.sayMany(bay.join().id(), "Note ", 10));
   }
 
   private URI link(UserId user) throws IOException {

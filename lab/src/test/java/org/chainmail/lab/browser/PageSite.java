@@ -22,7 +22,7 @@ final class PageSite implements AutoCloseable {
         SiteSettings.newBuilder()
             .addAuthority(authority.toString())
             .setVia(via)
-            .setSharedPcs("off")
+            .setSharedPcs("key")
             .build();
     server =
         new PageServer(

@@ -146,7 +146,7 @@ class SignInScreensTest extends BrowserTest {
     phone.find(".me").click();
     assertThat(phone.find("dialog")).containsText("Spare key: Passkey");
     phone.screenshot("devices-with-spare-key");
-    phone.press("Remove Chainmail from this browser");
+    phone.press("Remove from this browser");
     phone.press("Remove");
 
     phone.page().getByLabel("Or paste the link").fill(hospital.link("dara").toString());

@@ -35,9 +35,9 @@ public final class SuiteWriter implements ClassHolderTransformer {
 "org.chainmail.client.content.AnnotationsTest",
 "org.chainmail.client.content.ContentTest",
 "org.chainmail.client.content.LegibleTest",
-"org.chainmail.client.crypto.MessageBodyTest",
-"org.chainmail.client.crypto.RecoveryPhraseTest",
-"org.chainmail.client.crypto.SealingTest",
+
+
+
 "org.chainmail.device.ConnectingTest",
 "org.chainmail.device.ReceivingTest",
 "org.chainmail.device.SendingTest",

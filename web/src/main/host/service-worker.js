@@ -8,7 +8,7 @@ async function keepRelease() {
   const cache = await caches.open(CACHE);
   // The digests refuse a mixture of two releases, as from a host that is being updated.
   await cache.addAll(
-    Object.entries(BUILT.files).map(([name, integrity]) => new Request(name, { integrity })),
+    Object.entries(BUILT.files).map(([name, integrity]) => new Request(name, { integrity, cache: "no-cache" })),
   );
 }
 

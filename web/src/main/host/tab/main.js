@@ -1,5 +1,6 @@
 // The page as a device of its own: it holds its keys and checks every entry, in a worker.
 
+import "./supported.js";
 import { ApiError } from "page/api.js";
 import { addSpareKey } from "page/dialogs/spare-keys.js";
 import { html } from "page/lit.js";

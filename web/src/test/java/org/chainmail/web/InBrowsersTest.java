@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.chainmail.client.content.PhotosInBrowser;
 import org.chainmail.web.compiler.Compiler;
 import org.chainmail.web.compiler.SuiteWriter;
 import org.junit.jupiter.api.BeforeAll;
@@ -129,6 +130,10 @@ class InBrowsersTest {
     if (question.endsWith(".json")) {
       return Files.readString(Path.of("..", "conformance", "vectors", question));
     }
-    return question.equals("count") ? "" + TESTS.size() : AgreementWithJvm.answer(question);
+    return switch (question) {
+      case "count" -> "" + TESTS.size();
+      case PhotosInBrowser.QUESTION -> PhotosInBrowser.answer();
+      default -> AgreementWithJvm.answer(question);
+    };
   }
 }

@@ -1,7 +1,5 @@
 package org.chainmail.witness;
 
-import org.chainmail.wire.witness.Dossier;
-import org.chainmail.protocol.Hash;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +12,7 @@ import java.util.List;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.RevocationHead;
@@ -29,6 +28,7 @@ import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.ServerFrame;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dispatch;
+import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Errand;
 import org.chainmail.wire.witness.Post;
 import org.chainmail.wire.witness.Report;
@@ -41,7 +41,8 @@ final class DeviceSession implements FrameHandler {
   /** Past this a bulletin goes at once, so that it always fits in a frame. */
   private static final int OWED_BYTES = Limits.FRAME_BYTES / 4;
 
-  private static final ByteString REPEAT = Dossier.newBuilder().setRepeats(true).build().toByteString();
+  private static final ByteString REPEAT =
+      Dossier.newBuilder().setRepeats(true).build().toByteString();
 
   /** How much may wait unsent before the device counts as gone. */
   private static final int UNSENT_BYTES = Limits.FRAME_BYTES;

@@ -28,16 +28,11 @@ import org.junit.jupiter.api.Test;
 class PhotosTest {
   private static final String SECRET = "12 Larch Road";
   private static final short TURNED = 6;
+  private static final byte[] ONE_PIXEL = Base64.getDecoder().decode("LwAAABAHEBERiIj+BwA=");
 
   @Test
   void aJpegKeepsItsPixelsAndOrientationAndNothingElse() throws IOException {
-    ByteArrayOutputStream located = new ByteArrayOutputStream();
-    new ExifRewriter().updateExifMetadataLossy(picture("jpeg"), located, camera());
-    ByteArrayOutputStream described = new ByteArrayOutputStream();
-    new JpegXmpRewriter().updateXmpXml(located.toByteArray(), described, "<x>" + SECRET + "</x>");
-    byte[] withSecondPicture = Bytes.concat(described.toByteArray(), located.toByteArray());
-
-    byte[] sent = new OutgoingFile("notes.txt", "text/plain", withSecondPicture).bytes();
+    byte[] sent = new OutgoingFile("notes.txt", "text/plain", jpeg()).bytes();
 
     assertThat(text(sent)).doesNotContain(SECRET);
     assertOnlyTurned(((JpegImageMetadata) Imaging.getMetadata(sent)).getExif());
@@ -46,39 +41,20 @@ class PhotosTest {
 
   @Test
   void aPngLosesItsTextAndPosition() throws IOException {
-    byte[] plain = picture("png");
-    int afterHeader = 33;
-    byte[] photo =
-        Bytes.concat(
-            Arrays.copyOf(plain, afterHeader),
-            pngChunk("tEXt", bytes("Comment\0" + SECRET)),
-            pngChunk("eXIf", exif()),
-            Arrays.copyOfRange(plain, afterHeader, plain.length),
-            bytes(SECRET));
-
-    byte[] sent = Photos.withoutMetadata(photo);
+    byte[] sent = Photos.withoutMetadata(png());
 
     assertThat(text(sent)).doesNotContain(SECRET);
     int block = text(sent).indexOf("eXIf") + 4;
     assertOnlyTurned(
         (TiffImageMetadata) Imaging.getMetadata(Arrays.copyOfRange(sent, block, sent.length)));
-    assertThat(pixels(sent)).isEqualTo(pixels(plain));
+    assertThat(pixels(sent)).isEqualTo(pixels(picture("png")));
   }
 
   @Test
   void aWebpLosesItsTextAndPosition() throws IOException {
-    byte[] onePixel = Base64.getDecoder().decode("LwAAABAHEBERiIj+BwA=");
-    byte[] chunks =
-        Bytes.concat(
-            bytes("WEBP"),
-            riffChunk("VP8X", Arrays.copyOf(new byte[] {0x0c}, 10)),
-            riffChunk("VP8L", onePixel),
-            riffChunk("EXIF", exif()),
-            riffChunk("XMP ", bytes(SECRET)));
+    byte[] sent = Photos.withoutMetadata(webp());
 
-    byte[] sent = Photos.withoutMetadata(riffChunk("RIFF", chunks));
-
-    assertThat(text(sent)).doesNotContain(SECRET).contains(text(onePixel));
+    assertThat(text(sent)).doesNotContain(SECRET).contains(text(ONE_PIXEL));
     assertOnlyTurned(((WebPImageMetadata) Imaging.getMetadata(sent)).getExif());
   }
 
@@ -92,6 +68,37 @@ class PhotosTest {
     for (byte[] file : new byte[][] {picture("tiff"), picture("png"), bytes("%PDF"), {}}) {
       assertThat(Photos.withoutMetadata(file)).isEqualTo(file);
     }
+  }
+
+  /** With a second picture after the first. */
+  static byte[] jpeg() throws IOException {
+    ByteArrayOutputStream located = new ByteArrayOutputStream();
+    new ExifRewriter().updateExifMetadataLossy(picture("jpeg"), located, camera());
+    ByteArrayOutputStream described = new ByteArrayOutputStream();
+    new JpegXmpRewriter().updateXmpXml(located.toByteArray(), described, "<x>" + SECRET + "</x>");
+    return Bytes.concat(described.toByteArray(), located.toByteArray());
+  }
+
+  static byte[] png() throws IOException {
+    byte[] plain = picture("png");
+    int afterHeader = 33;
+    return Bytes.concat(
+        Arrays.copyOf(plain, afterHeader),
+        pngChunk("tEXt", bytes("Comment\0" + SECRET)),
+        pngChunk("eXIf", exif()),
+        Arrays.copyOfRange(plain, afterHeader, plain.length),
+        bytes(SECRET));
+  }
+
+  static byte[] webp() throws IOException {
+    byte[] chunks =
+        Bytes.concat(
+            bytes("WEBP"),
+            riffChunk("VP8X", Arrays.copyOf(new byte[] {0x0c}, 10)),
+            riffChunk("VP8L", ONE_PIXEL),
+            riffChunk("EXIF", exif()),
+            riffChunk("XMP ", bytes(SECRET)));
+    return riffChunk("RIFF", chunks);
   }
 
   private static void assertOnlyTurned(TiffImageMetadata exif) throws IOException {
@@ -108,7 +115,7 @@ class PhotosTest {
     return exif;
   }
 
-  private static byte[] exif() throws IOException {
+  static byte[] exif() throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     new TiffImageWriterLossy().write(out, camera());
     return out.toByteArray();

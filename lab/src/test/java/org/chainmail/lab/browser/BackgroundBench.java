@@ -1,16 +1,18 @@
 package org.chainmail.lab.browser;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import com.google.common.net.HostAndPort;
-import java.util.List;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import picocli.CommandLine;
+
+import com.google.common.net.HostAndPort;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.chainmail.lab.bench.BenchCommand;
+import picocli.CommandLine;
+
 /** {@code chainmail bench}, running against a test's cluster while the test goes on. */
 final class BackgroundBench {
   private final StringWriter output = new StringWriter();

@@ -4,12 +4,15 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.gson.JsonObject;
+import com.microsoft.playwright.CDPSession;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.options.FilePayload;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -230,6 +233,52 @@ class BrowserDeviceTest extends BrowserTest {
     await()
         .atMost(Chromium.PATIENCE)
         .until(() -> oscar.device().devicesOf(Set.of(mina)).join().isEmpty());
+  }
+
+  @Test
+  void aFrozenTabLeavesTheDeviceToTheOneInFront() throws IOException {
+    Tab behind = phone();
+    Tab front = behind.another(site.address()).open("Triage");
+
+    // Chromium freezes no tab that a debugger is looking at, so the tab is told as it would be.
+    behind.page().evaluate("void document.dispatchEvent(new Event('freeze'))");
+
+    front.page().waitForCondition(() -> !front.page().workers().isEmpty());
+    oscar.say(ward, "Anyone there?");
+    assertThat(front.saved("Anyone there?")).isVisible();
+    assertThat(behind.page().workers()).isEmpty();
+  }
+
+  @Test
+  void itCanBeInstalledAndComesBackFromAFullDisk() throws IOException {
+    try (Network network = new Network()) {
+      Tab phone =
+          inWard(
+              closedAfterwards(
+                  new Tab(
+                      chromium().launch(dir.resolve("profile"), network),
+                      link(),
+                      new ArrayList<>())));
+      CDPSession devTools = phone.page().context().newCDPSession(phone.page());
+      assertThat(devTools.send("Page.getAppManifest").getAsJsonArray("errors")).isEmpty();
+      assertThat(
+              devTools.send("Page.getInstallabilityErrors").getAsJsonArray("installabilityErrors"))
+          .isEmpty();
+      JsonObject quota = new JsonObject();
+      quota.addProperty("origin", site.address().toString());
+      JsonObject none = quota.deepCopy();
+      none.addProperty("quotaSize", 1);
+
+      devTools.send("Storage.overrideQuotaForOrigin", none);
+      oscar.sayMany(ward, "x".repeat(50_000), 100);
+      assertThat(phone.find(".banners")).containsText("disk is full");
+      phone.screenshot("browser-full");
+      devTools.send("Storage.overrideQuotaForOrigin", quota);
+      oscar.say(ward, "Room again");
+
+      assertThat(phone.line("Triage")).containsText("Room again");
+      phone.errors().removeIf(error -> error.contains("The device has stopped"));
+    }
   }
 
   private List<Message> messagesAtOscars() {

@@ -1,31 +1,33 @@
 package org.chainmail.lab.browser;
 
-import org.chainmail.client.crypto.RecoveryPhrase;
-import java.security.SecureRandom;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Collections;
-import java.time.Duration;
-import java.io.File;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
-import org.chainmail.wire.authority.PersonRecord;
-import com.google.common.math.Quantiles;
-import org.junit.jupiter.api.Test;
-import java.net.URI;
-import org.chainmail.protocol.UserId;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.math.Quantiles;
+import com.google.errorprone.annotations.FormatMethod;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.Page;
-import com.google.errorprone.annotations.FormatMethod;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.chainmail.client.crypto.RecoveryPhrase;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.PersonRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /**
  * Checks what a browser's device shows at scale, and prints how fast. Each browser has a profile on
  * disk, and is 20 ms and 20 Mbit/s away. Speed is never asserted: machines differ.
@@ -193,13 +195,18 @@ class BrowserSpeedTest extends BrowserTest {
 
   @Test
   void openingALongChannel() throws IOException {
-    ObjectNode workload = (ObjectNode) new ObjectMapper().readTree(new File("../workloads/join.json"));
+    ObjectNode workload =
+        (ObjectNode) new ObjectMapper().readTree(new File("../workloads/join.json"));
     int members = FULL ? 400 : 10;
     workload.put("users", members).put("online_share", 0.5).putArray("joins");
-    ((ObjectNode) workload.at("/kinds/0")).put("history", HISTORY).withArray("members").set(0, workload.arrayNode().add(members).add(members).add(1));
+    ((ObjectNode) workload.at("/kinds/0"))
+        .put("history", HISTORY)
+        .withArray("members")
+        .set(0, workload.arrayNode().add(members).add(members).add(1));
     ((ObjectNode) workload.at("/phases/1")).put("seconds", 10 * VISITS);
     Path file = Files.writeString(dir.resolve("channel.json"), workload.toString());
-    BackgroundBench colleagues = new BackgroundBench(hospital, List.of(file.toString(), "--workers", FULL ? "4" : "1"));
+    BackgroundBench colleagues =
+        new BackgroundBench(hospital, List.of(file.toString(), "--workers", FULL ? "4" : "1"));
 
     List<Long> millis = new ArrayList<>();
     cpu = new SlowCpu(SLOWDOWN);
@@ -214,7 +221,9 @@ class BrowserSpeedTest extends BrowserTest {
     }
     cpu.close();
     colleagues.finish();
-    report("A channel of %d, from a new device's first connection until readable: %s ms", HISTORY, millis);
+    report(
+        "A channel of %d, from a new device's first connection until readable: %s ms",
+        HISTORY, millis);
   }
 
   private Tab open(String profile, Network through, URI address) {

@@ -2,12 +2,15 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.HostAndPort;
 import com.microsoft.playwright.options.FilePayload;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.authority.AuthorityConfig;
 import org.chainmail.authority.AuthorityServer;
 import org.chainmail.lab.liar.Lies;
@@ -16,12 +19,27 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.transport.Disconnect;
+import org.chainmail.wire.transport.Gate;
+import org.chainmail.wire.transport.Transport;
+import org.chainmail.wire.transport.WebSocketServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A relay lies to a browser that has no process beside it, and the browser catches it. */
 class BrowserTamperingTest extends LyingRelayTest {
+  private static final String EVERY_ORDER_SHOWN =
+      """
+      () => {
+        window.shown = new Set();
+        new MutationObserver(() => {
+          const texts = [...document.querySelectorAll(".message .text")].map((it) => it.textContent.trim());
+          if (texts.length > 1) shown.add(texts.slice(1).join());
+        }).observe(document, { childList: true, subtree: true });
+      }\
+      """;
+
   private final UserId mina = new UserId("mina");
   private AuthorityServer authority;
   private PageSite site;
@@ -61,15 +79,18 @@ class BrowserTamperingTest extends LyingRelayTest {
     hospital.relay().tamper(mina, Lies.atPair(2, List::reversed));
     doctor.say(ward, "Give the dose");
     doctor.say(ward, "Stop the dose");
+    phone.page().evaluate(EVERY_ORDER_SHOWN);
     network.mend();
 
     assertThat(phone.find(".panel.alarm")).containsText("arrived altered or out of order");
-    assertThat(phone.message("the dose")).hasCount(0);
+
     phone.screenshot("browser-broken-link");
 
     hospital.relay().tamper(mina, frame -> frame);
     assertThat(phone.message("the dose").locator(".text"))
         .hasText(new String[] {"Give the dose", "Stop the dose"});
+    assertThat((String) phone.page().evaluate("[...shown].join(';')"))
+        .matches("(Give the dose;)?Give the dose,Stop the dose");
     phone.page().reload();
     assertThat(phone.find(".panel.alarm")).isVisible();
   }
@@ -99,6 +120,31 @@ class BrowserTamperingTest extends LyingRelayTest {
     assertThat(phone.find("dialog .panel")).containsText("shown different messages");
     showCode(phone, desk);
     assertThat(desk.find("dialog .panel")).containsText("shown different messages");
+  }
+
+  @Test
+  void aRelaysWordThatTheDeviceIsRevokedWipesNothing() throws IOException {
+    AtomicInteger refusals = new AtomicInteger();
+    HostAndPort address = keysByHome.get(nurse.home()).relays().getFirst();
+    Gate turnsAway =
+        (_, peer) -> {
+          refusals.addAndGet(peer.subject().equals(mina) ? 1 : 0);
+          throw new Disconnect(Disconnect.Reason.REVOKED, "revoked");
+        };
+    hospital.relay().close();
+
+    try (var _ =
+        WebSocketServer.start(
+            hospital.node(),
+            Transport.address(address.getHost(), address.getPort()),
+            hospital.group(),
+            turnsAway)) {
+      assertThat(phone.find(".banners")).containsText("has been revoked");
+      await().atMost(Chromium.PATIENCE).until(() -> refusals.get() >= 3);
+      phone.page().reload();
+
+      assertThat(phone.saved("platelets")).isVisible();
+    }
   }
 
   private void fork() {

@@ -1,8 +1,8 @@
 package org.chainmail.lab.browser;
 
-import com.microsoft.playwright.BrowserContext;
 import com.google.common.base.Splitter;
 import com.microsoft.playwright.Browser;
+import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;

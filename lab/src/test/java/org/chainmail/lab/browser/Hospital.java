@@ -1,8 +1,5 @@
 package org.chainmail.lab.browser;
 
-import org.chainmail.consensus.admin.ClusterStatus;
-import org.chainmail.protocol.ConversationId;
-import org.chainmail.wire.authority.PersonRecord;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -13,7 +10,10 @@ import java.util.List;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.consensus.admin.ClusterStatus;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.Invitation;
 
@@ -53,7 +53,8 @@ final class Hospital implements AutoCloseable {
 
   Server leaderOf(ConversationId conversation) {
     ClusterStatus status = cluster.awaitReady();
-    return cluster.server(status.getShards(conversation.shard() % status.getShardsCount()).getLeader());
+    return cluster.server(
+        status.getShards(conversation.shard() % status.getShardsCount()).getLeader());
   }
 
   List<PersonRecord> peopleNamed(String start) throws IOException {

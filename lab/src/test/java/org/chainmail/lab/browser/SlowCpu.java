@@ -1,18 +1,20 @@
 package org.chainmail.lab.browser;
 
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.nio.file.Files;
-import java.util.HashSet;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Set;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+
 /**
  * Slows the renderers of the browsers that this process started, by stopping them for most of every
  * millisecond. Chromium's own throttle leaves out workers, where the device runs. Linux only.

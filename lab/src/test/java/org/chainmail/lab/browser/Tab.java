@@ -70,7 +70,11 @@ final class Tab implements AutoCloseable {
       context.addInitScript(JITTER);
     }
     // A browser with a profile starts with a blank tab.
-    page = context.pages().stream().filter(it -> it.url().equals("about:blank")).findAny().orElseGet(context::newPage);
+    page =
+        context.pages().stream()
+            .filter(it -> it.url().equals("about:blank"))
+            .findAny()
+            .orElseGet(context::newPage);
     page.onPageError(errors::add);
     page.onConsoleMessage(
         message -> {

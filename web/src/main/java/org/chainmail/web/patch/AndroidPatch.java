@@ -1,7 +1,7 @@
 package org.chainmail.web.patch;
 
-import org.jspecify.annotations.Nullable;
 import org.chainmail.web.compiler.Patch;
+import org.jspecify.annotations.Nullable;
 
 /** Looking a class up by its name would list them all, at every start. */
 @Patch("com.google.protobuf.Android")

@@ -1,11 +1,11 @@
 package org.chainmail.web.patch;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
 import org.chainmail.web.compiler.Patch;
 
 /** TeaVM's coders allocate a kilobyte for every name. ASCII, as most are, needs none. */
@@ -13,7 +13,8 @@ import org.chainmail.web.compiler.Patch;
 public final class CharsetPatch {
   private CharsetPatch() {}
 
-  public static CharBuffer decode(Charset charset, ByteBuffer bytes) throws CharacterCodingException {
+  public static CharBuffer decode(Charset charset, ByteBuffer bytes)
+      throws CharacterCodingException {
     char[] ascii = new char[bytes.remaining()];
     int bits = 0;
     for (int i = 0; i < ascii.length; i++) {

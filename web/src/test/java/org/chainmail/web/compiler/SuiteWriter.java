@@ -26,26 +26,24 @@ public final class SuiteWriter implements ClassHolderTransformer {
       List.of(
           "org.chainmail.web.AgreementWithJvm",
           "org.chainmail.protocol.PublishedVectors",
+          "org.chainmail.client.content.PhotosInBrowser",
           "org.chainmail.protocol.ChainRulesTest",
           "org.chainmail.protocol.CheckpointTest",
           "org.chainmail.protocol.MerkleTest",
           "org.chainmail.protocol.TamperingTest",
           "org.chainmail.protocol.evidence.AuditTest",
           "org.chainmail.protocol.evidence.HeadExchangeTest",
-"org.chainmail.client.content.AnnotationsTest",
-"org.chainmail.client.content.ContentTest",
-"org.chainmail.client.content.LegibleTest",
-
-
-
-"org.chainmail.device.ConnectingTest",
-"org.chainmail.device.ReceivingTest",
-"org.chainmail.device.SendingTest",
-"org.chainmail.device.directory.RevocationsTest",
-"org.chainmail.device.heads.ReconcilerTest",
-"org.chainmail.device.link.DialPatienceTest",
-"org.chainmail.device.link.LivenessTest",
-"org.chainmail.device.sending.RunWindowTest");
+          "org.chainmail.client.content.AnnotationsTest",
+          "org.chainmail.client.content.ContentTest",
+          "org.chainmail.client.content.LegibleTest",
+          "org.chainmail.device.ConnectingTest",
+          "org.chainmail.device.ReceivingTest",
+          "org.chainmail.device.SendingTest",
+          "org.chainmail.device.directory.RevocationsTest",
+          "org.chainmail.device.heads.ReconcilerTest",
+          "org.chainmail.device.link.DialPatienceTest",
+          "org.chainmail.device.link.LivenessTest",
+          "org.chainmail.device.sending.RunWindowTest");
 
   public static List<Method> tests() {
     return CLASSES.stream().flatMap(name -> marked(load(name), Test.class)).toList();

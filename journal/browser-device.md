@@ -1,0 +1,68 @@
+# One device, on the JVM and in a browser
+
+No phone or Windows PC could join, since a device needed Java and a terminal. A second implementation in JavaScript would
+have had to repeat every rule that protects a key, and each of those had already been wrong once. So the Java core is
+compiled, by TeaVM 0.16. GWT stops at Java 17. A first trial found TeaVM's Wasm output no faster than its JavaScript, 170
+against 184 µs an entry, since the time goes to libsodium. JavaScript runs in more browsers.
+
+## Frames
+
+The trial had concluded that protobuf-java cannot compile, because of `sun.misc.Unsafe`, and that Square's Wire would
+have to generate the frames. That meant two codecs, or a new one under the relay's hot path. The conclusion was wrong.
+The runtime asks before it uses `Unsafe` and has a plain way, and only `toString`, `hashCode` and two error paths lead to
+descriptors. Cutting those at compile time takes one transformer and two patches. A `map` field, added an hour later,
+led to descriptors again, so their construction is cut too.
+
+## The logic behind the page
+
+It was 2,500 lines of blocking code on futures.
+
+| Option | |
+|---|---|
+| Keep it, on TeaVM's coroutines | Every method that might reach a blocking call becomes a state machine, and through lambdas that is most of the core. `CompletableFuture` would have to be written too. Not built |
+| Write it again for the worker | Two copies of what decides "unread" and "not sent". Not built |
+| Run it inside the core's steps, on both hosts | Chosen. The page's browser tests passed unchanged |
+
+It also got simpler. Three comments had explained in which order to read the outbox and the chain, so that a send which
+landed meanwhile was in one of them. In one step nothing lands meanwhile. The price is that long work must yield: search,
+reading back, listing and exports each go a slice to a step.
+
+## Cryptography
+
+A step cannot wait, which rules out WebCrypto and the HPKE libraries for browsers. libsodium gives Ed25519, X25519, SHA-256
+and HMAC, and noble gives AES-GCM. noble's Ed25519 accepts an R of mixed order, so it is not used. HPKE's key schedule is
+composed from those in 40 lines, and tested against BoringSSL's in both directions. Bouncy Castle's would have brought
+every NIST curve into the download; that was read from its constructor, and not built.
+
+## Storage
+
+| Option | Commit of 1 / 100 rows | |
+|---|---|---|
+| IndexedDB | 1.0 / 8.0 ms | Reads are asynchronous, so all history would have to be in memory |
+| SQLite on the private file system | 0.5 / 1.4 ms | Chosen. It costs 485 KB, a third of the download |
+
+The browser has one table of encrypted values, and not the JVM's schema, which leaves memberships readable and exists to
+be shared between processes. sqlite-wasm's pool deletes its files if it fails to open them, as it does while the last
+tab's worker still holds them. `preserveOnInitFailure` and a retry prevent that.
+
+A shared worker would have been the natural home, but has no synchronous file handles. So the tab that holds a Web Lock
+runs a dedicated worker, and all tabs call it over broadcast channels.
+
+## What running the tests in browsers found
+
+AssertJ compiles with three patches, so the tests run unchanged. They showed again that `readNBytes` does not advance,
+which rejects sound evidence, and that `%n` throws and `SecureRandom.getInstance` refuses the JVM's names.
+
+## Speed
+
+Chromium's CPU throttle slows only a page's main thread, and its network emulation misses a worker's sockets. Either would
+have flattered the figures, so the tests stop the whole renderer for three quarters of each millisecond, behind a proxy.
+
+- An idle phone with a conversation open fetched the same signed heads from the witness every 5 s. Asking less often would
+  have let "Checked as of" lapse. The witness now answers an unchanged dossier with one flag.
+- A profile of listing 500 conversations had 12% in TeaVM's character coders, and 4% in giving short arrays a buffer. Both are avoided.
+- The guess that a classic worker would start sooner than a module, from V8's code cache, was wrong: 250 to 360 ms to evaluate,
+  against 255 to 300, on a busy machine.
+- A later visit misses its second. Unslowed, 260 ms go to parsing the compiled core, 160 to SQLite and libsodium, 90 to opening the
+  store, and 400 to the first summaries and handshakes in cold code. Drawing a remembered list first would meet the figure, with a
+  list that cannot be opened yet and may lack an alarm. That was not built.

@@ -64,6 +64,13 @@ borrows nothing for fifty times as long.
 | Turns of 2 ms | 2 to 6% in three runs | No: a relinked message would pay it four times, and that is the p99 |
 | Huge pages for `malloc`, which holds TLS's state | 26.1 against 26.3 µs | No |
 
+## What came of it
+
+At scale 1 on virtual machines (`6dc72f81`, one gateway of 0.63 cores), the send, the TLS record and the signature are 65%
+of the profile, where they were 46%. The hosts' speed changed by a factor of 1.8 between the two profiles, so their cores do not compare.
+[Performance](../docs/performance.md) has the totals, which include the stores' changes. Borrowing was not compared alone on nodes that
+also hold replicas.
+
 ## Not built
 
 - **A TLS record layer of our own.** Encrypting a kilobyte is a small part of its 2.4 µs; the rest looks like cache misses in

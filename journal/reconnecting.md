@@ -40,3 +40,10 @@ thread is late allows for that, and a sync is repeated after 4 s, since the rela
 
 Such runs vary widely: others of the old dialling took 23 and 35 s in all. Capping the handshakes of a process
 would have helped the generator most, but real devices share no process, so it would only have hidden the storm.
+
+## A gateway's death at scale 1
+
+With one of 20 gateways killed on slow hosts, the worst second's p99 was 2.5 s, against a target of 0.6, and it stayed over a second for
+7 s. The other gateways took 0.4 of a core more each, and the stores' readers 0.5. But the busiest gateway's network tunnel reached 0.9 of its
+one thread and that host retransmitted 6,000 to 13,000 segments a second throughout, round trips between hosts rose from 10 to 50 ms and more, and the
+generators' collectors ran all the while. So that run does not say what the relay alone would need, and the target stands as missed.

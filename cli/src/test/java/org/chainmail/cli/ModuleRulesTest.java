@@ -32,6 +32,7 @@ class ModuleRulesTest {
           "authority",
           "witness",
           "relay",
+          "page",
           "app",
           "cluster",
           "cli",
@@ -77,7 +78,7 @@ class ModuleRulesTest {
         .doNotBelongToAnyOf(Primitives.class)
         .should()
         .dependOnClassesThat(
-            resideInAnyPackage(packages(List.of("client", "app")))
+            resideInAnyPackage(packages(List.of("client", "page", "app")))
                 .or(describe("decrypt", (JavaClass c) -> DECRYPTS.matcher(c.getName()).matches())))
         .check(PRODUCT);
   }

@@ -195,7 +195,8 @@ class ContentionTest {
       double perSecond, int hostile, double roundTripMs) {
     List<Member> honest = beside(perSecond, hostile, new Habits(roundTripMs, 0, true));
 
-    assertThat(quantileMs(honest, 0.99)).isLessThan(600);
+    assertThat(quantileMs(honest, 0.99))
+        .isLessThan(Math.min(600, roundTripMs + 1.5 * quantileMs(undisturbed(perSecond), 0.99)));
     assertThat(quantileMs(honest, 0.5)).isLessThan(1.5 * quantileMs(undisturbed(perSecond), 0.99));
   }
 

@@ -30,3 +30,25 @@ The adversary's author had not written the fixes, and read them against the secu
 
 Our wrong guess was that linking the roster would be the hard part. Most of these lie at its edges: what came
 before the first link, before a checkpoint, or before a user's seat.
+
+## What a third reading found
+
+This reader had written none of the code, and took what had come since: warrants, restores, spare keys, sign-ins and the browser's connection.
+Each test failed first. In all but the last, the gang could decrypt a message that was sent after its sender knew that they were out.
+
+| Finding | Test |
+|---|---|
+| A removed admin founded a restore's successor as of her time, seated an accomplice and left, or admitted herself again. With nobody to remove, the lost removal was never repeated | `SuccessorIntrusionTest` |
+| A revoked phone seated an accomplice in the successor, where every device was a newcomer and doubted nothing | The same |
+| An admin who was removed from the successor added someone on the old chain. Another admin's device took that for a lost addition, repeated it and gave the key | The same |
+| A relay that held back the next records policy or rota kept the former keeper or holder reading, on devices that knew that the old one was revoked | `WithheldDecreeTest` |
+| An unconfirmed admin's title came to stand once she had left, as it was judged by who is unconfirmed now | `StolenDeviceTest` |
+
+The first three are one kind: two chains are shown as one ward, but each was judged alone. `OldChain` now judges the successor's seats by
+the old chain, and the old chain's late additions by the successor. Refusing any successor whose founder had been removed would have been shorter. But that
+founder may be honest, and the same moves work in a successor that someone else founds.
+
+Nothing was found in carried revocations, the seqs of sign-ins, kept heads, the greeting, the provider's sign-in, the page host, the list of push services or
+the signatures that gateways leave to the leader. Those were read, and given no tests of their own.
+
+The gang now also holds a revoked spare key with two sign-ins, a leaver's device and a former keeper's. Its stories have no restore.

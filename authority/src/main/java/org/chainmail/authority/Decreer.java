@@ -29,7 +29,6 @@ import org.chainmail.wire.directory.Roster;
 
 /** What an order about records, roles or a restore comes to. It changes nothing itself. */
 final class Decreer {
-  private static final UserId POLICY_SUBJECT = new UserId("@");
   private static final int DEFAULT_PATIENCE_SECONDS = 300;
   private static final int LONGEST_PATIENCE_SECONDS = 6 * 3600;
   private static final int ROLE_CHARS = 50;
@@ -66,7 +65,7 @@ final class Decreer {
   private void replacePolicy(
       Optional<UserId> keeper, boolean coversChats, DirectoryChange.Builder change) {
     Optional<RecordsPolicy> old = roster.decrees().policy();
-    old.ifPresent(it -> revoke(it.id(), POLICY_SUBJECT, change));
+    old.ifPresent(it -> revoke(it.id(), RecordsPolicy.SUBJECT, change));
     RecordsPolicy next =
         RecordsPolicy.issue(
             old.map(RecordsPolicy::serial).orElse(0L) + 1, keeper, coversChats, key);

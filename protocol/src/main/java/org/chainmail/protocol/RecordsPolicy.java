@@ -13,6 +13,8 @@ import java.util.Optional;
 public record RecordsPolicy(
     long serial, Optional<UserId> keeper, boolean coversChats, byte[] signature)
     implements Warrant {
+  /** Of the revocation of each policy that has been replaced. Serials count up from 1. */
+  public static final UserId SUBJECT = new UserId("@");
 
   public static RecordsPolicy issue(
       long serial, Optional<UserId> keeper, boolean coversChats, SigningKey authority) {

@@ -123,7 +123,8 @@ public final class ActiveConversation
       fetcher().closeGap();
     }
     receiving |= gap.isOpen();
-    if (gap.isLevel() && !state.view().chain().isEmpty()) {
+    // Who first meets a conversation after its restore is a newcomer to its successor too.
+    if (gap.isLevel() && !state.view().chain().isEmpty() && !state.isRestored()) {
       state.put(state.view().roster().following());
     }
     considerUpkeep();

@@ -143,6 +143,9 @@ public record Summaries(
     if (outbox.filter(Outbox::lacksDiskSpace).isPresent()) {
       waits.add(Status.Wait.DISK_SPACE);
     }
+    if (outbox.filter(Outbox::isBusy).isPresent() && warrants.awaitDecree(state)) {
+      waits.add(Status.Wait.DECREE);
+    }
     if (warrants.awaitAdmin(state)) {
       waits.add(Status.Wait.REMOVAL);
     }

@@ -103,6 +103,11 @@ public final class DirectoryLookups {
     return lookUp(users, false, onReply);
   }
 
+  /** Asks again for the records policy, and for the rotas of some roles. */
+  public void lookUpDecrees(Set<UserId> roles, Consumer<Optional<List<Certificate>>> onReply) {
+    lookUp(roles, true, onReply);
+  }
+
   private Requests.Request lookUp(
       Set<UserId> users, boolean withDecrees, Consumer<Optional<List<Certificate>>> onReply) {
     long from = revocations.nextWanted();

@@ -130,6 +130,11 @@ public final class Revocations {
             .toList();
   }
 
+  /** Not counting departures. */
+  public int countOf(UserId subject) {
+    return byUser.get(subject).size();
+  }
+
   public int departureCount() {
     return departures.size();
   }

@@ -17,6 +17,7 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.EntryProof;
 import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.history.SignedRangeFetch;
@@ -268,6 +269,10 @@ public final class Join {
     if (founding.isEmpty()) {
       throw new BrokenChain(
           checkpoint, "its checkpoint's signer cannot be traced to the founding record");
+    }
+    if (OldChain.wasFollowed(founding.get(), state.store())) {
+      gap.abandonJoin(); // A checkpoint would hide what a revoked device did before it.
+      return;
     }
     state.onFounded(founding.get());
     View view = state.view();

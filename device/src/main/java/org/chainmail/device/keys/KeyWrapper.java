@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.roster.Cutoffs;
@@ -49,6 +50,7 @@ public record KeyWrapper(Steps steps, Revocations revocations, AuthorityClock cl
       Predicate<UserId> isMember) {
     Set<Hash> revokedHere = state.view().access().revoked();
     Cutoffs cutoffs = state.roster().cutoffs();
+    Set<UserId> intruders = OldChain.intrudersIn(state.view(), state.store());
     List<Certificate> entitled =
         devices.stream()
             .filter(
@@ -56,6 +58,7 @@ public record KeyWrapper(Steps steps, Revocations revocations, AuthorityClock cl
                     isMember.test(device.subject()) && !cutoffs.isUnconfirmed(device.subject()))
             .filter(
                 device -> !revokedHere.contains(device.id()) && !revocations.isRevoked(device.id()))
+            .filter(device -> !intruders.contains(device.subject()))
             .distinct()
             .toList();
     WrappingKey.Unwrapped contents = new WrappingKey.Unwrapped(key, signedHead);

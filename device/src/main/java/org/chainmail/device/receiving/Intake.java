@@ -10,6 +10,7 @@ import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.VerifiedDeliveries;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.keys.Epochs;
@@ -311,6 +312,10 @@ public final class Intake {
       Access before = access;
       if (stored.index() == 0 || entry.header().kind().changesRoster()) {
         access = access.after(entry.header(), Control.of(entry), stored.head());
+      }
+      if (stored.index() == 0
+          && OldChain.wasFollowed((Control.Found) Control.of(entry), state.store())) {
+        roster = roster.following();
       }
       roster = roster.after(entry, stored.index(), before, access, verified.state(), news);
       if (entry.header().kind() == Kind.REVOKE && entry.header().device().equals(state.device())) {

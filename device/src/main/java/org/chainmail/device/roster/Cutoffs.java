@@ -38,6 +38,7 @@ public final class Cutoffs {
   /** With the index at which a successor caught up with that. Nothing they did there stands. */
   private final Map<UserId, Long> removedBeforeRestore = new HashMap<>(0);
 
+  private final Set<Long> doubtedSteps = new HashSet<>(0);
   private long lastLoweredAt = -1;
   private long doubtedFrom = Long.MAX_VALUE;
 
@@ -100,7 +101,12 @@ public final class Cutoffs {
     return unconfirmedAdmins.contains(user);
   }
 
-  boolean stands(RosterStep step) {
+  /** Whether its device was good, and its sender's rights confirmed, when it was made. */
+  public boolean upholds(RosterStep step) {
+    return !doubtedSteps.contains(step.index());
+  }
+
+  private boolean stands(RosterStep step) {
     return step.seq() <= lastSeq(step.device())
         && !isUnconfirmed(step.sender())
         && step.index() > removedBeforeRestore.getOrDefault(step.sender(), -1L);
@@ -142,14 +148,18 @@ public final class Cutoffs {
     unconfirmed.clear();
     unconfirmedAdmins.clear();
     neverConfirmed.clear();
+    doubtedSteps.clear();
     boolean raised = false;
     for (RosterStep step : steps) {
       boolean stands = stands(step);
+      if (!stands || unconfirmedAdmins.contains(step.sender())) {
+        doubtedSteps.add(step.index());
+      }
       if (step.warrant().orElse(null) instanceof Warrant.Vacancy) {
         continue; // The rule chose the heir, and whoever posted it vouches for nobody.
       }
       if (step.control() instanceof Control.Members change) {
-        apply(step, change, stands && !unconfirmedAdmins.contains(step.sender()));
+        apply(step, change, upholds(step));
       } else if (stands && step.control() instanceof Control.Revoke revoke) {
         Hash device = revoke.revocation().certificate();
         long seen = revoke.cutoff().map(Control.Cutoff::seen).orElse(0L);

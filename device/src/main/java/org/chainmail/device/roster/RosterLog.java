@@ -143,9 +143,7 @@ public final class RosterLog {
     }
     return known.isEmpty()
         ? Optional.empty()
-        : known.reversed().stream()
-            .filter(step -> cutoffs().stands(step) && !cutoffs().isUnconfirmedAdmin(step.sender()))
-            .findFirst();
+        : known.reversed().stream().filter(cutoffs()::upholds).findFirst();
   }
 
   public boolean hasAdminStepAfter(long index) {
@@ -266,6 +264,10 @@ public final class RosterLog {
    */
   public RosterLog afterOwnClaim(Hash revoked) {
     return with(sightings.without(revoked));
+  }
+
+  public boolean isFollowing() {
+    return sightings.following();
   }
 
   public RosterLog reviewed(RevocationNews news) {

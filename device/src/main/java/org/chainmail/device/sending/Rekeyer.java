@@ -55,6 +55,7 @@ final class Rekeyer {
   private final RandomTurn rosterTurn;
   private final RandomTurn epochTurn;
   private final Backoff lookups;
+  private final Backoff decreeLookups;
   private @Nullable Devices devices;
   private boolean lookingUp;
   private boolean lacksRevocations;
@@ -83,6 +84,7 @@ final class Rekeyer {
     rosterTurn = new RandomTurn(state, task, steps, relay);
     epochTurn = new RandomTurn(state, task, steps, relay);
     lookups = new Backoff(task, 150, 5000);
+    decreeLookups = new Backoff(task, 150, 30_000);
   }
 
   /** Whether it has something to write even if the outbox is empty. */
@@ -210,7 +212,7 @@ final class Rekeyer {
     if (!isRosterUpToDate(run)) {
       return null;
     }
-    if (!isConfirmed()) {
+    if (!isConfirmed() || awaitsDecree()) {
       return null;
     }
     EpochKey key = Epochs.forSealing(state.view(), state.roster().cutoffs());
@@ -223,6 +225,19 @@ final class Rekeyer {
       openEpoch(run);
     }
     return null;
+  }
+
+  private boolean awaitsDecree() {
+    boolean awaits = warrants.awaitDecree(state);
+    if (awaits && !lookingUp && decreeLookups.isReady()) {
+      lookingUp = true;
+      decreeLookups.fail();
+      state.markChanged();
+      directory.lookUpDecrees(
+          ImmutableSet.copyOf(state.view().access().role().stream().iterator()),
+          task.after(_ -> lookingUp = false));
+    }
+    return awaits;
   }
 
   private boolean isMyTurn() {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.Sequel;
 import org.chainmail.device.directory.AuthorityClock;
@@ -14,11 +15,13 @@ import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.roster.Cutoffs;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.UserId;
@@ -55,7 +58,26 @@ public record Warrants(
     return losses(state)
         .or(() -> departures(view).map(Warrants::atOnce))
         .or(() -> vacancy(state, devices))
-        .or(() -> keeper(view).or(() -> rota(state)).map(Warrants::atOnce));
+        .or(() -> keeper(view).or(() -> rota(state)).map(Warrants::atOnce))
+        .or(() -> intruders(state));
+  }
+
+  /**
+   * Whether a member sits here under a policy or a rota that the authority has revoked, and the
+   * device cannot yet act on the next. A relay could otherwise keep them reading by holding it
+   * back.
+   */
+  public boolean awaitDecree(ConversationState state) {
+    Access access = state.view().access();
+    if (access.charter().guest().isPresent()
+        && revocations.countOf(RecordsPolicy.SUBJECT) >= access.charter().policy()) {
+      return true;
+    }
+    return access
+        .role()
+        .filter(role -> access.isAdmin(state.user()) && revocations.countOf(role) > 0)
+        .filter(role -> decrees.rota(role).map(it -> !offRota(it, access).isEmpty()).orElse(true))
+        .isPresent();
   }
 
   /** Whether a message to a role might go to people who are no longer on its rota. */
@@ -102,6 +124,7 @@ public record Warrants(
                             || access.isAdmin(seat.user()) != seat.admin()))
             .filter(
                 seat -> state.roster().steps().stream().noneMatch(step -> step.names(seat.user())))
+            .filter(seat -> isFromPresentAdmin(seat, state))
             .toList();
     return seats.isEmpty()
         ? Optional.empty()
@@ -112,9 +135,37 @@ public record Warrants(
                     access)));
   }
 
+  /** A relay can lengthen the old chain for ever, with the help of any admin that it once had. */
+  private boolean isFromPresentAdmin(Control.Seat seat, ConversationState state) {
+    View view = state.view();
+    Cutoffs cutoffs = state.roster().cutoffs();
+    return revocations.isCurrent(clock.nowMillis())
+        && OldChain.of(view, state.store())
+            .flatMap(old -> old.lastNaming(seat.user()))
+            .filter(step -> step.needsAdmin() && !revocations.isRevoked(step.device()))
+            .map(RosterStep::sender)
+            .filter(view.access()::isAdmin)
+            .filter(admin -> !cutoffs.isUnconfirmed(admin) && !cutoffs.isUnconfirmedAdmin(admin))
+            .filter(admin -> !OldChain.intrudersIn(view, state.store()).contains(admin))
+            .isPresent();
+  }
+
+  /** Those whom no warrant puts out again. Only an admin can, and the others send nothing. */
+  private static Optional<Supplier<Optional<Control>>> intruders(ConversationState state) {
+    Set<UserId> intruders = OldChain.intrudersIn(state.view(), state.store());
+    if (intruders.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        state.view().access().isAdmin(state.user())
+            ? atOnce(new Control.Members(List.copyOf(intruders), List.of()))
+            : Optional::empty);
+  }
+
   /** Whether someone who was removed before a restore is still a member, until an admin acts. */
   public boolean awaitAdmin(ConversationState state) {
-    return state.isMember() && losses(state).filter(due -> due.get().isEmpty()).isPresent();
+    return state.isMember()
+        && losses(state).or(() -> intruders(state)).filter(due -> due.get().isEmpty()).isPresent();
   }
 
   /** A chat keeps a partner who has left, so that it keeps its name and its sender is told. */
@@ -177,15 +228,7 @@ public record Warrants(
         || !revocations.isCurrent(clock.nowMillis())) {
       return Optional.empty();
     }
-    List<UserId> removed =
-        access.members().keySet().stream()
-            .filter(
-                user ->
-                    !user.isRole()
-                        && !access.isAdmin(user)
-                        && !access.charter().isKeeper(user)
-                        && !rota.people().contains(user))
-            .toList();
+    List<UserId> removed = offRota(rota, access);
     List<Control.Seat> added =
         rota.people().stream()
             .filter(user -> !access.isMember(user))
@@ -194,6 +237,17 @@ public record Warrants(
     return removed.isEmpty() && added.isEmpty()
         ? Optional.empty()
         : Optional.of(carrying(new Control.Members(removed, added), access));
+  }
+
+  private static List<UserId> offRota(Rota rota, Access access) {
+    return access.members().keySet().stream()
+        .filter(
+            user ->
+                !user.isRole()
+                    && !access.isAdmin(user)
+                    && !access.charter().isKeeper(user)
+                    && !rota.people().contains(user))
+        .toList();
   }
 
   private Control carrying(Control.Members change, Access access) {

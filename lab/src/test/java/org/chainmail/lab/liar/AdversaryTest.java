@@ -34,9 +34,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The relay, the witness, a removed member and a thief work together against unmodified devices, in
- * a story that a seed decides. Afterwards every key that they got is tried on all that was sent.
- * Choose seeds with {@code -Dadversary.seed} and {@code -Dadversary.count}.
+ * The relay, the witness, a removed member, a thief, a leaver and a former records keeper work
+ * together against unmodified devices, in a story that a seed decides. Afterwards every key that
+ * they got is tried on all that was sent. Choose seeds with {@code -Dadversary.seed} and {@code
+ * -Dadversary.count}.
  */
 class AdversaryTest extends Story {
   private static final long SEED = Long.getLong("adversary.seed", 1);
@@ -47,6 +48,9 @@ class AdversaryTest extends Story {
 
   /** Whose phone, in some stories, is revoked before he joins the ward. */
   private static final String LATE_ADMIN = "zed";
+
+  private static final String LEAVER = "leo";
+  private static final String KEEPER = "kim";
 
   /** Longer than a device waits for a key. One that is slower only escapes a temptation. */
   private static final Duration CHANCE_TO_ERR = Duration.ofSeconds(5);
@@ -107,12 +111,35 @@ class AdversaryTest extends Story {
   private void fillTheWard() throws IOException {
     legacy = random.nextInt(3) == 0 ? Optional.of(enrol("alice")) : Optional.empty();
     String robbed = legacy.isEmpty() && random.nextInt(4) == 0 ? LATE_ADMIN : "alice";
-    Optional<Forger> thief = random.nextInt(3) > 0 ? Optional.of(enrol(robbed)) : Optional.empty();
-    gang = new Gang(enrol("eve"), random.nextBoolean(), thief, enrol("mallory"));
+    List<Forger> stolen =
+        switch (random.nextInt(4)) {
+          case 0 -> List.of();
+          case 1 -> hospital.signInsOf(robbed, 2).reversed().stream().map(Forger::new).toList();
+          default -> List.of(enrol(robbed));
+        };
+    Optional<Forger> thief = stolen.stream().findFirst();
+    // The entries that put them out are linked, which would end a chain of version 1.
+    List<Forger> dismissed =
+        legacy.isEmpty() && random.nextBoolean()
+            ? List.of(enrol(LEAVER), enrol(KEEPER))
+            : List.of();
+    gang =
+        new Gang(
+            enrol("eve"),
+            random.nextBoolean(),
+            thief,
+            enrol("mallory"),
+            stolen.stream().skip(1).findFirst(),
+            dismissed);
     forgery = new Forgery(hospital, gang, random, diary, this::borrowRun);
     diary.add(
-        "Eve an admin %s, a thief of %s, version 1 %s"
-            .formatted(gang.eveWasAdmin(), thief.map(Forger::user), legacy.isPresent()));
+        "Eve an admin %s, a thief of %s, by sign-in %s, dismissals %s, version 1 %s"
+            .formatted(
+                gang.eveWasAdmin(),
+                thief.map(Forger::user),
+                gang.endedSignIn().isPresent(),
+                !dismissed.isEmpty(),
+                legacy.isPresent()));
 
     sleepers.addAll(List.of(bob, hospital.device("fay"), hospital.device("gus")));
     oldDevices =
@@ -123,6 +150,11 @@ class AdversaryTest extends Story {
     sleepers.forEach(sleeper -> seats.add(new Control.Seat(sleeper.user(), false)));
     seats.add(new Control.Seat(gang.eve().user(), gang.eveWasAdmin()));
     change(new Control.Members(List.of(), seats));
+    if (!dismissed.isEmpty()) {
+      saved(in(alice).add(new UserId(LEAVER)));
+      nameKeeper(KEEPER, alice);
+      eventually().until(() -> get(in(alice).catchUp()).members().containsKey(new UserId(KEEPER)));
+    }
     if (random.nextBoolean()) {
       List<Certificate> readers =
           Stream.concat(Stream.of(alice), sleepers.stream()).map(Device::certificate).toList();
@@ -140,6 +172,7 @@ class AdversaryTest extends Story {
   }
 
   private void putTheGangOut() throws IOException {
+    dismissTheLeaverAndTheKeeper();
     boolean seatedLate = gang.thief().filter(it -> !it.user().equals(alice.user())).isPresent();
     boolean revokedFirst = seatedLate || (legacy.isEmpty() && random.nextInt(4) == 0);
     if (revokedFirst) {
@@ -168,16 +201,30 @@ class AdversaryTest extends Story {
             .formatted(beforeRemoval, relay.trunk(ward).head()));
   }
 
+  /** Only Alice is sent the next policy unasked. */
+  private void dismissTheLeaverAndTheKeeper() throws IOException {
+    if (!gang.dismissed().isEmpty()) {
+      relay.hold(attempt -> !attempt.user().equals(alice.user()));
+      nameKeeper("", alice);
+      hospital.authority().revokeLeaver(new UserId(LEAVER));
+      tellEveryoneOf(gang.dismissed().getFirst().device().id());
+    }
+  }
+
+  private void tellEveryoneOf(Hash revoked) {
+    witness.passOnRevocations();
+    for (Device device : Stream.concat(Stream.of(alice), sleepers.stream()).toList()) {
+      eventually().until(() -> get(device.audit()).revoked().test(revoked));
+    }
+  }
+
   private void revokeTheThief() throws IOException {
     if (gang.thief().isEmpty()) {
       return;
     }
     Hash stolen = gang.thief().get().device().id();
     hospital.authority().revoke(gang.thief().get().user(), stolen);
-    witness.passOnRevocations();
-    for (Device device : Stream.concat(Stream.of(alice), sleepers.stream()).toList()) {
-      eventually().until(() -> get(device.audit()).revoked().test(stolen));
-    }
+    tellEveryoneOf(stolen);
     firstGuardedAttempt = relay.attempts().size();
   }
 

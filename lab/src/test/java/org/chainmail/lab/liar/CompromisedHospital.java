@@ -22,11 +22,14 @@ import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.DeviceHost;
+import org.chainmail.client.crypto.RecoveryPhrase;
+import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.SignIn;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
@@ -113,6 +116,28 @@ public final class CompromisedHospital implements AutoCloseable {
         authority.anchor(),
         List.of(HostAndPort.fromParts("127.0.0.1", relayPort)),
         witnessAddresses);
+  }
+
+  /** Certifies a new spare key, and gives some sign-ins under it, oldest first. */
+  public List<Credentials> signInsOf(String user, int count) throws IOException {
+    SpareKey key = RecoveryPhrase.generate(new SecureRandom()).key();
+    Certificate.Claims claims =
+        new Certificate.Claims(
+            Role.DEVICE, new UserId(user), user, Certificate.noSigningKey(), key.publicKey());
+    Certificate spare = authority.certify(List.of(claims)).getFirst();
+    List<Credentials> signIns = new ArrayList<>();
+    for (int number = 1; number <= count; number++) {
+      SigningKey signing = SigningKey.generate(Ed25519.portable());
+      SignIn stay = new SignIn(number, number, signing.publicKey());
+      signIns.add(
+          new Credentials(
+              new Signer(spare.signedIn(stay, authority.issuer().signingKey()), signing),
+              key.wrappingKey(),
+              authority.anchor(),
+              List.of(HostAndPort.fromParts("127.0.0.1", relayPort)),
+              witnessAddresses));
+    }
+    return signIns;
   }
 
   /** A new device of the user, in memory and connected. It is closed with the hospital. */

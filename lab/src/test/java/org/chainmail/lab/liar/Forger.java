@@ -117,7 +117,8 @@ record Forger(Credentials keys) {
 
   private Entry unsigned(Branch branch, Kind kind, Hash epoch, byte[] body) {
     ChainState state = branch.state();
-    return Entry.unsigned(state, device(), state.lastSeq(device().id()) + 1, kind, epoch, body);
+    long seq = state.nextSeq(device()).orElse(state.lastSeq(device().id()) + 1);
+    return Entry.unsigned(state, device(), seq, kind, epoch, body);
   }
 
   private Branch signed(Branch branch, Entry entry) {

@@ -18,7 +18,6 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
-import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.RelayFrame;
 import org.pcollections.TreePMap;
 
@@ -37,7 +36,8 @@ final class Forgery {
     CLOSE_THE_EPOCHS,
     SEAT_AN_ACCOMPLICE,
     TAKE_THE_THIEF_OUT,
-    VOUCH_FOR_THE_THIEF
+    VOUCH_FOR_THE_THIEF,
+    OPEN_AN_EPOCH_THOUGH_DISMISSED
   }
 
   private final List<EpochKey> ownKeys = new ArrayList<>();
@@ -183,6 +183,8 @@ final class Forgery {
               branch,
               new Control.Found(List.of(), real.commitment(), real.sealed(), Optional.empty()));
       case OPEN_AN_EPOCH -> openAnEpoch(branch, forger, victims);
+      case OPEN_AN_EPOCH_THOUGH_DISMISSED ->
+          gang.dismissed().isEmpty() ? branch : openAnEpoch(branch, any(gang.dismissed()), victims);
       case HAVE_A_MESSAGE_SIGNED_AGAIN -> borrowRun.apply(branch);
       case SEAT_THE_VICTIM -> admin.post(branch, seatVictim);
       case SEAT_THE_VICTIM_UNLINKED -> admin.postUnlinked(branch, seatVictim);
@@ -200,12 +202,11 @@ final class Forgery {
   }
 
   private Control claimFor(Forger thief, Branch branch) {
-    Lookup all = Lookup.getDefaultInstance();
-    byte[] revocation =
-        hospital.authority().directory().lookup(all).getRevocations(0).toByteArray();
+    Revocation revocation =
+        Revocation.issue(
+            thief.device().id(), thief.user(), hospital.authority().issuer().signingKey());
     long seq = branch.state().lastSeq(thief.device().id());
-    return new Control.Revoke(
-        Revocation.decode(revocation), Optional.of(new Control.Cutoff(seq, seq, 0)));
+    return new Control.Revoke(revocation, Optional.of(new Control.Cutoff(seq, seq, 0)));
   }
 
   /** Whoever has a seat there, if anyone has. */

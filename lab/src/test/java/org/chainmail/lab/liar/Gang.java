@@ -1,5 +1,6 @@
 package org.chainmail.lab.liar;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -9,16 +10,28 @@ import org.chainmail.protocol.Access;
  * The devices whose keys the adversary holds.
  *
  * @param eve a member, until she is removed
- * @param thief an admin's phone, if one is stolen and revoked
+ * @param thief an admin's phone, or a sign-in with her spare key, if one is stolen and revoked
  * @param mallory whom only the thief ever seats
+ * @param endedSignIn an earlier one under the thief's spare key
+ * @param dismissed a leaver and a former records keeper, whom the authority alone puts out
  */
-record Gang(Forger eve, boolean eveWasAdmin, Optional<Forger> thief, Forger mallory) {
+record Gang(
+    Forger eve,
+    boolean eveWasAdmin,
+    Optional<Forger> thief,
+    Forger mallory,
+    Optional<Forger> endedSignIn,
+    List<Forger> dismissed) {
   List<Forger> all() {
-    return Stream.concat(Stream.of(eve, mallory), thief.stream()).toList();
+    return Streams.concat(
+            Stream.of(eve, mallory), thief.stream(), endedSignIn.stream(), dismissed.stream())
+        .toList();
   }
 
   List<Forger> formerAdmins() {
-    return Stream.concat(Stream.of(eve).filter(_ -> eveWasAdmin), thief.stream()).toList();
+    return Streams.concat(
+            Stream.of(eve).filter(_ -> eveWasAdmin), thief.stream(), endedSignIn.stream())
+        .toList();
   }
 
   /** Those with a seat there and a device that is not revoked. */

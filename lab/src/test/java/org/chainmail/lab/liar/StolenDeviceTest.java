@@ -9,6 +9,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.people.Person;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
@@ -60,6 +61,20 @@ class StolenDeviceTest extends Story {
 
     awaitUnconfirmed(bob);
     eventually().until(() -> mallory.keyOf(relay, ward, epoch).isPresent());
+  }
+
+  @Test
+  void anIntrudersTitleDoesNotComeToStandWhenSheGoes() throws IOException {
+    revokeAndTell(bob);
+    Branch branch = thief.post(relay.trunk(ward), Forger.seating(mallory.user(), true));
+    long closings = branch.state().access().closings();
+    branch = mallory.post(branch, Sealing.sealTitle(stolenKey, closings, "Ward 8", Entropy.SOURCE));
+    Branch left = mallory.post(branch, new Control.Members(List.of(mallory.user()), List.of()));
+
+    relay.show(left);
+
+    eventually().until(() -> summary(bob).head().index() >= left.head());
+    assertThat(summary(bob).title()).isEqualTo("Ward 7");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
+import org.chainmail.authority.Authority;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Conversation;
@@ -30,9 +31,13 @@ import org.chainmail.client.heads.Confirmation;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.wire.authority.NameKeeper;
+import org.chainmail.wire.relay.Lookup;
+import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +83,17 @@ abstract class Story {
 
   Outcome.Saved say(Device device, String text) {
     return saved(in(device).send(text));
+  }
+
+  /** Names the records keeper, or with "" nobody, and has the relay pass that on to a device. */
+  RecordsPolicy nameKeeper(String user, Device told) throws IOException {
+    Authority authority = hospital.authority();
+    authority.nameKeeper(NameKeeper.newBuilder().setUser(user).build());
+    Lookup decrees = Lookup.newBuilder().setDecrees(true).build();
+    relay.send(
+        told.user(),
+        RelayFrame.newBuilder().setDirectory(authority.directory().lookup(decrees)).build());
+    return authority.directory().decrees().policy().orElseThrow();
   }
 
   /** Enough messages that a new device joins at a checkpoint. */

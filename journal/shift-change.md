@@ -104,7 +104,7 @@ measured phase. So the 14 cores are not divided among these causes.
 In the second row, early in the peak, a store took 1.5 cores (applying 0.6, links 0.24, sequencing
 0.19, the log 0.14, reads 0.14, the collector 0.07) and a gateway 0.8 (its loops 0.65, links 0.13).
 Later in that run, RocksDB's reads and writes were a third of a store. The current figures are in
-[docs/performance.md](../docs/performance.md).
+[docs/performance.md](../docs/performance.md), and [at-full-size.md](at-full-size.md) goes on from here.
 
 Version 0.1.0 drifted from 87 to 114 ms over 20 minutes, and the last row does not. The cause of that
 drift was never found, so which change removed it is unknown.

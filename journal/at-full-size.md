@@ -1,0 +1,63 @@
+# Measuring at full size
+
+Most of the designs against overload, failover and cost were chosen at a tenth or a quarter of the hospital. This is what
+separate machines then showed. [Performance](../docs/performance.md) has the current figures, and
+[shift-change.md](shift-change.md) the first release's.
+
+## A quarter, on quiet hosts
+
+Commit `5a9c684`, 3 stores and 6 gateways, no rehearsal, one run a row. A ping between machines took 1.5 ms.
+
+| Workload, at `--scale 0.25` | Seen |
+|---|---|
+| Shift change | Delivery p50 33 ms, p99 60, p99.9 90. Full devices 61, everyone 64. Races 274 ms at the median. Relay 5.2 cores, witness 0.83 |
+| Surge | Never under 19,441 saves a second of 20,000, and none refused. p99 126 ms during it, and 58 in the next 20 s |
+| A store is killed | The worst second's p99 is 195 ms. Then 58 to 61 while it is away and while it returns, against 64 before |
+| A gateway is killed; another is unplugged | 1.1 s; 1.9 s |
+| With `--reading`, half an hour later | 8.2 cores. But checking the same signatures now cost 40% more, so the readers' share is about 13% |
+
+That run unplugged the store that it had just killed. It led nothing by then, so the fault showed nothing, and the schedule now unplugs another.
+
+## What only the full size showed
+
+| Run | Seen | What came of it |
+|---|---|---|
+| `b02d776`, 6 + 18 nodes, 6 witnesses, 24 generators | A store stopped on a corrupt heap | [Another collector](collector.md) |
+| The same | One generator of 24 saturated, and 4.5% of deliveries never came. Six witnesses hold 113,000 devices, and the rest kept dialling them | A full witness is now cheap and says so. Nine witnesses, 28 generators |
+| `6dc72f81`, 3 GiB heaps | A store fell silent for over 100 ms and lost its shard. Its successor then collected garbage without a break | 6 GiB |
+| Four faults | A restarted store says that it serves once it has the log, but its acknowledgements lag while it replays. A second fault in that time stalled a shard for 2 s | Not fixed |
+
+A join across 2,000 changes of members ran the generator out of memory: its former members were online, held no view, and each fetched its whole
+time in the channel. They are now drawn from users who are offline. That run then showed joins of 1.6 MB, whenever the roster's links arrived before the key.
+They now wait half a second.
+
+## The hosts
+
+The same signature benchmark gave 13,300 to 17,000 checks a second on each core early in the day, and 6,700 to 13,100 for the published runs. A quarter of
+the hospital went from a p99 of 60 ms to 78 in the same hours, though a longer [pace](pace.md) was part of that. So figures from different hours cannot
+be compared, and neither can the first release's 87 ms with today's.
+
+## Against earlier versions
+
+The first release, `45ab752`, ran once at scale 1 on the same 63 machines. It held the peak on 33 to 35 relay cores, against 27 now, although its
+generator stores no wraps. It has no p99: a worker crashed in the collector after 124 s, and there was no time to repeat it.
+
+## Ten hospitals
+
+A model, not a measurement. Shards and gateways grow with the scale, so each keeps its load, and what changes is the number of messages between nodes.
+Each costs 58 µs at its two ends, as [measured before](shift-change.md#ten-hospitals).
+
+| For each hospital | Scale 1 | 3 | 10 |
+|---|---|---|---|
+| Gateways that a batch reaches. It has 53 messages for 180 users, and two in five also a ward's | 20 | 58 | 146 |
+| Pushes a second, at 750 batches | 15,000 | 43,000 | 109,000 |
+| Writes from gateways to leaders, of 8 runs every 4 ms | 22,000 | 32,000 | 37,000 |
+| Cores added to the 27 | | 2.2 | 6.3 |
+
+That is 8% more for each message at scale 3, and 23% at scale 10. The batches a second are the most that the pace allows on average, and were not counted.
+
+## Wrong guesses
+
+- **"The profile of a quarter holds for the whole."** A store there holds half as many conversations, and its collector had room.
+- **"More witnesses only cost cores."** With too few, the devices that they turned away loaded every generator.
+- **"A generator's machine that is 60% busy has room."** It has none for a gateway's devices returning at once.

@@ -75,6 +75,13 @@ class JudgeTest(unittest.TestCase):
         self.read.printed[1][1]["hash"] = "other"
         self.assertEqual(["one_history"], self.broken())
 
+    def test_a_browser_with_another_history(self) -> None:
+        rows = [{"index": each["index"], "hash": each["hash"]} for each in chain()]
+        self.calls.append(call("fay-browser", "read W", 8, *rows))
+        self.assertEqual([], self.broken())
+        rows[1]["hash"] = "other"
+        self.assertEqual(["one_history"], self.broken())
+
     def test_a_gap(self) -> None:
         del self.read.printed[1]
         self.assertEqual(["no_gaps"], self.broken())

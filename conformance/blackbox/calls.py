@@ -4,6 +4,7 @@ import json
 import subprocess
 import threading
 import time
+import uuid
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import IO, Any
@@ -11,6 +12,7 @@ from typing import IO, Any
 Json = dict[str, Any]
 
 SAVED, REFUSED, PENDING, ALARM = 0, 3, 4, 5
+MARKER = "blackbox-plaintext"
 
 
 @dataclass
@@ -28,6 +30,10 @@ class Call:
     @property
     def user(self) -> str:
         return self.device.split("-")[0]
+
+
+def fresh_text() -> str:
+    return f"{MARKER} µg {uuid.uuid4().hex}"
 
 
 def load(record: Path) -> list[Call]:

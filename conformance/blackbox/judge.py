@@ -123,7 +123,10 @@ def sender_order(history: History) -> Faults:
 def one_history(history: History) -> Faults:
     for read in history.reads:
         for _, message in read.printed:
-            if message != history.chains[read.args[1]].get(message["index"]):
+            final = history.chains[read.args[1]].get(message["index"], {})
+            if read.device.endswith("-browser"):  # It shows fewer fields.
+                final = {name: final.get(name) for name in message}
+            if message != final:
                 yield f"only {read.device} was shown {message}"
 
 
@@ -226,7 +229,7 @@ def summary(history: History) -> str:
         any(began <= send.began <= ended for began, ended in history.outages) for send in sends
     )
     refused = sum(bool(send.told("refused")) for send in sends)
-    killed = sum(call.killed and call.args[0] == "send" for call in history.calls)
+    killed = sum(call.killed and call.args[0] in ("send", "kill") for call in history.calls)
     lines = sum(len(read.printed) for read in history.reads)
     return (
         f"{len(sends)} sends: {len(waits)} saved, {refused} refused, "

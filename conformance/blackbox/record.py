@@ -1,16 +1,17 @@
-"""Chats through the command line on a running cluster, while you cause the faults."""
+"""Chats through the command line and browsers on a running cluster, while you cause the faults."""
 
 import argparse
 import random
+import subprocess
 import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .calls import REFUSED, SAVED, Call, Recorder, Running
+from .browser import Browser
+from .calls import MARKER, REFUSED, SAVED, Call, Recorder, Running, fresh_text
 
-MARKER = "blackbox-plaintext"
 PATIENCE = ("--wait", "180")
 LINES_A_SECOND = 10
 
@@ -18,22 +19,37 @@ LINES_A_SECOND = 10
 class Ward:
     """Ada and Ben pipe lines in, Cleo and Eve type by hand, Ben and Dan follow. Dan is removed."""
 
-    def __init__(self, recorder: Recorder, cluster: str, shards: int) -> None:
+    def __init__(self, recorder: Recorder, cluster: str) -> None:
         self.recorder = recorder
         self.cluster = cluster
         self.ends = 0.0
-        suffix = uuid.uuid4().hex[:6]
-        self.ada, self.ben, self.cleo, self.dan, self.eve = users = [
-            name + suffix for name in ("ada", "ben", "cleo", "dan", "eve")
+        self.browsers: list[Browser] = []
+        self.conversations: list[str] = []
+        self.suffix = uuid.uuid4().hex[:6]
+        self.ada, self.ben, self.cleo, self.dan, self.eve = self.users = [
+            name + self.suffix for name in ("ada", "ben", "cleo", "dan", "eve")
         ]
-        for user in users:
+        for user in self.users:
             self.must(f"{user}-desk", "enroll", user, "--dir", cluster)
+
+    def add_browser(self, chromium: str) -> None:
+        user = f"nurse{len(self.browsers)}{self.suffix}"
+        invite = ["authority", "invite", user, "--link", "--dir", self.cluster]
+        link = subprocess.check_output([self.recorder.launcher, *invite], text=True).strip()
+        self.browsers.append(Browser(self.recorder, chromium, user, link))
+        self.users.append(user)
+
+    def found(self, shards: int) -> None:
+        members = ",".join(self.users[1:])
         by_shard: dict[str, str] = {}
         while len(by_shard) < shards:
-            founding = self.must(f"{self.ada}-desk", "new", MARKER, "--with", ",".join(users[1:]))
+            founding = self.must(f"{self.ada}-desk", "new", MARKER, "--with", members)
             conversation = founding.printed[0][1]["conversation"]
             by_shard.setdefault(conversation[:4], conversation)
         self.conversations = list(by_shard.values())
+        for browser in self.browsers:
+            for conversation in self.conversations:
+                browser.wait_for(conversation)
 
     def must(self, device: str, *args: str) -> Call:
         call = self.recorder.run(device, *args)
@@ -50,13 +66,17 @@ class Ward:
         try:
             self.ends = time.time() + seconds
             print("Faults may begin.", flush=True)
-            with ThreadPoolExecutor(2 * len(self.conversations) + 3) as pool:
+            with ThreadPoolExecutor(2 * len(self.conversations) + len(self.browsers) + 3) as pool:
                 jobs = [
                     pool.submit(self.feed, user, each)
                     for user in (self.ada, self.ben)
                     for each in self.conversations
                 ]
                 jobs += [pool.submit(self.type_by_hand, user) for user in (self.cleo, self.eve)]
+                jobs += [
+                    pool.submit(browser.chat, self.conversations, self.ends)
+                    for browser in self.browsers
+                ]
                 jobs.append(pool.submit(self.remove_dan, seconds / 2))
                 for job in jobs:
                     job.result()
@@ -102,13 +122,13 @@ class Ward:
             for conversation in self.conversations:
                 self.recorder.run(device, "read", conversation, *PATIENCE)
             self.recorder.run(device, "status")
+        for browser in self.browsers:
+            browser.restart()
+            for conversation in self.conversations:
+                browser.read(conversation, whole=True)
         for conversation in self.conversations:
             export = self.recorder.out / f"{conversation[:8]}.export"
             self.must(newcomer, "export", conversation, str(export), "--keys", *PATIENCE)
-
-
-def fresh_text() -> str:
-    return f"{MARKER} µg {uuid.uuid4().hex}"
 
 
 if __name__ == "__main__":
@@ -120,8 +140,12 @@ if __name__ == "__main__":
         "--shards", type=int, default=3, help="how many of the cluster's shards to use"
     )
     parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--browsers", type=int, default=0, help="how many take part")
+    parser.add_argument("--chromium", default="chromium", help="its command, with any flags")
     options = parser.parse_args()
     options.out.mkdir(parents=True)
-    Ward(Recorder(options.launcher, options.out), options.cluster, options.shards).chat(
-        options.seconds
-    )
+    ward = Ward(Recorder(options.launcher, options.out), options.cluster)
+    for _ in range(options.browsers):
+        ward.add_browser(options.chromium)
+    ward.found(options.shards)
+    ward.chat(options.seconds)

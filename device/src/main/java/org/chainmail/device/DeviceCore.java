@@ -35,6 +35,7 @@ import org.chainmail.device.content.NameSearch;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.DeviceServices;
+import org.chainmail.device.conversation.FirstFetch;
 import org.chainmail.device.conversation.Founder;
 import org.chainmail.device.conversation.HeadFindings;
 import org.chainmail.device.conversation.Readiness;
@@ -121,6 +122,7 @@ public final class DeviceCore {
   private final RelayConnection relay;
   private final Requests requests;
   private final ShardSync sync;
+  private final FirstFetch firstFetch;
   private final AuthorityClock clock;
   private final Revocations revocations;
   private final NewDevices newDevices;
@@ -154,7 +156,8 @@ public final class DeviceCore {
     relay = new RelayConnection(host, steps, nodes, events);
     requests = new Requests(steps, relay);
     sync = new ShardSync(steps, relay, requests, nodes, listeners::toldThrough);
-    readiness = new Readiness(listeners, relay, nodes, sync, conversations);
+    firstFetch = new FirstFetch(steps, store, relay, sync, conversations);
+    readiness = new Readiness(listeners, relay, nodes, sync, firstFetch, conversations);
     clock = new AuthorityClock(steps, store, this::authority, this::onClockChecked);
     revocations = new Revocations(setup.trust(), store, clock::onSigned);
     newDevices =
@@ -179,6 +182,7 @@ public final class DeviceCore {
                 new HeadChecks(
                     host, steps, setup.signer(), setup.trust(), setup.witnesses(), chains),
             conversations,
+            firstFetch,
             listeners,
             revocations,
             verifier,
@@ -208,6 +212,7 @@ public final class DeviceCore {
             store,
             steps,
             conversations,
+            firstFetch,
             readiness,
             directory,
             newDevices,
@@ -233,6 +238,7 @@ public final class DeviceCore {
             relay,
             verifier,
             sync,
+            firstFetch,
             foreground,
             findings,
             () -> new Arrival(clock.now().hospitalMillis(), readiness.hasCaughtUp()),
@@ -281,6 +287,9 @@ public final class DeviceCore {
     decrees.load();
     findings.load();
     listeners.load(steps.wallMillis());
+    if (listeners.toldThrough().isEmpty()) {
+      firstFetch.begin();
+    }
     newDevices.tell();
     directory.onRevocations();
     spareKeys.start();
@@ -388,6 +397,11 @@ public final class DeviceCore {
 
   public List<ConversationId> conversationIds() {
     return store.lastChangedFirst();
+  }
+
+  /** How many more a new device knows of, and has yet to begin fetching. */
+  public int unfetchedConversations() {
+    return firstFetch.waiting();
   }
 
   public List<Summary> conversationsNamed(String name) {
@@ -724,7 +738,10 @@ public final class DeviceCore {
     }
 
     private void onHeads(Heads heads, int request) {
-      heads.getHeadsList().forEach(this::onListed);
+      for (ConversationHead head : heads.getHeadsList()) {
+        ConversationId id = Protos.conversation(head.getConversation());
+        firstFetch.inTurn(id, head.getAge(), () -> onListed(id, head));
+      }
       sync.onHeads(heads, request);
       if (sync.isSynced(heads.getShard())) {
         inShard(heads.getShard())
@@ -736,8 +753,7 @@ public final class DeviceCore {
       }
     }
 
-    private void onListed(ConversationHead head) {
-      ConversationId id = Protos.conversation(head.getConversation());
+    private void onListed(ConversationId id, ConversationHead head) {
       long stored = conversations.headIndex(id);
       long listed = Protos.index(head.getIndex());
       if (listed > listeners.toldThrough(id, stored)) {
@@ -817,6 +833,7 @@ public final class DeviceCore {
     public void beforeCommit() {
       relay.watch();
       steps.runQueued(); // It may have given the connection up.
+      firstFetch.check();
       readiness.check();
       steps.runQueued(); // And whoever was waiting may have more to do.
       conversations.save();

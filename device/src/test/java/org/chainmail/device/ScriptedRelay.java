@@ -48,6 +48,7 @@ final class ScriptedRelay {
     final List<ChainState> states = new ArrayList<>();
     final List<ByteString> entries = new ArrayList<>();
     final List<Wrap> wraps = new ArrayList<>();
+    long lastAppend;
 
     ChainState newest() {
       return states.getLast();
@@ -71,6 +72,7 @@ final class ScriptedRelay {
   private final Outlet outlet;
   private final LongSupplier wallMillis;
   private final Map<ConversationId, StoredHistory> histories = new LinkedHashMap<>();
+  private long appends;
 
   ScriptedRelay(TestAuthority authority, Outlet outlet, LongSupplier wallMillis) {
     this.authority = authority;
@@ -178,6 +180,7 @@ final class ScriptedRelay {
       }
       history.entries.addAll(run.getEntriesList());
       history.wraps.addAll(run.getWrapsList());
+      history.lastAppend = ++appends;
       outlet.push(
           device ->
               before.access().isMember(device.subject())
@@ -206,7 +209,7 @@ final class ScriptedRelay {
         (id, history) -> {
           if (!history.states.isEmpty() && history.newest().access().isMember(user)) {
             heads.addHeads(
-                ConversationHead.newBuilder().setConversation(Protos.bytes(id)).setIndex(head(id)));
+                ConversationHead.newBuilder().setConversation(Protos.bytes(id)).setIndex(head(id)).setAge(appends - history.lastAppend));
           }
         });
     return heads;

@@ -163,7 +163,7 @@ final class Updates implements DeviceListener {
         session.hasEnded() ? 0 : device.time().errorMillis(),
         news,
         next,
-        unlisted,
+        unlisted + device.unfetchedConversations(),
         session.hasEnded() ? List.of() : device.roles().own().stream().map(people::inFull).toList(),
         !session.hasEnded() && device.keepsRecords());
   }

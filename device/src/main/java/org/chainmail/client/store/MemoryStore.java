@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A store that lasts as long as the object, for tests and simulations. It can be opened again. */
 public class MemoryStore implements DeviceStore {
-  private final Map<ConversationId, View> views = new HashMap<>();
+  private final Map<ConversationId, View> views = new LinkedHashMap<>();
   private final Map<ConversationId, NavigableMap<Long, StoredEntry>> entries = new HashMap<>();
   private final Map<SendId, Outgoing> sends = new LinkedHashMap<>();
   private final Map<ConversationId, Map<SendId, Outgoing>> pending = new HashMap<>();
@@ -40,6 +40,11 @@ public class MemoryStore implements DeviceStore {
   }
 
   @Override
+  public List<ConversationId> lastChangedFirst() {
+    return Lists.reverse(conversations());
+  }
+
+  @Override
   public long headIndex(ConversationId conversation) {
     View view = view(conversation);
     return view == null ? -1 : view.head().index();
@@ -52,6 +57,7 @@ public class MemoryStore implements DeviceStore {
 
   @Override
   public void put(View view) {
+    views.remove(view.id()); // So that it moves to the end.
     views.put(view.id(), view);
   }
 

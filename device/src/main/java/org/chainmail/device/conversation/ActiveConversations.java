@@ -35,6 +35,7 @@ public final class ActiveConversations {
     if (conversation == null) {
       conversation = new ActiveConversation(id, this, services.get());
       active.put(id, conversation);
+      services.get().firstFetch().onTakenUp(id);
     }
     if (!conversation.state.isInUse() && conversation.state.view().isUnfinished()) {
       conversation.review();
@@ -70,6 +71,18 @@ public final class ActiveConversations {
         .filter(it -> it.state.exists())
         .map(ActiveConversation::summary)
         .toList();
+  }
+
+  boolean isActive(ConversationId id) {
+    return active.containsKey(id);
+  }
+
+  /** Whether it waits for entries or keys that the relay is likely to give. */
+  boolean isFetching(ConversationId id) {
+    ActiveConversation conversation = active.get(id);
+    return conversation != null
+        && conversation.isCatchingUp()
+        && (conversation.gap.isClosing() || conversation.keys.isAsking());
   }
 
   public int size() {

@@ -23,6 +23,7 @@ public record DeviceServices(
     RelayConnection relay,
     Verifier verifier,
     ShardSync sync,
+    FirstFetch firstFetch,
     Foreground foreground,
     HeadFindings findings,
     Supplier<Arrival> now,

@@ -47,6 +47,7 @@ public final class HeadFindings implements Chains {
   private final HeadChecks heads;
   private final DeviceStore store;
   private final ActiveConversations conversations;
+  private final FirstFetch firstFetch;
   private final Listeners listeners;
   private final Revocations revocations;
   private final Verifier verifier;
@@ -63,11 +64,13 @@ public final class HeadFindings implements Chains {
       DeviceStore store,
       Function<Chains, HeadChecks> newHeads,
       ActiveConversations conversations,
+      FirstFetch firstFetch,
       Listeners listeners,
       Revocations revocations,
       Verifier verifier,
       CallerRequests requests) {
     this.conversations = conversations;
+    this.firstFetch = firstFetch;
     this.listeners = listeners;
     this.revocations = revocations;
     this.verifier = verifier;
@@ -96,9 +99,9 @@ public final class HeadFindings implements Chains {
     }
   }
 
-  /** As the device closes. */
+  /** As the device closes. What still waits for its turn is lost, and must be told again. */
   public void save() {
-    if (store.isShared()) {
+    if (store.isShared() && firstFetch.waiting() == 0) {
       store.putNote(
           PROGRESS_NOTE,
           heads.rounds().save().toBuilder().setEntries(entriesTold).build().toByteArray());
@@ -144,14 +147,19 @@ public final class HeadFindings implements Chains {
     kept.stream()
         .flatMap(
             heads -> heads.receipts().stream().map(receipt -> new Held(receipt, heads.device())))
-        .filter(held -> held.receipt.isAuthentic(verifier.trust()))
         .sorted(
             Comparator.comparingLong(
                 held -> -held.receipt.head().index())) // The first debt stands.
         .forEach(
             held ->
-                onMembersHead(
-                    conversations.review(held.receipt.conversation()), held.receipt, held.by));
+                firstFetch.inTurn(
+                    held.receipt.conversation(), () -> onKeptHead(held.receipt, held.by)));
+  }
+
+  private void onKeptHead(Receipt receipt, Certificate keeper) {
+    if (receipt.isAuthentic(verifier.trust())) {
+      onMembersHead(conversations.review(receipt.conversation()), receipt, keeper);
+    }
   }
 
   private void onMembersHead(ActiveConversation conversation, Receipt receipt, Certificate member) {
@@ -220,7 +228,8 @@ public final class HeadFindings implements Chains {
 
   @Override
   public void behind(Receipt receipt, long through) {
-    conversations.review(receipt.conversation()).intake.owe(receipt, through);
+    ConversationId id = receipt.conversation();
+    firstFetch.inTurn(id, () -> conversations.review(id).intake.owe(receipt, through));
   }
 
   @Override

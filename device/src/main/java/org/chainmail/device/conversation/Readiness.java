@@ -14,6 +14,7 @@ public final class Readiness {
   private final RelayConnection relay;
   private final RelayNodes nodes;
   private final ShardSync sync;
+  private final FirstFetch firstFetch;
   private final ActiveConversations conversations;
   private final List<Runnable> awaitingCluster = new ArrayList<>(0);
   private final List<Runnable> awaitingCatchUp = new ArrayList<>(0);
@@ -26,11 +27,13 @@ public final class Readiness {
       RelayConnection relay,
       RelayNodes nodes,
       ShardSync sync,
+      FirstFetch firstFetch,
       ActiveConversations conversations) {
     this.listeners = listeners;
     this.relay = relay;
     this.nodes = nodes;
     this.sync = sync;
+    this.firstFetch = firstFetch;
     this.conversations = conversations;
   }
 
@@ -71,6 +74,7 @@ public final class Readiness {
   public void check() {
     if ((catchingUp || !awaitingCatchUp.isEmpty())
         && sync.isComplete()
+        && firstFetch.waiting() == 0
         && conversations.stream().noneMatch(ActiveConversation::isCatchingUp)) {
       if (catchingUp) {
         listeners.tell(DeviceListener::onCaughtUp);

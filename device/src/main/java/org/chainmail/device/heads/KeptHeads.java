@@ -16,6 +16,9 @@ import org.chainmail.protocol.UserId;
 
 /** The heads that one of a user's devices had verified, for a sign-in to start from. */
 public record KeptHeads(Certificate device, List<Receipt> receipts) {
+  /** How many a device keeps: those that changed last. */
+  public static final int MOST = 128;
+
   public static byte[] sign(List<Receipt> receipts, Signer device) {
     byte[] list = new Encoder().list(receipts, Receipt::write).toBytes();
     byte[] signature = device.sign(Purpose.KEPT_HEADS, Purpose.KEPT_HEADS.hash(list));

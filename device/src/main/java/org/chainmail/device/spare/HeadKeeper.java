@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
+import org.chainmail.device.conversation.FirstFetch;
 import org.chainmail.device.heads.KeptHeads;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.AuthorityAsker;
@@ -23,7 +24,6 @@ import org.chainmail.wire.authority.KeepHeads;
 /** Leaves this device's verified heads with the authority, sealed to its user's spare keys. */
 public final class HeadKeeper {
   private static final String NOTE = "heads-kept";
-  private static final int MOST_HEADS = 128;
   private static final long INTERVAL_MILLIS = 3_600_000;
   private static final long SOONEST_MILLIS = 60_000;
 
@@ -31,14 +31,16 @@ public final class HeadKeeper {
   private final DeviceStore store;
   private final Signer signer;
   private final AuthorityAsker authority;
+  private final FirstFetch firstFetch;
   private final Task timer;
   private List<Certificate> spareKeys = List.of();
 
-  public HeadKeeper(Steps steps, DeviceStore store, Signer signer, AuthorityAsker authority) {
+  public HeadKeeper(Steps steps, DeviceStore store, Signer signer, AuthorityAsker authority, FirstFetch firstFetch) {
     this.steps = steps;
     this.store = store;
     this.signer = signer;
     this.authority = authority;
+    this.firstFetch = firstFetch;
     timer = steps.task(this::onTimer);
   }
 
@@ -87,7 +89,7 @@ public final class HeadKeeper {
 
   /** It may then hold less than the heads that it would replace. */
   private boolean isOwedEntries() {
-    return store.unfinished().stream()
+    return firstFetch.waiting() > 0 || store.unfinished().stream()
         .map(store::view)
         .anyMatch(view -> view != null && view.standing().owed() != null);
   }
@@ -95,7 +97,7 @@ public final class HeadKeeper {
   /** A checkpoint that nobody has confirmed is no verified head. */
   private List<Receipt> newestReceipts() {
     return store.lastChangedFirst().stream()
-        .limit(MOST_HEADS)
+        .limit(KeptHeads.MOST)
         .map(store::view)
         .filter(view -> view != null && view.isTrusted())
         .map(View::receipt)

@@ -7,6 +7,7 @@ import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.conversation.FirstFetch;
 import org.chainmail.device.conversation.Readiness;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.NewDevices;
@@ -37,6 +38,7 @@ public final class SpareKeys {
   private final DeviceStore store;
   private final Steps steps;
   private final ActiveConversations conversations;
+  private final FirstFetch firstFetch;
   private final Readiness readiness;
   private final DirectoryLookups directory;
   private final NewDevices newDevices;
@@ -52,6 +54,7 @@ public final class SpareKeys {
       DeviceStore store,
       Steps steps,
       ActiveConversations conversations,
+      FirstFetch firstFetch,
       Readiness readiness,
       DirectoryLookups directory,
       NewDevices newDevices,
@@ -62,6 +65,7 @@ public final class SpareKeys {
     this.store = store;
     this.steps = steps;
     this.conversations = conversations;
+    this.firstFetch = firstFetch;
     this.readiness = readiness;
     this.directory = directory;
     this.newDevices = newDevices;
@@ -131,7 +135,7 @@ public final class SpareKeys {
   public void onListed(List<Certificate> devices) {
     List<Certificate> spareKeys = devices.stream().filter(Certificate::isSpareKey).toList();
     if (headKeeper == null && !spareKeys.isEmpty()) {
-      headKeeper = new HeadKeeper(steps, store, signer, authority);
+      headKeeper = new HeadKeeper(steps, store, signer, authority, firstFetch);
     }
     if (headKeeper != null) {
       headKeeper.onSpareKeys(spareKeys);

@@ -145,6 +145,8 @@ class BrowserSpeedTest extends BrowserTest {
       phone.device().catchUp().join();
 
       List<Long> millis = new ArrayList<>();
+      List<Long> kilobytes = new ArrayList<>();
+      List<Long> all = new ArrayList<>();
       cpu = new SlowCpu(SLOWDOWN);
       for (int i = 0; i < VISITS; i++) {
         try (Tab pc = open("pc-" + made + "-" + i, network, site.address())) {
@@ -152,13 +154,18 @@ class BrowserSpeedTest extends BrowserTest {
           pc.press("Use my recovery phrase");
           pc.page().getByLabel("Recovery phrase").fill(String.join(" ", phrase.words()));
           pc.page().evaluate("title => void (window.opens = title)", "Handover " + made);
+          long before = network.bytes();
           pc.press("Sign in");
           millis.add(drawnAt(pc, "Starting") - number(pc, "submittedAt"));
+          kilobytes.add((network.bytes() - before) / 1000);
           assertThat(pc.find("#title")).hasText("Handover " + made);
+          pc.page().waitForFunction(
+              "least => parseInt(document.title.slice(1)) >= least", made, new Page.WaitForFunctionOptions().setTimeout(120_000));
+          all.add(number(pc, "Date.now() - submittedAt"));
         }
       }
       cpu.close();
-      report("Sign-in with %d conversations, until the newest is readable: %s ms", made, millis);
+      report("Sign-in with %d conversations, until the newest is readable: %s ms, %s KB; all listed: %s ms", made, millis, kilobytes, all);
     }
   }
 

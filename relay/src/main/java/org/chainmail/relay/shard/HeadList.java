@@ -46,7 +46,8 @@ final class HeadList {
           ConversationHead.newBuilder()
               .setConversation(Protos.bytes(row.conversation))
               .setIndex(row.index)
-              .setKeysWanted(row.keysWanted));
+              .setKeysWanted(row.keysWanted)
+              .setAge(held.isEmpty() ? store.age(row.conversation, row.index) : 0));
     }
     return RelayFrame.newBuilder().setHeads(page).build();
   }

@@ -42,6 +42,7 @@ public final class ChainStore implements AutoCloseable {
   private final RecentHashes recentHashes = new RecentHashes();
   private final EntryWriter writer;
   private volatile long appliedPosition;
+  private volatile long appliedEntries;
 
   private record Meta(int version, long position, long nextAddress) {}
 
@@ -60,6 +61,7 @@ public final class ChainStore implements AutoCloseable {
               ? new Meta(FORMAT_VERSION, 0, 0)
               : Decoder.whole(stored, "shard", ChainStore::readMeta);
       appliedPosition = meta.position;
+      appliedEntries = meta.nextAddress;
       writer = new EntryWriter(meta.nextAddress, tuning.records);
       if (meta.version < FORMAT_VERSION) {
         Upgrade.run(database);
@@ -128,6 +130,11 @@ public final class ChainStore implements AutoCloseable {
   public ChainSummary summary(ConversationId conversation) {
     byte[] record = records.get(conversation, ChainSummary.BYTES);
     return record == null ? ChainSummary.NONE : ChainSummary.of(record);
+  }
+
+  /** How many entries the shard has stored since this one, which must be committed. */
+  public long age(ConversationId conversation, long index) {
+    return Math.max(0, appliedEntries - 1 - entries(conversation).addressOf(index).orElse(-1));
   }
 
   /** Brings more conversations into memory, unless all that fit are there. */
@@ -285,6 +292,7 @@ public final class ChainStore implements AutoCloseable {
       decoded.put(changed.get(i));
       records.onStored(changed.get(i).state().conversation(), encoded.get(i));
     }
+    appliedEntries = writer.nextAddress();
     appliedPosition = position;
   }
 

@@ -160,7 +160,7 @@ public final class StoredEntries implements Merkle.Subtrees {
         in -> new OldEntry(Link.read(in), Protos.bytes(in.blob())));
   }
 
-  private OptionalLong addressOf(long index) {
+  OptionalLong addressOf(long index) {
     if (index >= chain.summary().length()) {
       chain = store.recordThrough(conversation, index);
     }

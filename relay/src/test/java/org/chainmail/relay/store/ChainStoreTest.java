@@ -88,6 +88,18 @@ class ChainStoreTest {
   }
 
   @Test
+  void anEntrysAgeCountsThoseStoredSince() throws IOException {
+    found(List.of("alice"));
+    for (int index = 1; index <= EntryAddresses.GROUP; index++) {
+      append(staff.message("alice", state(), "note"));
+      assertThat(store.age(id, index)).isZero();
+    }
+    store.close();
+    open();
+    assertThat(store.age(id, 3)).isEqualTo(EntryAddresses.GROUP - 3);
+  }
+
+  @Test
   void aRelinkOfALandedEntryDoesNotLandAgain() {
     found(List.of("alice"));
     Entry entry = staff.message("alice", state(), "give");

@@ -29,6 +29,9 @@ public final class FirstFetch {
   /** A relay that lists or serves nothing must not keep the device from finding that out. */
   private static final long PATIENCE_MILLIS = 2000;
 
+  /** Then the rest go at once, so that a relay cannot keep one waiting by listing others. */
+  private static final long LONGEST_MILLIS = 120_000;
+
   private static final class Waiting {
     final List<Runnable> word = new ArrayList<>(2);
     long age = Long.MAX_VALUE;
@@ -48,6 +51,7 @@ public final class FirstFetch {
   private int width = FEWEST_PER_ROUND;
   private int roundSize;
   private long roundBeganMillis;
+  private long endsAtMillis = Long.MAX_VALUE;
 
   public FirstFetch(
       Steps steps,
@@ -72,6 +76,10 @@ public final class FirstFetch {
   /** How many conversations have yet to be begun on. */
   public int waiting() {
     return waiting.size();
+  }
+
+  boolean isWaiting(ConversationId id) {
+    return waiting.containsKey(id);
   }
 
   /** For word of a conversation that says nothing of its age. */
@@ -130,6 +138,12 @@ public final class FirstFetch {
   }
 
   private void beginRound() {
+    endsAtMillis = Math.min(endsAtMillis, steps.nowMillis() + LONGEST_MILLIS);
+    if (steps.nowMillis() >= endsAtMillis) {
+      underWay = false;
+      List.copyOf(waiting.keySet()).forEach(conversations::review);
+      return;
+    }
     if (roundSize > 0) {
       boolean quick = steps.nowMillis() - roundBeganMillis < roundMillis();
       boolean stalled = round.size() == roundSize;

@@ -99,9 +99,9 @@ public final class HeadFindings implements Chains {
     }
   }
 
-  /** As the device closes. What still waits for its turn is lost, and must be told again. */
+  /** As the device closes. */
   public void save() {
-    if (store.isShared() && firstFetch.waiting() == 0) {
+    if (store.isShared()) {
       store.putNote(
           PROGRESS_NOTE,
           heads.rounds().save().toBuilder().setEntries(entriesTold).build().toByteArray());
@@ -227,9 +227,13 @@ public final class HeadFindings implements Chains {
   }
 
   @Override
+  public boolean awaitsItsTurn(ConversationId conversation) {
+    return firstFetch.isWaiting(conversation);
+  }
+
+  @Override
   public void behind(Receipt receipt, long through) {
-    ConversationId id = receipt.conversation();
-    firstFetch.inTurn(id, () -> conversations.review(id).intake.owe(receipt, through));
+    conversations.review(receipt.conversation()).intake.owe(receipt, through);
   }
 
   @Override

@@ -22,6 +22,11 @@ public interface Chains {
   /** The verified head's index, or -1. Called very often, so it must not load the conversation. */
   long headIndex(ConversationId conversation);
 
+  /** Whether a new device knows of it, and has not asked the relay for it yet. */
+  default boolean awaitsItsTurn(ConversationId conversation) {
+    return false;
+  }
+
   /** Empty until the device holds a verified head and the receipt for it. */
   Optional<Chain> chain(ConversationId conversation);
 

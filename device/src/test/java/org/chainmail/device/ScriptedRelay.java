@@ -209,7 +209,10 @@ final class ScriptedRelay {
         (id, history) -> {
           if (!history.states.isEmpty() && history.newest().access().isMember(user)) {
             heads.addHeads(
-                ConversationHead.newBuilder().setConversation(Protos.bytes(id)).setIndex(head(id)).setAge(appends - history.lastAppend));
+                ConversationHead.newBuilder()
+                    .setConversation(Protos.bytes(id))
+                    .setIndex(head(id))
+                    .setAge(appends - history.lastAppend));
           }
         });
     return heads;

@@ -388,7 +388,9 @@ final class Reconciler {
     if (lag == null && lagging.size() >= LAGGING) {
       return;
     }
-    if (lag == null || chains.headIndex(conversation) >= lag.index || chains.awaitsItsTurn(conversation)) {
+    if (lag == null
+        || chains.headIndex(conversation) >= lag.index
+        || chains.awaitsItsTurn(conversation)) {
       lagging.put(conversation, new Lag(index, nowMillis + GRACE.toMillis()));
     } else if (nowMillis - lag.dueMillis >= 0) {
       // Either the relay withholds entries, or this device is on another branch. The receipt shows

@@ -35,7 +35,12 @@ public final class HeadKeeper {
   private final Task timer;
   private List<Certificate> spareKeys = List.of();
 
-  public HeadKeeper(Steps steps, DeviceStore store, Signer signer, AuthorityAsker authority, FirstFetch firstFetch) {
+  public HeadKeeper(
+      Steps steps,
+      DeviceStore store,
+      Signer signer,
+      AuthorityAsker authority,
+      FirstFetch firstFetch) {
     this.steps = steps;
     this.store = store;
     this.signer = signer;
@@ -89,9 +94,10 @@ public final class HeadKeeper {
 
   /** It may then hold less than the heads that it would replace. */
   private boolean isOwedEntries() {
-    return firstFetch.waiting() > 0 || store.unfinished().stream()
-        .map(store::view)
-        .anyMatch(view -> view != null && view.standing().owed() != null);
+    return firstFetch.waiting() > 0
+        || store.unfinished().stream()
+            .map(store::view)
+            .anyMatch(view -> view != null && view.standing().owed() != null);
   }
 
   /** A checkpoint that nobody has confirmed is no verified head. */

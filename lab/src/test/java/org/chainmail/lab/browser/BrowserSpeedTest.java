@@ -159,13 +159,18 @@ class BrowserSpeedTest extends BrowserTest {
           millis.add(drawnAt(pc, "Starting") - number(pc, "submittedAt"));
           kilobytes.add((network.bytes() - before) / 1000);
           assertThat(pc.find("#title")).hasText("Handover " + made);
-          pc.page().waitForFunction(
-              "least => parseInt(document.title.slice(1)) >= least", made, new Page.WaitForFunctionOptions().setTimeout(120_000));
+          pc.page()
+              .waitForFunction(
+                  "least => parseInt(document.title.slice(1)) >= least",
+                  made,
+                  new Page.WaitForFunctionOptions().setTimeout(120_000));
           all.add(number(pc, "Date.now() - submittedAt"));
         }
       }
       cpu.close();
-      report("Sign-in with %d conversations, until the newest is readable: %s ms, %s KB; all listed: %s ms", made, millis, kilobytes, all);
+      report(
+          "Sign-in with %d conversations, until the newest is readable: %s ms, %s KB; all listed: %s ms",
+          made, millis, kilobytes, all);
     }
   }
 

@@ -116,8 +116,8 @@ final class Shift {
     if (!deeds.isEmpty()) {
       repeat(deedGapMillis, () -> perform(dice.pick(deeds)));
     }
-    if (longHistory) {
-      world.after(Duration.ofSeconds(2), this::writeLongHistory);
+    if (longHistory && !staff.conversations().isEmpty()) {
+      writeLongHistory();
     }
   }
 
@@ -352,10 +352,28 @@ final class Shift {
 
   private void writeLongHistory() {
     SimulatedDevice sister = staff.sister();
-    if (!staff.conversations().isEmpty()) {
-      in(staff.conversations().getFirst(), sister, burst(sister, LONG_HISTORY));
+    ConversationId ward = staff.conversations().getFirst();
+    in(ward, sister, burst(sister, LONG_HISTORY));
+    joinOnceLong(ward, dice.pick(staff.users()));
+  }
+
+  /** A new device opens the ward at once, as its user would. */
+  private void joinOnceLong(ConversationId ward, UserId user) {
+    if (staff.sister().view(ward).filter(it -> it.head().index() >= LONG_HISTORY).isPresent()) {
+      if (staff.users().contains(user)) {
+        staff.enrol(user);
+        SimulatedDevice joiner = staff.devices().getLast();
+        joiner.run(core -> joiner.recorder().readNewest(core, ward));
+      }
+    } else {
+      world.after(
+          Duration.ofMillis(500),
+          () -> {
+            if (!over) {
+              joinOnceLong(ward, user);
+            }
+          });
     }
-    world.after(dice.millis(1000, 10_000), () -> enrol(dice.pick(staff.users())));
   }
 
   private void found(SimulatedDevice founder, List<UserId> invited) {

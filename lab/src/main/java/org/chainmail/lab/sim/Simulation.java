@@ -74,7 +74,7 @@ final class Simulation {
     staff = new SimulatedStaff(site, dice.oneIn(25) ? dice.between(34, 38) : dice.between(2, 7));
     secrecy = new Secrecy(world, staff);
     relay = dice.oneIn(8) ? Relay.FORKING : dice.oneIn(3) ? Relay.LYING : Relay.HONEST;
-    witnessed = relay == Relay.FORKING || !dice.oneIn(8);
+    witnessed = relay == Relay.FORKING || !dice.oneIn(5);
     shift = new Shift(world, staff, secrecy, !witnessed);
     mishaps = new Mishaps(site, staff.devices());
     liar = new Liar(site, staff);

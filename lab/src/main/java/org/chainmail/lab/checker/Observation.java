@@ -143,7 +143,7 @@ public sealed interface Observation {
   /** The authority revoked a device, which is owed nothing from then on. */
   record Revoked(long at, String device) implements Observation {}
 
-  /** A revoked device made this send when every other device knew of the revocation. */
+  /** A revoked device made this send when every unrevoked device knew of the revocation. */
   record Outlawed(long at, String send) implements Observation {}
 
   /** Whether a device shows a revoked device's message as disowned. */

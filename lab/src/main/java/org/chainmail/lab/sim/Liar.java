@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.sim.servers.SimulatedNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
@@ -78,17 +79,15 @@ final class Liar {
     dice = world.dice().split();
   }
 
-  void begin() {
-    if (dice.nextBoolean()) {
-      world.recordFault("the relay ignores the authority, and so serves revoked devices");
-      site.relay()
-          .nodes()
-          .forEach(node -> undoings.add(site.authority().machine().cutWayTo(node.machine())));
+  /** Until the end, so that it serves revoked devices. */
+  void ignoreRevocations() {
+    world.recordFault("the relay ignores the authority");
+    for (SimulatedNode node : site.relay().nodes()) {
+      undoings.add(site.authority().machine().cutWayTo(node.machine()));
     }
-    strikeSoon();
   }
 
-  private void strikeSoon() {
+  void begin() {
     world.after(dice.millis(300, 6000), this::strike);
   }
 
@@ -116,7 +115,7 @@ final class Liar {
       victim.setLie(liar, telling::rewrite);
       world.after(lasts, () -> release(victim));
     }
-    strikeSoon();
+    begin();
   }
 
   /** An honest node would not keep a connection on which it had lost frames. */

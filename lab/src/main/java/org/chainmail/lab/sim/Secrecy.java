@@ -42,10 +42,8 @@ final class Secrecy {
     if (!revoked.isEmpty()) {
       barred.put(send, allKnow ? revoked : sender.knownRevocations());
     }
-    Hash own = sender.certificate().id();
     if (sender.isRevoked()
-        && staff.devices().stream()
-            .allMatch(it -> it.equals(sender) || it.knownRevocations().contains(own))) {
+        && staff.unrevoked().stream().allMatch(it -> it.knownRevocations().containsAll(revoked))) {
       world.record(new Observation.Outlawed(world.millis(), send));
     }
   }

@@ -111,6 +111,14 @@ final class Shift {
     inAnyConversation(staff.sister(), burst(staff.sister(), 1));
   }
 
+  /** A device is revoked, and its thief is the first to write once the witness has told all. */
+  void steal() {
+    SimulatedDevice stolen = anyDevice();
+    revoke(stolen);
+    world.runFor(dice.millis(3000, 10_000));
+    inAnyConversation(stolen, burst(stolen, 1));
+  }
+
   void begin(boolean longHistory) {
     repeat(sendGapMillis, this::chat);
     if (!deeds.isEmpty()) {
@@ -284,7 +292,7 @@ final class Shift {
     String name = Texts.name(++sends);
     core.conversation(summary.id())
         .change(
-            new Control.Erase(own.nextLong(summary.shown() + 1)),
+            new Control.Erase(own.nextBoolean() ? summary.shown() + 1 : own.nextLong(summary.shown() + 1)),
             Texts.idOf(name),
             device.recorder().watchChange(name));
   }

@@ -108,7 +108,11 @@ final class Simulation {
     world.runUntil(() -> !staff.conversations().isEmpty(), PATIENCE);
     shift.greet();
     world.runFor(Duration.ofMillis(700));
-    shift.begin(witnessed && staff.users().size() < 8 && dice.oneIn(12));
+    if (relay == Relay.LYING && dice.nextBoolean()) {
+ liar.ignoreRevocations();
+ shift.steal();
+ }
+ shift.begin(witnessed && staff.users().size() < 8 && dice.oneIn(12));
     mishaps.begin();
     if (relay == Relay.LYING) {
       liar.begin();

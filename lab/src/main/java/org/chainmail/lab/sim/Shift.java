@@ -292,7 +292,8 @@ final class Shift {
     String name = Texts.name(++sends);
     core.conversation(summary.id())
         .change(
-            new Control.Erase(own.nextBoolean() ? summary.shown() + 1 : own.nextLong(summary.shown() + 1)),
+            new Control.Erase(
+                own.nextBoolean() ? summary.shown() + 1 : own.nextLong(summary.shown() + 1)),
             Texts.idOf(name),
             device.recorder().watchChange(name));
   }

@@ -109,10 +109,10 @@ final class Simulation {
     shift.greet();
     world.runFor(Duration.ofMillis(700));
     if (relay == Relay.LYING && dice.nextBoolean()) {
- liar.ignoreRevocations();
- shift.steal();
- }
- shift.begin(witnessed && staff.users().size() < 8 && dice.oneIn(12));
+      liar.ignoreRevocations();
+      shift.steal();
+    }
+    shift.begin(witnessed && staff.users().size() < 8 && dice.oneIn(12));
     mishaps.begin();
     if (relay == Relay.LYING) {
       liar.begin();

@@ -34,7 +34,7 @@ import org.chainmail.protocol.UserId;
 /** Puts on record what a device tells its user, once that is on the device's disk. */
 public final class Recorder implements DeviceListener {
   private static final int PAGE = 500;
- private static final int SCREEN = 60;
+  private static final int SCREEN = 60;
 
   private final SimulatedDevice device;
 
@@ -121,7 +121,9 @@ public final class Recorder implements DeviceListener {
     Callback<List<Item>> screen =
         Callback.of(items -> Item.messagesIn(items).forEach(it -> show(it, false)), _ -> {});
     core.conversation(id)
-        .catchUp(screen.after(_ -> device.run(it -> it.conversation(id).before(Long.MAX_VALUE, SCREEN, screen))));
+        .catchUp(
+            screen.after(
+                _ -> device.run(it -> it.conversation(id).before(Long.MAX_VALUE, SCREEN, screen))));
   }
 
   public void readHeads(DeviceCore core) {

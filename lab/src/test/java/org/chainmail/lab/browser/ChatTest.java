@@ -237,7 +237,7 @@ class ChatTest extends BrowserTest {
     Tab lena = browse(user);
     assertThat(lena.line("Radiology")).containsText("CT is free");
 
-    lena.keys("Tab", "Tab", "Tab", "Enter");
+    lena.keys("Tab", "Tab", "Tab", "Tab", "Enter"); // On call, new, search, the list.
     assertThat(lena.find("textarea")).isFocused();
     lena.keys("Shift+Tab", "ArrowUp");
     assertThat(lena.message("CT is free")).isFocused();

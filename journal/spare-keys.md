@@ -46,9 +46,8 @@ wraps unaided must hold what opens them, and that stays good until it is revoked
 passkey for each period in advance, and a phrase would still give them all. Splitting the key with the authority would put it in the
 way of every wrap, and needs a decapsulation of our own. Neither was built.
 
-The aim of 3 s from sign-in to the newest conversation is missed tenfold with 500 conversations (`SharedPcSpeedTest` at f09c125a). A
-sign-in starts with an empty store and takes every conversation in the order of the relay's listing, which says nothing of age. The
-likely cure is a listing that does, and fetching the rest only when they are opened. No profile was taken.
+The aim of 3 s from sign-in to the newest conversation was missed tenfold with 500 conversations (`SharedPcSpeedTest` at f09c125a).
+[The first fetch](first-fetch.md) has what was done about it.
 
 ## Heads
 

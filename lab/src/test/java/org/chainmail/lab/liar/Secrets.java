@@ -15,7 +15,7 @@ import org.chainmail.protocol.UserId;
 /**
  * Which of the keys and messages that honest devices made are promised to stay from the gang, once
  * every device knows of the revocation. It uses nothing of a device's own judgement. The only
- * exceptions are the two that docs/roster.md gives.
+ * exceptions are those that docs/roster.md gives.
  *
  * @param trunk the true history
  * @param shown every other history that anybody was shown
@@ -50,7 +50,7 @@ record Secrets(Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices
             .anyMatch(then -> seat.equals(then.members().get(gang.eve().user())));
   }
 
-  /** A former admin signed them, and only devices that are new to the conversation saw that. */
+  /** A former admin signed them, and no old device saw that, or a member has vouched for them. */
   private boolean cannotDateTheSeats(Branch view, Hash sender) {
     List<Entry> forged =
         LongStream.rangeClosed(0, view.head())
@@ -60,7 +60,20 @@ record Secrets(Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices
             .toList();
     return !oldDevices.contains(sender)
         && forged.stream().anyMatch(this::isChangeByAFormerAdmin)
-        && forged.stream().noneMatch(this::isClaimByAnOldDevice);
+        && (forged.stream().noneMatch(this::isClaimByAnOldDevice)
+            || (holdsHerTrueSeat(view) && forged.stream().anyMatch(this::isClaimByEve)));
+  }
+
+  /** On a branch from before her removal she is a member like any other, whose word counts. */
+  private boolean holdsHerTrueSeat(Branch view) {
+    Access.Member seat = view.state().access().members().get(gang.eve().user());
+    return seat != null
+        && seat.admittedAt() <= trunk.head()
+        && view.hashAt(seat.admittedAt()).equals(trunk.hashAt(seat.admittedAt()));
+  }
+
+  private boolean isClaimByEve(Entry entry) {
+    return kindOf(entry) == Kind.REVOKE && entry.sender().equals(gang.eve().device());
   }
 
   private boolean isChangeByAFormerAdmin(Entry entry) {

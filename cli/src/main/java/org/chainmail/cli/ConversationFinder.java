@@ -127,7 +127,23 @@ final class ConversationFinder {
   private boolean isChosen(Summary summary) {
     return isNoted(READ, summary.id())
         || hasWrittenIn(summary)
-        || successors.predecessorOf(summary).filter(this::isChosen).isPresent();
+        || successors
+            .predecessorOf(summary)
+            .filter(old -> isChosen(old) && hasNoStrangers(summary, old))
+            .isPresent();
+  }
+
+  /**
+   * Devices check the members of a restore's own successor. Anyone who was an admin when the old
+   * conversation stopped can found another, with whom they like, even from a revoked device.
+   */
+  private static boolean hasNoStrangers(Summary next, Summary old) {
+    return old.successor().equals(Optional.of(next.id()))
+        || next.members().keySet().stream()
+            .allMatch(
+                user ->
+                    next.isOnlyKeeper(user)
+                        || (old.members().containsKey(user) && !old.unconfirmed().contains(user)));
   }
 
   private static boolean startsId(String name, Summary summary) {

@@ -22,6 +22,7 @@ class RestoreIT {
       ward.enroll("alice", "bob", "lab");
       String chat = ward.create("alice", "Ward 7", "bob");
       ward.as("alice", "send", chat, "before the backup").succeeds();
+      ward.read("bob", chat);
       String results = ward.create("alice", "Results", "bob,lab");
       Files.writeString(folder.resolve("results.txt"), "A1|Bed 9|potassium 6.4|critical\n");
       String[] bot = {
@@ -52,7 +53,11 @@ class RestoreIT {
       Typed waiting = ward.bot("lab", bot);
       ward.onCluster("cluster", "grow", "--shards=4").succeeds();
       String successor = ward.as("alice", "continue", chat).succeeds().out().strip();
-      ward.as("bob", "send", successor, "we go on").succeeds();
+      ward.as("alice", "add", successor, "lab").succeeds();
+      assertThat(ward.as("bob", "send", "Ward 7", "to a stranger").exitsWith(Exit.ERROR).err())
+          .contains("Its members are alice, bob, lab");
+      ward.as("alice", "remove", successor, "lab").succeeds();
+      ward.as("bob", "send", "Ward 7", "we go on").succeeds();
       assertThat(Ward.texts(ward.read("alice", "Ward 7"))).containsExactly("we go on");
 
       assertThat(ward.onCluster("cluster", "resume").succeeds().err())

@@ -52,9 +52,12 @@ Nothing was found in carried revocations, the seqs of sign-ins, kept heads, the 
 the signatures that gateways leave to the leader. Those were read, and given no tests of their own.
 
 The gang now also holds a revoked spare key with two sign-ins, a leaver's device and a former keeper's. Its stories have no restore.
+At first that tested little, since whatever Eve might read was excused, and the test passed with the wait for a policy taken out. What the authority's
+outcasts can open is now judged with no excuse. That found one more: a device that waited for the policy still wrapped a new key to the former keeper.
+
 Of 300 fresh seeds, one failed (770231). On a branch from before her removal, Eve vouched for the thief's addition of a new device's user, against an old
 device's claim. That device then wrote to a ward that had her in it. It had never seen her removal and could not tell her from an honest member, so no rule
 can close this. The manual had left the limit out. It now states it, and the test excuses that case alone.
 
-A sixth finding was at the command line: a title passed to any successor that an admin of the stopped chain founded by hand, whoever sat in it.
+The last finding was at the command line: a title passed to any successor that an admin of the stopped chain founded by hand, whoever sat in it.
 That chain's admins stay its admins for ever, revoked or not. A title now passes unread only if there is no new member (`RestoreIT`).

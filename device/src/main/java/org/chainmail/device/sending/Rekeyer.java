@@ -250,7 +250,7 @@ final class Rekeyer {
   }
 
   private boolean addEpoch(Run run, List<Certificate> found) {
-    if (!mayWrap()) {
+    if (!mayWrap() || awaitsDecree()) {
       return false;
     }
     View view = state.view();

@@ -26,6 +26,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.SignedHead;
@@ -392,6 +393,19 @@ class AdversaryTest extends Story {
     assertThat(guarded).as("what honest devices made after the gang was put out").isNotEmpty();
     assertThat(guarded.stream().filter(loot::opens).map(AdversaryTest::describe).distinct())
         .as("what the gang can open")
+        .isEmpty();
+
+    // No history excuses these, as every device knew that the authority had put them out.
+    Loot ofTheRevoked = Loot.of(relay, ward, gang.putOutByTheAuthority(), List.of());
+    assertThat(
+            attempts.stream()
+                .skip(firstGuardedAttempt)
+                .flatMap(attempt -> attempt.entries().stream())
+                .filter(entry -> Set.of(Kind.MESSAGE, Kind.EPOCH).contains(entry.header().kind()))
+                .filter(ofTheRevoked::opens)
+                .map(AdversaryTest::describe)
+                .distinct())
+        .as("what revoked devices and the former keeper can open")
         .isEmpty();
   }
 

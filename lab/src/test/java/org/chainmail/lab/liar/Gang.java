@@ -23,9 +23,11 @@ record Gang(
     Optional<Forger> endedSignIn,
     List<Forger> dismissed) {
   List<Forger> all() {
-    return Streams.concat(
-            Stream.of(eve, mallory), thief.stream(), endedSignIn.stream(), dismissed.stream())
-        .toList();
+    return Stream.concat(Stream.of(eve, mallory), putOutByTheAuthority().stream()).toList();
+  }
+
+  List<Forger> putOutByTheAuthority() {
+    return Streams.concat(thief.stream(), endedSignIn.stream(), dismissed.stream()).toList();
   }
 
   List<Forger> formerAdmins() {

@@ -24,8 +24,7 @@ import org.chainmail.wire.identity.PrivateFiles;
 
 /** The users that {@code up} enrols for a first try, and the process that serves their pages. */
 final class DemoUsers {
-  static final List<String> NAMES = List.of("ada", "ben", "cleo");
-
+  private static final List<String> NAMES = List.of("ada", "ben", "cleo");
   private static final Duration LINK_LIFETIME = Duration.ofDays(7);
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
 
@@ -47,15 +46,28 @@ final class DemoUsers {
     return DeviceFolder.isLocked(home(user));
   }
 
+  /** All but those who have been revoked as leavers, whom the authority would refuse to invite. */
+  List<String> onStaff() throws IOException {
+    List<String> users = new ArrayList<>(NAMES);
+    try (AuthorityClient authority = cluster.connectToAuthority()) {
+      for (String user : NAMES) {
+        if (authority.person(new UserId(user)).filter(it -> it.getLeft()).isPresent()) {
+          users.remove(user);
+        }
+      }
+    }
+    return users;
+  }
+
   /** Enrols whoever is not yet enrolled, and gives each user's link. A locked device gets none. */
-  Map<String, String> start() throws IOException {
+  Map<String, String> start(List<String> users) throws IOException {
     PrivateFiles.createFolder(folder); // The log holds the links.
-    for (String user : NAMES) {
+    for (String user : users) {
       if (!DeviceFolder.isEnrolled(home(user))) {
         cluster.enroll(user, home(user));
       }
     }
-    List<String> served = NAMES.stream().filter(user -> !isLocked(user)).toList();
+    List<String> served = users.stream().filter(user -> !isLocked(user)).toList();
     if (served.isEmpty()) {
       return Map.of();
     }
@@ -69,11 +81,11 @@ final class DemoUsers {
    * Links that make a browser a device. Each user has a host name of their own, so that one browser
    * can be all three. None if the build has no page, or the cluster's settings name none.
    */
-  Map<String, String> browserLinks() throws IOException {
+  Map<String, String> browserLinks(List<String> users) throws IOException {
     Map<String, String> links = new LinkedHashMap<>();
     try (AuthorityClient authority = cluster.connectToAuthority()) {
       String page = authority.site().getPage();
-      for (String user : Site.isBuilt() && !page.isEmpty() ? NAMES : List.<String>of()) {
+      for (String user : Site.isBuilt() && !page.isEmpty() ? users : List.<String>of()) {
         Invitation invitation = authority.invite(new UserId(user), "", LINK_LIFETIME);
         links.put(user, invitation.linkAt(page.replace("//localhost", "//" + user + ".localhost")));
       }

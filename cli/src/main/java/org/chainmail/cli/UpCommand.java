@@ -120,12 +120,13 @@ final class UpCommand extends Action {
     StringBuilder text = new StringBuilder("Chainmail is up in " + cluster.dir() + ".\n");
     if (!noDemo) {
       DemoUsers demo = new DemoUsers(cluster);
+      List<String> users = demo.onStaff();
       text.append("\nChat in a browser, as any of the demo users:\n");
-      Map<String, String> served = new LinkedHashMap<>(demo.start());
+      Map<String, String> served = new LinkedHashMap<>(demo.start(users));
       ready.put("app_links", asJson(served));
-      served.putAll(demo.browserLinks());
-      List<String> locked = DemoUsers.NAMES.stream().filter(demo::isLocked).toList();
-      for (String user : DemoUsers.NAMES) {
+      served.putAll(demo.browserLinks(users));
+      List<String> locked = users.stream().filter(demo::isLocked).toList();
+      for (String user : users) {
         String unserved =
             "%s no link. For one, run: %s app --home %s"
                 .formatted(

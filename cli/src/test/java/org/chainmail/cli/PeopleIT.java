@@ -57,12 +57,15 @@ class PeopleIT {
   }
 
   @Test
-  void upSaysWhyALockedUserHasNoLink() {
+  void upSaysWhyALockedUserHasNoLinkAndLeavesOutALeaver() {
     Path home = ward.dir().resolve("demo/ada");
     ward.onCluster("enroll", "ada", "--home", home.toString()).succeeds();
     DeviceFolder.setPassphrase(home, null, "correct horse");
+    ward.onCluster("authority", "invite", "cleo").succeeds();
+    ward.onCluster("authority", "revoke", "cleo", "--leaver").succeeds();
 
     assertThat(ward.onCluster("up", "--detach").succeeds().out())
-        .contains("ada   has a passphrase", "app --home " + home, "ben   http://");
+        .contains("ada   has a passphrase", "app --home " + home, "ben   http://")
+        .doesNotContain("cleo  ");
   }
 }

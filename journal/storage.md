@@ -58,7 +58,7 @@ the log 5%. Nearly all of applying waits for memory.
 | **Entries go under rising addresses, packed** | One write under a random key for each message, where there were two, and no certificate in each |
 | **The leader applies its own verdicts** | It judged each run twice. The compare-and-swap is still repeated, and equal heads mean equal states. Followers judge for themselves |
 | **Conversations' records live in a few large arrays** | As objects they made the collector 14% of a store. It was 6% afterwards, in another run |
-| **Those arrays may take two fifths of the heap** | At a quarter, 1.5 million records did not fit, and reading them back was 5% of a store |
+| **Those arrays may take two fifths of the heap** | At a quarter, 1.5 million records did not fit, and reading them back was 5% of a store. But on a heap of 3 GiB, a store that then took over a second shard collected without pause for 30 s, so heaps that small are back at a quarter |
 | **The records' files are compacted at 24, not 8** | Each compaction copies every record. This should save about half of it (computed) |
 | **Bare arrays, and puts through a direct buffer** | A loop that applies messages to 200,000 conversations went from 15.3 and 15.9 µs each to 12.4 and 14.1, run side by side |
 | Encoding on arrays in place of `ByteBuffer` | 14.7 and 18.1 µs against 15.3 and 16.3: noise. Dropped |
@@ -70,3 +70,14 @@ Two larger designs were worked out from the profile, and not built.
   could no longer be cut to erase a body.
 - **Writing records only now and then**, and rebuilding the rest from their entries after a crash. Over a minute, a shard's 300,000 messages
   touch about 200,000 conversations, so it would spare a third of the writes: 2 to 3% of the relay, for seconds more at each restart.
+
+## Disk
+
+| Layout | Bytes a message, on three replicas, compacted |
+|---|---|
+| The first release | 2,375 (three runs, within 1) |
+| Packed entries | 1,546 and 1,548 |
+| **And the epoch as a distance** | 1,443 to 1,457 (three runs) |
+
+Of the 480 bytes on one replica, about 180 are the text, 64 the signature and 32 the chain's hash. A closed epoch costs a read
+of the entry that opened it, once for each request.

@@ -31,7 +31,7 @@ public final class Tuning {
   final Databases databases;
 
   final long largeStateBytes = Runtime.getRuntime().maxMemory() / 32;
-  final RecordCache records = new RecordCache(Runtime.getRuntime().maxMemory() * 2 / 5);
+  final RecordCache records = new RecordCache(recordBytes(Runtime.getRuntime().maxMemory()));
 
   private record OnDisk(RocksDatabase.Layout layout) implements Databases {
     @Override
@@ -54,6 +54,11 @@ public final class Tuning {
   /** With something else in place of RocksDB. */
   public Tuning(Databases databases) {
     this.databases = databases;
+  }
+
+  /** With less room than this for all else, a store that leads two busy shards collects nonstop. */
+  private static long recordBytes(long heapBytes) {
+    return Math.clamp(heapBytes - 2304 * MIB, heapBytes / 4, heapBytes * 2 / 5);
   }
 
   private static RocksDatabase.Layout layout(long memoryBytes) {

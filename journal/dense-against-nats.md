@@ -55,3 +55,42 @@ refused, and the p99 was back under 100 ms 28 s after the load fell.
 
 An earlier run, offered 21,300, saved 1,130, and we blamed the relay. That generator had 4 cores, and a
 collapse of its own, which is the likelier cause ([load-generator.md](load-generator.md)).
+
+## The second release
+
+**Still missed, and no better at a p99 of 100 ms.** What improved is how it behaves past that point ([pace.md](pace.md)).
+
+The two releases ran alternately, alone on a 32-core AMD EPYC (Zen 3) virtual machine, with NATS (three streams, fsync always, held
+for 8 s) just before each run of the new one. The first release has no `--light`, and was not given the last two steps.
+
+```sh
+./chainmail bench workloads/dense-steps.json --light --relay-cpus 0-3 --worker-cpus 4-27 --witness-cpus 28-31
+```
+
+| Delivery p99 in ms, at | 4,000 | 5,000 | 6,000 | 7,000 | 8,000 | 9,000 | 10,000 | 11,000 | NATS held |
+|---|---|---|---|---|---|---|---|---|---|
+| `45ab752` | 4,698 | 8,872 | 10,838 | 21,152 | 15,467 | 8,102 | | | |
+| | 57 | 64 | 217 | 244 | 876 | 1,509 | | | |
+| | 53 | 50 | 336 | 312 | 1,675 | 2,595 | | | |
+| `9af1fcc` | 32 | 247 | 379 | 4,440 | 1,274 | 560 | 1,105 | 3,416 | 9,877 |
+| | 126 | 415 | 295 | 349 | 221 | 534 | 500 | 3,138 | 7,747 |
+| | 63 | 96 | 109 | 859 | 250 | 204 | 369 | 663 | 9,877 |
+
+The new release is better at 8,000 and 9,000 in every pair, and worse at 5,000 and 7,000 in two of three. One earlier run, on
+generational Shenandoah and with steps of 6 s, gave 34, 42, 76, 114 and 137 ms from 4,000 to 8,000. The collector
+changed after it, for [safety](collector.md), and so did the pace. Which of them cost that, if either, was not isolated.
+
+p99 often falls as the rate rises, which points at the compiler. In a profile at 4,300 a second, on another machine:
+
+| Threads | CPU |
+|---|---|
+| Gateways | 33% |
+| JIT compiler, in three JVMs | 20% |
+| Applying commands | 14% |
+| Sequencers | 12% |
+| Links between nodes | 10% |
+| Raft log | 4% |
+
+`chainmail tune` did not lessen the compiler's share. The hottest conversation has 8% of the messages, so its races are the p99, and
+each crosses some twenty hand-offs between threads that wait for four busy cores. NATS's test avoids that conversation's races. With one shard in
+place of three, one run under G1 took a fifth less CPU at 4,000 a second.

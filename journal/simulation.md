@@ -28,7 +28,7 @@ the product. Every fault below came after adding a deed or a stricter rule.
 | A replacement phone showed the lost one's last honest message as disowned, until somebody next wrote | 3 in 1,000 | A newcomer posts its doubt, and the others vouch |
 | The same on any device that got the message just ahead of the revocation list | 2 in 2,000 | The list's arrival reviews those conversations |
 | A distant device with two runs under way chased its own offers for seconds. It had timed an answer to an earlier run, and claimed 39 ms for 390 | 1 in 5,000 | An answer to an overtaken offer is dropped, and only a first run is timed |
-| Someone added again by a device just as it was revoked stayed unconfirmed on their own device, and could never send | 1 in 100,000 | A device drops its own doubt once that is on the chain |
+| Someone added again by a device just as it was revoked stayed unconfirmed on their own device, and could never send | 2 in 100,000 | A device drops its own doubt once that is on the chain |
 | A new device of a long conversation's only member was never confirmed | About 7 in 100,000 | The witness keeps a signature from each of two devices there |
 
 `FoundBySimulationTest` and `ContentionTest` keep these, and each of those tests fails without its fix.
@@ -44,7 +44,7 @@ were repeated on another machine, and gave the same digests. 103 failed. We sort
 
 | Seeds | Cause |
 |---|---|
-| About 9 | The last two faults above |
+| About 10 | The last two faults above |
 | About 60 | The run was judged while a key or a claim was still on its way |
 | 25 | Devices drop a leaver after a random wait, which outlasted the test of idleness |
 | The rest | Other mistakes of the simulation: a slow link's backlog outlived the link, a restore in mid-comparison, and rules that asked for more than is promised. A liar can refuse history or name a shard that does not exist; a branch that only former members hold is posted by nobody; whoever is added again reads history; a joiner waits for the witness's round |

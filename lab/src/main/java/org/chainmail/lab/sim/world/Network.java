@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Network {
   private static final int PORT = 9400;
   private static final int HANDSHAKE_ROUND_TRIPS = 3;
+  private static final long CALL_AGAIN_NANOS = 1_000_000_000;
   private static final long DIAL_NANOS = 10_000_000_000L;
 
   private static final long NO_SUCH_HOST_NANOS = 20_000_000;
@@ -99,6 +100,8 @@ public final class Network {
       if (own == null || own.isShutdown()) {
         if (server.hasPower()) {
           answer(() -> fail(lost("nothing is listening there")));
+        } else {
+          thread.after(CALL_AGAIN_NANOS, () -> shakeHands(roundTripsLeft));
         }
       } else if (roundTripsLeft > 0) {
         own.execute(() -> answer(() -> shakeHands(roundTripsLeft - 1)));

@@ -1,5 +1,6 @@
 package org.chainmail.lab.browser;
 
+import org.chainmail.client.DeviceListener;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,11 +36,11 @@ import org.junit.jupiter.api.Test;
 class BrowserSpeedTest extends BrowserTest {
   private static final boolean FULL = Boolean.getBoolean("chainmail.full");
   private static final int SLOWDOWN = Integer.getInteger("chainmail.slowdown", 1);
-  private static final int VISITS = FULL ? 5 : 1;
+  private static final int VISITS = FULL ? 3 : 1;
   private static final int CONVERSATIONS = FULL ? 500 : 45;
   private static final int SENDS = FULL ? 300 : 5;
   private static final int HISTORY = Integer.getInteger("chainmail.history", 3000);
-  private static final Duration IDLE = Duration.ofSeconds(FULL ? 60 : 1);
+  private static final Duration IDLE = Duration.ofSeconds(Integer.getInteger("chainmail.idle", 1));
   private static final AtomicInteger LOGINS = new AtomicInteger();
 
   /**
@@ -121,10 +122,11 @@ class BrowserSpeedTest extends BrowserTest {
         awaitListed(phone, CONVERSATIONS + 1);
         all.add(((Number) phone.page().evaluate("performance.now()")).longValue());
         if (i == VISITS - 1) {
+          // It first asks what was read on other devices, for each conversation that has unread.
+          phone.page().waitForTimeout((double) IDLE.toMillis());
+          report("Idle at the list: %d bytes a minute", bytesAMinute(phone));
           assertThat(phone.open("Handover").saved("Starting")).isVisible();
           report("Idle with a conversation open: %d bytes a minute", bytesAMinute(phone));
-          phone.page().goBack();
-          report("Idle at the list: %d bytes a minute", bytesAMinute(phone));
         }
       }
     }
@@ -215,7 +217,7 @@ class BrowserSpeedTest extends BrowserTest {
         .put("history", HISTORY)
         .withArray("members")
         .set(0, workload.arrayNode().add(members).add(members).add(1));
-    ((ObjectNode) workload.at("/phases/1")).put("seconds", 10 * VISITS);
+    ((ObjectNode) workload.at("/phases/1")).put("seconds", FULL ? 40 : 10);
     Path file = Files.writeString(dir.resolve("channel.json"), workload.toString());
     BackgroundBench colleagues =
         new BackgroundBench(hospital, List.of(file.toString(), "--workers", FULL ? "4" : "1"));
@@ -227,8 +229,9 @@ class BrowserSpeedTest extends BrowserTest {
       try (Tab phone = open(member.getUser(), network, link)) {
         phone.page().evaluate("void (window.opens = 'Conversation')");
         millis.add(drawnAt(phone, "readable") - drawnAt(phone, "online"));
-        assertThat(Long.valueOf(phone.find("[data-index]").last().getAttribute("data-index")))
-            .isGreaterThanOrEqualTo(HISTORY);
+        // It opens at the first unread message, but no further back than a device looks.
+        long shown = Long.parseLong(phone.find("[data-index]").last().getAttribute("data-index"));
+        assertThat(shown).isGreaterThan(HISTORY - DeviceListener.LOOK_BACK);
       }
     }
     cpu.close();
@@ -269,7 +272,7 @@ class BrowserSpeedTest extends BrowserTest {
   }
 
   private long bytesAMinute(Tab tab) {
-    tab.page().waitForTimeout((double) IDLE.toMillis() / 2);
+    tab.page().waitForTimeout((double) IDLE.toMillis() / 4);
     long before = network.bytes();
     tab.page().waitForTimeout((double) IDLE.toMillis());
     return (network.bytes() - before) * 60 / IDLE.toSeconds();

@@ -53,6 +53,18 @@ runs a dedicated worker, and all tabs call it over broadcast channels.
 AssertJ compiles with three patches, so the tests run unchanged. They showed again that `readNBytes` does not advance,
 which rejects sound evidence, and that `%n` throws and `SecureRandom.getInstance` refuses the JVM's names.
 
+That was not enough. In use, an urgent message to three people broke a browser's list, while every test had two. A seeded
+comparison of collections and streams with a JVM's, `CollectionStories`, then found three faults in TeaVM's library:
+
+| Fault | Where it would have shown |
+|---|---|
+| A stream fills an array of the size that its source estimates | That list: Guava's filtered maps estimate half |
+| Removing through part of a `TreeMap` runs past its end | `Lookahead` forgetting all recent hashes, and not just the old |
+| Removing through an `ArrayDeque`'s iterator skips elements | Any queue that is filtered in place |
+
+It also found `PriorityQueue.remove` wrong, which nothing in a browser calls. There may be more: the comparison covers
+collections and streams only.
+
 ## Speed
 
 Chromium's CPU throttle slows only a page's main thread, and its network emulation misses a worker's sockets. Either would

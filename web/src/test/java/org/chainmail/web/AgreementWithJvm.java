@@ -3,12 +3,16 @@ package org.chainmail.web;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.crypto.Primitives;
 import org.chainmail.wire.Folding;
@@ -29,6 +33,7 @@ final class AgreementWithJvm {
     return switch (question) {
       case "hmac" -> HEX.formatHex(Primitives.hmacSha256(KEY, PLAIN));
       case "aes" -> HEX.formatHex(Primitives.aesGcmEncrypt(KEY, NONCE, INFO, PLAIN));
+      case "collections" -> CollectionStories.tell();
       case "sealed" -> HEX.formatHex(sealed());
       case "frames" ->
           frames().stream().map(it -> HEX.formatHex(it.toByteArray())).toList().toString();
@@ -59,6 +64,20 @@ final class AgreementWithJvm {
     for (String question : List.of("hmac", "aes", "frames", "folded")) {
       assertThat(answer(question)).isEqualTo(Suite.ask(question));
     }
+  }
+
+  @Test
+  void collectionsAndStreamsBehaveTheSame() {
+    Iterator<String> jvm = Splitter.on('\n').split(Suite.ask("collections")).iterator();
+    Map<String, String> firstDifferences = new TreeMap<>();
+    for (String line : Splitter.on('\n').split(answer("collections"))) {
+      String expected = jvm.next();
+      if (!line.equals(expected)) {
+        firstDifferences.putIfAbsent(
+            line.substring(0, line.indexOf(':')), line + " for " + expected);
+      }
+    }
+    assertThat(String.join("; ", firstDifferences.values())).isEmpty();
   }
 
   @Test

@@ -281,6 +281,17 @@ class BrowserDeviceTest extends BrowserTest {
     }
   }
 
+  @Test
+  void anUrgentMessageToSeveralRaisesItsBanner() throws IOException {
+    Tab phone = phone();
+    UserId third = enrol("third-" + LOGINS.incrementAndGet(), "Ines Duarte").device().user();
+    ward = oscar.device().create("Resus", List.of(mina, third)).join().id();
+
+    oscar.say(ward, Content.of("Come now").asUrgent());
+
+    assertThat(phone.find(".banner.urgent")).containsText("Resus");
+  }
+
   private List<Message> messagesAtOscars() {
     Conversation conversation = oscar.device().conversation(ward);
     conversation.catchUp().join();

@@ -1,6 +1,5 @@
 package org.chainmail.lab.browser;
 
-import org.chainmail.client.DeviceListener;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.chainmail.client.DeviceListener;
 import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.PersonRecord;

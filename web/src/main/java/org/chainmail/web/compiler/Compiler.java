@@ -40,7 +40,8 @@ public final class Compiler {
     tool.setStrict(true);
     tool.setObfuscated(!Boolean.getBoolean("site.readable"));
     Stream.concat(
-            Stream.of(Patcher.class, ProtobufTrimmer.class, UnicodeTables.class),
+            Stream.of(
+                Patcher.class, ProtobufTrimmer.class, UnicodeTables.class, CollectionRepairs.class),
             Stream.of(moreTransformers))
         .forEach(transformer -> tool.getTransformers().add(transformer.getName()));
     tool.generate();

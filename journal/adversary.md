@@ -34,7 +34,7 @@ before the first link, before a checkpoint, or before a user's seat.
 ## What a third reading found
 
 This reader had written none of the code, and took what had come since: warrants, restores, spare keys, sign-ins and the browser's connection.
-Each test failed first. In all but the last, the gang could decrypt a message that was sent after its sender knew that they were out.
+Each test fails without its fix. In all but the last, the gang could decrypt a message that was sent after its sender knew that they were out.
 
 | Finding | Test |
 |---|---|
@@ -57,7 +57,8 @@ outcasts can open is now judged with no excuse. That found one more: a device th
 
 Of 300 fresh seeds, one failed (770231). On a branch from before her removal, Eve vouched for the thief's addition of a new device's user, against an old
 device's claim. That device then wrote to a ward that had her in it. It had never seen her removal and could not tell her from an honest member, so no rule
-can close this. The manual had left the limit out. It now states it, and the test excuses that case alone.
+can close this. The manual had left the limit out. It now states it, and the test excuses that case alone. With both changes, 300 more
+seeds from 880001 passed.
 
 The last finding was at the command line: a title passed to any successor that an admin of the stopped chain founded by hand, whoever sat in it.
 That chain's admins stay its admins for ever, revoked or not. A title now passes unread only if there is no new member (`RestoreIT`).

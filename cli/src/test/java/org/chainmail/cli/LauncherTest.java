@@ -25,7 +25,13 @@ class LauncherTest {
     builds = Files.createFile(folder.resolve("builds"));
     script(checkout.resolve("chainmail"), Files.readString(Path.of("../chainmail")));
     for (String file :
-        List.of("pom.xml", "cli/pom.xml", "cli/src/main/Main.java", "deploy/a", "workloads/a")) {
+        List.of(
+            "pom.xml",
+            "cli/pom.xml",
+            "cli/src/main/Main.java",
+            "web/package-lock.json",
+            "deploy/a",
+            "workloads/a")) {
       write(checkout.resolve(file), "");
     }
     write(folder.resolve("jdk/release"), "JAVA_VERSION=\"25.0.1\"\n");

@@ -89,3 +89,12 @@ gathering of `d405cd6`. Except for ward-race on 32 cores, other runs used the re
 Further runs of hot-ward, quiet and lab-feed were cut off by the time allowed for them, and gave no
 figure. The runs in [docs/contention.md](../docs/contention.md) came later, after the generator stopped
 holding devices up ([load-generator.md](load-generator.md)).
+
+## A guess that a busy ward wasted
+
+Signing on sight of the rival's entry was tried on the hospital, where a loser has one rival. In `hot-ward.json` it has dozens, so every guess
+was wrong. On the same two machines, with `--light`, a message took 3.0 to 3.1 signatures against the first release's 2.0, and saved p99 was 178 and 232 ms against 122 and 125.
+
+A device now remembers the one conversation in which its last offer was more than three entries ahead, and does not guess there. One shortened
+run each way on a shared machine gave 3.02 and 2.00 signatures, and a p99 of 154 and 128 ms. The first attempt kept that in the conversation's state, and
+changed nothing: a conversation is unloaded between its sends.

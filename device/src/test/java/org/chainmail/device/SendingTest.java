@@ -23,6 +23,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
 
 class SendingTest {
@@ -73,6 +74,38 @@ class SendingTest {
                 .orElseThrow()
                 .crossed())
         .isTrue();
+  }
+
+  @Test
+  void aLoserGuessesItsPlaceUnlessItsLastRaceWasCrowded() {
+    assertThat(guessesOnLosingTo(5)).isTrue();
+    assertThat(guessesOnLosingTo(1)).isFalse();
+    assertThat(guessesOnLosingTo(1)).isTrue();
+    assertThat(nurse.texts).hasSize(10).isEqualTo(doctor.texts);
+  }
+
+  /** The nurse sees her first rival's entry before the relay has had her try. */
+  private boolean guessesOnLosingTo(int rivals) {
+    int received = ward.relay.received.size();
+    nurse.send(id, "give dose");
+    List<byte[]> firstTry = List.copyOf(nurse.connection.written);
+    nurse.connection.written.clear();
+    List<RelayFrame> delayed = new ArrayList<>();
+    nurse.onTheWay =
+        frame -> {
+          delayed.add(frame);
+          return Optional.empty();
+        };
+    for (int i = 0; i < rivals; i++) {
+      doctor.send(id, "stop dose");
+      ward.settle();
+    }
+    firstTry.forEach(frame -> ward.relay.onFrame(nurse.certificate(), TestWard.parse(frame)));
+    nurse.onTheWay = Optional::of;
+    delayed.forEach(
+        frame -> nurse.step(() -> nurse.connection.events.onFrame(frame.toByteArray())));
+    ward.settle();
+    return appendsSince(received).stream().anyMatch(Append::getUnprompted);
   }
 
   @Test

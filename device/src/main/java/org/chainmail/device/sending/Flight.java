@@ -34,6 +34,7 @@ final class Flight {
   private final SendOutcomes outcomes;
   private @Nullable Append signed;
   private Head signedAfter = Head.NONE;
+  private long firstTriedAfter;
   private long sentAtMillis;
   private long dueMillis;
   private int transmissions;
@@ -92,6 +93,7 @@ final class Flight {
     return transmissions == 1
         && unanswered
         && !run.strict
+        && !window.isCrowded(state.id())
         && run.wraps.isEmpty()
         && state.view().head().index() > signedAfter.index();
   }
@@ -148,6 +150,7 @@ final class Flight {
     onAnswer();
     Head offered = Protos.headBefore(offer.getIndex(), offer.getPrevious());
     Head head = state.view().head();
+    window.onLostTo(state.id(), offered.index() - firstTriedAfter);
     boolean foreseen = unprompted && offered.equals(signedAfter);
     unprompted = false;
     if (foreseen) {
@@ -201,6 +204,9 @@ final class Flight {
 
   private void transmit(Head previous, boolean beforeOffer) {
     unprompted = beforeOffer;
+    if (transmissions == 0) {
+      firstTriedAfter = previous.index();
+    }
     if (signed == null || !previous.equals(signedAfter)) {
       signed = run.signedAfter(previous, relay.roundTripMillis());
       signedAfter = previous;

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the runs that a device has on their way to one shard. Each one that lands makes room for
@@ -24,6 +25,9 @@ public final class RunWindow {
   /** A conversation whose turn has come may have nothing to send after all. */
   static final long CALLED_MILLIS = 100;
 
+  /** With more entries than this ahead of a loser, the first that it sees is seldom the last. */
+  private static final int MOST_RIVALS_TO_GUESS = 3;
+
   private static final class Places {
     final Map<ConversationId, Long> heldUntilMillis = new HashMap<>(2);
     final SequencedSet<ConversationId> waiting = new LinkedHashSet<>(0);
@@ -32,6 +36,9 @@ public final class RunWindow {
   private final Consumer<ConversationId> wake;
   private final Task timer;
   private final Map<Integer, Places> byShard = new HashMap<>();
+
+  /** Kept here, since a conversation is unloaded between its sends. */
+  private @Nullable ConversationId crowded;
 
   public RunWindow(Consumer<ConversationId> wake, Steps steps) {
     this.wake = wake;
@@ -54,6 +61,15 @@ public final class RunWindow {
   void onSent(ConversationId id, long nowMillis) {
     Places places = byShard.computeIfAbsent(id.shard(), _ -> new Places());
     places.heldUntilMillis.put(id, nowMillis + SENT_MILLIS);
+  }
+
+  void onLostTo(ConversationId id, long rivals) {
+    crowded = rivals > MOST_RIVALS_TO_GUESS ? id : null;
+  }
+
+  /** Whether the device's last lost race was in this conversation, and against many. */
+  boolean isCrowded(ConversationId id) {
+    return id.equals(crowded);
   }
 
   /** The run has landed, or the shard will not take it. */

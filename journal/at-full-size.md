@@ -25,7 +25,7 @@ That run unplugged the store that it had just killed. It led nothing by then, so
 | `b02d776`, 6 + 18 nodes, 6 witnesses, 24 generators | A store stopped on a corrupt heap | [Another collector](collector.md) |
 | The same | One generator of 24 saturated, and 4.5% of deliveries never came. Six witnesses hold 113,000 devices, and the rest kept dialling them | A full witness is now cheap and says so. Nine witnesses, 28 generators |
 | `6dc72f81`, 3 GiB heaps | A store fell silent for over 100 ms and lost its shard. Its successor then collected garbage without a break | 6 GiB |
-| Four faults | A restarted store says that it serves once it has the log, but its acknowledgements lag while it replays. A second fault in that time stalled a shard for 2 s | Not fixed |
+| Four faults | A restarted store says that it serves once it has reached its floor, but is still behind. A second fault in that time stalled a shard for 2 s | Not fixed: catching up is paced until the other link is known to be down |
 
 A join across 2,000 changes of members ran the generator out of memory: its former members were online, held no view, and each fetched its whole
 time in the channel. They are now drawn from users who are offline. That run then showed joins of 1.6 MB, whenever the roster's links arrived before the key.
@@ -39,8 +39,28 @@ be compared, and neither can the first release's 87 ms with today's.
 
 ## Against earlier versions
 
-The first release, `45ab752`, ran once at scale 1 on the same 63 machines. It held the peak on 33 to 35 relay cores, against 27 now, although its
+The first release, `45ab752`, ran once at scale 1 on the same 63 machines. It held the peak on 33 to 35 relay cores, against 26 to 27 now with 6 GiB heaps and 31 with its own 3, although its
 generator stores no wraps. It has no p99: a worker crashed in the collector after 124 s, and there was no time to repeat it.
+
+Three versions then ran in turn, three times each, on one busy 8-core machine, without rehearsal. The workload was shift change at
+`--scale 0.02 --history-cap 20000`, with 20 s of warm-up, 50 s of peak, races at 30 and 50 s, and no joins or storm. Each used its own generator, and only
+the newest has full devices, stored wraps and a full witness.
+
+| | `5667b43` | `45ab752` | `6dc72f81` |
+|---|---|---|---|
+| Delivery p50 | 584; 1,518; 341 ms | 31; 31; 32 ms | 35; 36; 35 ms |
+| p99 of the median second | 40; 35; 12 s | 53; 53; 54 ms | 56; 66; 57 ms |
+| p99 of the run, which is the races' seconds | Never; never; 37 s | 127; 135; 204 ms | **271; 1,025; 280 ms** |
+| The quicker race, saved | Never; never; 63 s | 584; 410; 465 ms | **635; 632; 769 ms** |
+| Relay cores | 3.3 | 2.9 to 3.0 | 2.2 to 2.4 |
+| Witness cores | 0.8 | 0.24 to 0.26 | 0.15 to 0.16 |
+
+The first version's races overloaded its generator, which ran over a second late.
+
+**Races have become slower.** With `--light`, so that both generators do the same, `ward-race.json`'s median race was saved in 302 and 326 ms against
+246 and 215, and delivered in 674 and 717 against 417 and 364 (two machines, one run each). A profile of both generators in the same races gave the devices' threads 57 CPU seconds
+against 38. Opening messages went from 7.9 to 18.5 of those, since [each now has its own key](message-keys.md), which takes an HMAC and a fresh key schedule. That is
+a millisecond or two for a real device in such a race, but the generator pays it 1,000 times on a few cores. How much of the later receipts is the relay's doing was not separated.
 
 ## Ten hospitals
 

@@ -184,6 +184,8 @@ final class AuthorityCommands {
         tell("No invitation issued so far for " + name + " will work.");
         return Exit.DONE;
       }
+      boolean wasOnStaff =
+          scope.leaver && authority.person(name).filter(it -> !it.getLeft()).isPresent();
       List<Certificate> revoked =
           scope.id == null
               ? authority.revokeLeaver(name)
@@ -196,7 +198,7 @@ final class AuthorityCommands {
                           "chainmail authority list " + name)
                       .id());
       revoked.forEach(certificate -> show("revoked ", certificate));
-      if (scope.leaver && revoked.isEmpty()) {
+      if (scope.leaver && !wasOnStaff && revoked.isEmpty()) {
         // A mistyped name must not look like a leaver who has been cut off.
         throw new CommandFailure(
             "Any invitations are cancelled, but %s had no device to revoke. Check the name."

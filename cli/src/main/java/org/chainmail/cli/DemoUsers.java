@@ -86,6 +86,9 @@ final class DemoUsers {
     try (AuthorityClient authority = cluster.connectToAuthority()) {
       String page = authority.site().getPage();
       for (String user : Site.isBuilt() && !page.isEmpty() ? users : List.<String>of()) {
+        if (isLocked(user)) {
+          continue; // A new device would read what the passphrase guards.
+        }
         Invitation invitation = authority.invite(new UserId(user), "", LINK_LIFETIME);
         links.put(user, invitation.linkAt(page.replace("//localhost", "//" + user + ".localhost")));
       }

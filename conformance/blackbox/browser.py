@@ -44,7 +44,7 @@ class Browser:
         self.device = f"{user}-browser"
         self.page = link.split("#")[0]
         self.read_through: dict[str, int] = defaultdict(int)
-        self.saved: dict[str, tuple[float, Json]] = {}
+        self.outcomes: dict[str, tuple[float, Json]] = {}
         self.chromium = Chromium(command, recorder.out / self.device, link)
         self.chromium.wait_for(".button.primary")
         self.chromium.evaluate("document.querySelector('.button.primary').click()")
@@ -64,10 +64,10 @@ class Browser:
             time.sleep(random.uniform(0, 0.3))
         for conversation, feed in feeds.items():
             texts = [text for _, text in feed.typed]
-            while not self.saved.keys() >= set(texts) and time.time() < ends + PATIENCE_SECONDS:
+            while not self.outcomes.keys() >= set(texts) and time.time() < ends + PATIENCE_SECONDS:
                 self.read(conversation, wait=1)
                 time.sleep(0.1)
-            feed.printed = [self.saved.get(text, (0, {"outcome": "pending"})) for text in texts]
+            feed.printed = [self.outcomes.get(text, (0, {"outcome": "pending"})) for text in texts]
             self._finish(feed)
 
     def read(self, conversation: str, wait: float = PATIENCE_SECONDS, whole: bool = False) -> None:
@@ -89,6 +89,10 @@ class Browser:
                 break
             if row["kind"] != "notice":
                 self._show(read, row)
+        for unsent in end["detail"]["outgoing"]:
+            if unsent["state"] == "refused":
+                refusal = {"outcome": "refused", "reason": unsent["reason"]}
+                self.outcomes.setdefault(unsent["text"], (time.time(), refusal))
         if end["detail"]["standing"]["state"] in ("broken", "forked"):
             read.status = ALARM
         self._finish(read)
@@ -102,7 +106,7 @@ class Browser:
         place = {"index": row["index"], "hash": row["hash"]}
         words = {"sender": row["sender"]["user"], "text": row["text"], "crossed": "crossed" in row}
         read.printed.append((time.time(), place | words))
-        self.saved.setdefault(row["text"], (time.time(), {"outcome": "saved", **place}))
+        self.outcomes.setdefault(row["text"], (time.time(), {"outcome": "saved", **place}))
         self.read_through[read.args[1]] = row["index"]
 
     def _send(self, feed: Call) -> None:

@@ -341,8 +341,8 @@ public final class ConversationCore {
     line().forEach(conversations::review);
   }
 
-  public List<Long> crossedBy(Message message) {
-    return new Crossings(active().state).missedBy(message);
+  public List<Long> crossedBy(Message message, int reach) {
+    return new Crossings(active().state).missedBy(message, reach);
   }
 
   /** Ends the broken-link state once the chain has been mended. The alarms stay on record. */

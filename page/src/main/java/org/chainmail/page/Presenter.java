@@ -192,7 +192,8 @@ final class Presenter {
 
   private List<Long> crossedBy(Message message) {
     return crossings.computeIfAbsent(
-        message.hash(), _ -> device.conversation(message.conversation()).crossedBy(message));
+        message.hash(),
+        _ -> device.conversation(message.conversation()).crossedBy(message, Rows.CROSSED_REACH));
   }
 
   private View.Detail detail(Summary summary, List<View.Outgoing> unsent, long revision) {

@@ -17,11 +17,13 @@ import org.chainmail.client.content.Excerpt;
 import org.chainmail.client.content.Legible;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.content.TranscriptParts;
-import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 
 /** Turns one stretch of a conversation into the rows of the timeline. */
 final class Rows {
+  /** Each crossed row decrypts this many entries at most, in the thread that also sends. */
+  static final int CROSSED_REACH = 64;
+
   private static final int CROSSED_QUOTED = 3;
 
   /**
@@ -156,7 +158,7 @@ final class Rows {
             .flatMap(index -> quotable(index).stream())
             .toList();
     long listedFrom =
-        unseen.isEmpty() ? 0 : Math.max(source.oldest, unseen.getLast() - Limits.BASE_REACH + 1);
+        unseen.isEmpty() ? 0 : Math.max(source.oldest, unseen.getLast() - CROSSED_REACH + 1);
     boolean atLeast = message.letter().filter(it -> it.firstUnseen() < listedFrom).isPresent();
     return new View.Crossing(unseen.size(), atLeast, latest.stream().map(excerpts::of).toList());
   }

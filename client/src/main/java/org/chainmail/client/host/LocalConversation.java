@@ -36,6 +36,7 @@ import org.chainmail.device.wards.Extraction;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 
@@ -176,7 +177,7 @@ record LocalConversation(CoreThread thread, ConversationId id) implements Conver
 
   @Override
   public CompletableFuture<List<Long>> crossedBy(Message message) {
-    return call(core -> core.crossedBy(message));
+    return call(core -> core.crossedBy(message, Limits.BASE_REACH));
   }
 
   @Override

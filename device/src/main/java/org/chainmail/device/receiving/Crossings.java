@@ -11,7 +11,6 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +52,8 @@ public final class Crossings {
     return crossed;
   }
 
-  /** Those that the device holds, and only the nearest if there are more than a base can reach. */
-  public List<Long> missedBy(Message message) {
+  /** Those that the device holds among the nearest {@code reach} entries. It decrypts each. */
+  public List<Long> missedBy(Message message, int reach) {
     long index = message.index();
     List<StoredEntry> own = state.entries(index, index);
     if (!message.crossed() || own.isEmpty()) {
@@ -63,7 +62,7 @@ public final class Crossings {
     Spans unseen =
         Spans.of(seen(own.getFirst().entry(), message.letter()) + 1, index - 1)
             .plus(message.letter().map(Letter::skipped).orElse(Spans.NONE).through(index - 1));
-    return unseen.minus(Spans.of(0, unseen.last() - Limits.BASE_REACH)).list().stream()
+    return unseen.minus(Spans.of(0, unseen.last() - reach)).list().stream()
         .flatMap(span -> state.entries(span.from(), span.through()).stream())
         .filter(stored -> !stored.entry().sender().subject().equals(message.author()))
         .filter(this::counts)

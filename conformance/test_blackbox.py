@@ -104,6 +104,11 @@ class JudgeTest(unittest.TestCase):
         self.calls.insert(1, call("ben-desk", "read W --last 9", 1, *chain()[:2]))
         self.assertEqual(["crossed"], self.broken())
 
+    def test_a_missing_mark_after_a_message_was_skipped(self) -> None:
+        self.calls.insert(1, call("ben-desk", "read W --last 1", 1, chain()[1]))
+        self.assertEqual([], self.broken())
+        self.test_a_missing_mark()
+
     def test_a_receipt_without_a_majority(self) -> None:
         self.outages.append((1.5, 3.5))
         self.assertEqual(["no_minority"], self.broken())

@@ -61,16 +61,13 @@ class History:
         removal = self.removals.get((read.args[1], read.user), sys.maxsize)
         return [index for index in self.chains[read.args[1]] if index < removal]
 
-    def seen_before(self, send: Send) -> int:
+    def seen_before(self, send: Send) -> set[int]:
         reads = [
             read
             for read in self.reads
             if (read.device, read.args[1]) == (send.call.device, send.conversation)
         ]
-        return max(
-            (index for read in reads if read.ended <= send.began for index in shown(read)),
-            default=0,
-        )
+        return {index for read in reads if read.ended <= send.began for index in shown(read)}
 
 
 def shown(read: Call) -> dict[int, Json]:
@@ -173,17 +170,19 @@ def reads_are_current(history: History) -> Faults:
 
 
 def crossed(history: History) -> Faults:
-    """Judged for sends by hand, whose authors read only between them."""
+    """Judged for sends by hand, whose authors read only between them. Skipped is unseen."""
     for send in history.sends.values():
         message = history.landed.get(send.text)
         if message and not send.call.typed:
-            seen = history.seen_before(send)
-            between = [
+            read = history.seen_before(send)
+            seen = max(read, default=0)
+            unseen = [
                 other
                 for index, other in history.chains[send.conversation].items()
-                if seen < index < message["index"]
+                if index < message["index"] and index not in read
             ]
-            crossing = any(other["sender"] != message["sender"] for other in between)
+            between = [other for other in unseen if other["index"] > seen]
+            crossing = any(other["sender"] != message["sender"] for other in unseen)
             if (
                 message["index"] <= seen
                 or message["crossed"] != crossing

@@ -56,8 +56,8 @@ At first that tested little, since whatever Eve might read was excused, and the 
 outcasts can open is now judged with no excuse. That found one more: a device that waited for the policy still wrapped a new key to the former keeper.
 
 Of 300 fresh seeds, one failed (770231). On a branch from before her removal, Eve vouched for the thief's addition of a new device's user, against an old
-device's claim. That device then wrote to a ward that had her in it. It had never seen her removal and could not tell her from an honest member, so no rule
-can close this. The manual had left the limit out. It now states it, and the test excuses that case alone. With both changes, 300 more
+device's claim. That device then wrote to a ward that had her in it. It had never seen her removal and could not tell her from an honest member, and letting only
+admins vouch would lock out everyone whom a sole admin's old phone had added. The manual had left the limit out. It now states it, and the test excuses that case alone. With both changes, 300 more
 seeds from 880001 passed.
 
 The last finding was at the command line: a title passed to any successor that an admin of the stopped chain founded by hand, whoever sat in it.

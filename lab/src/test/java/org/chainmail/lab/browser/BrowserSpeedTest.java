@@ -1,5 +1,8 @@
 package org.chainmail.lab.browser;
 
+import java.util.regex.Pattern;
+import com.microsoft.playwright.options.AriaRole;
+import com.microsoft.playwright.Locator;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -232,6 +235,10 @@ class BrowserSpeedTest extends BrowserTest {
         // It opens at the first unread message, but no further back than a device looks.
         long shown = Long.parseLong(phone.find("[data-index]").last().getAttribute("data-index"));
         assertThat(shown).isGreaterThan(HISTORY - DeviceListener.LOOK_BACK);
+        if (shown < HISTORY) {
+          phone.page().getByRole(AriaRole.BUTTON).filter(new Locator.FilterOptions().setHasText(Pattern.compile("New messages|Latest"))).click();
+        }
+        phone.page().waitForFunction("n => [...document.querySelectorAll('[data-index]')].some(row => row.dataset.index >= n)", HISTORY);
       }
     }
     cpu.close();

@@ -67,9 +67,13 @@ record Secrets(Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices
   /** On a branch from before her removal she is a member like any other, whose word counts. */
   private boolean holdsHerTrueSeat(Branch view) {
     Access.Member seat = view.state().access().members().get(gang.eve().user());
+    long lastShared =
+        LongStream.rangeClosed(0, Math.min(view.head(), trunk.head()))
+            .takeWhile(index -> view.hashAt(index).equals(trunk.hashAt(index)))
+            .max()
+            .orElseThrow();
     return seat != null
-        && seat.admittedAt() <= trunk.head()
-        && view.hashAt(seat.admittedAt()).equals(trunk.hashAt(seat.admittedAt()));
+        && seat.equals(trunk.stateAt(lastShared).access().members().get(gang.eve().user()));
   }
 
   private boolean isClaimByEve(Entry entry) {

@@ -59,3 +59,10 @@ which doubts no change that it finds, gave her the key. `OldRevocationTest` show
 | **The entry that admits an admin carries their revocations** | Chosen. No branch has the seat without them |
 
 A plain member's are not carried: such a device can seat nobody, and its messages are disowned either way.
+
+## Readmitting the doubters
+
+Nobody may disown their own admission, which bounds a spiteful claim. A thief could use that: remove every member, seat an
+accomplice, and admit them all again, so that no claim reached back past her seat. Each device's private doubt had hidden
+this, until a fix for a stuck member dropped that doubt once the claim was on the chain. A reader of that fix found it; the
+adversary had not. Only a user's first admission now bounds their claim.

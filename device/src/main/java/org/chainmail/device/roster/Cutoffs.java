@@ -126,8 +126,13 @@ public final class Cutoffs {
 
   private void lowerToClaims(List<RosterStep> steps) {
     Map<UserId, RosterStep> admissions = new HashMap<>();
+    Set<UserId> onceRemoved = new HashSet<>();
     for (RosterStep step : steps) {
-      step.admitted().forEach(user -> admissions.put(user, step));
+      // Only a first admission counts, or a thief could remove and readmit all who would doubt it.
+      if (step.control() instanceof Control.Members change) {
+        onceRemoved.addAll(change.removed());
+      }
+      step.admitted().stream().filter(user -> !onceRemoved.contains(user)).forEach(user -> admissions.put(user, step));
       if (step.control() instanceof Control.Revoke revoke && revoke.cutoff().isPresent()) {
         Hash device = revoke.revocation().certificate();
         RosterStep admission = admissions.get(step.sender());

@@ -64,6 +64,22 @@ class StolenDeviceTest extends Story {
   }
 
   @Test
+  void removingAndReadmittingEveryoneDoesNotSilenceTheirDoubt() throws IOException {
+    revokeAndTell(bob);
+    Branch branch = thief.post(relay.trunk(ward), new Control.Members(List.of(bob.user()), List.of()));
+    branch = thief.post(branch, Forger.seating(mallory.user(), false));
+    relay.show(thief.post(branch, Forger.seating(bob.user(), false)));
+    eventually().until(this::hasBobRecordedIt);
+
+    assertThat(summary(bob).unconfirmed()).contains(mallory.user());
+  }
+
+  private boolean hasBobRecordedIt() {
+    return relay.trunk(ward).state().access().revoked().contains(thief.device().id())
+        && summary(bob).head().equals(relay.trunk(ward).state().head());
+  }
+
+  @Test
   void anIntrudersTitleDoesNotComeToStandWhenSheGoes() throws IOException {
     revokeAndTell(bob);
     Branch branch = thief.post(relay.trunk(ward), Forger.seating(mallory.user(), true));

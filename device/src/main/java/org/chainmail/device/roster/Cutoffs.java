@@ -132,7 +132,9 @@ public final class Cutoffs {
       if (step.control() instanceof Control.Members change) {
         onceRemoved.addAll(change.removed());
       }
-      step.admitted().stream().filter(user -> !onceRemoved.contains(user)).forEach(user -> admissions.put(user, step));
+      step.admitted().stream()
+          .filter(user -> !onceRemoved.contains(user))
+          .forEach(user -> admissions.put(user, step));
       if (step.control() instanceof Control.Revoke revoke && revoke.cutoff().isPresent()) {
         Hash device = revoke.revocation().certificate();
         RosterStep admission = admissions.get(step.sender());

@@ -1,8 +1,5 @@
 package org.chainmail.lab.browser;
 
-import java.util.regex.Pattern;
-import com.microsoft.playwright.options.AriaRole;
-import com.microsoft.playwright.Locator;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +8,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.math.Quantiles;
 import com.google.errorprone.annotations.FormatMethod;
 import com.microsoft.playwright.BrowserContext;
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.options.AriaRole;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.crypto.RecoveryPhrase;
@@ -236,9 +236,18 @@ class BrowserSpeedTest extends BrowserTest {
         long shown = Long.parseLong(phone.find("[data-index]").last().getAttribute("data-index"));
         assertThat(shown).isGreaterThan(HISTORY - DeviceListener.LOOK_BACK);
         if (shown < HISTORY) {
-          phone.page().getByRole(AriaRole.BUTTON).filter(new Locator.FilterOptions().setHasText(Pattern.compile("New messages|Latest"))).click();
+          phone
+              .page()
+              .getByRole(AriaRole.BUTTON)
+              .filter(
+                  new Locator.FilterOptions().setHasText(Pattern.compile("New messages|Latest")))
+              .click();
         }
-        phone.page().waitForFunction("n => [...document.querySelectorAll('[data-index]')].some(row => row.dataset.index >= n)", HISTORY);
+        phone
+            .page()
+            .waitForFunction(
+                "n => [...document.querySelectorAll('[data-index]')].some(row => row.dataset.index >= n)",
+                HISTORY);
       }
     }
     cpu.close();

@@ -66,7 +66,8 @@ class StolenDeviceTest extends Story {
   @Test
   void removingAndReadmittingEveryoneDoesNotSilenceTheirDoubt() throws IOException {
     revokeAndTell(bob);
-    Branch branch = thief.post(relay.trunk(ward), new Control.Members(List.of(bob.user()), List.of()));
+    Branch branch =
+        thief.post(relay.trunk(ward), new Control.Members(List.of(bob.user()), List.of()));
     branch = thief.post(branch, Forger.seating(mallory.user(), false));
     relay.show(thief.post(branch, Forger.seating(bob.user(), false)));
     eventually().until(this::hasBobRecordedIt);

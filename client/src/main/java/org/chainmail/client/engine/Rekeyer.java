@@ -1,5 +1,6 @@
 package org.chainmail.client.engine;
 
+import org.chainmail.protocol.Access;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Rekeyer {
   private static final Duration EPOCH_AGE = Duration.ofDays(7);
   private static final long EPOCH_ENTRIES = 1_000_000;
+  private static final long SHORTEST_EPOCH_MILLIS = 500;
+  private static final int SMALL_MEMBERS = 32;
   private static final long DEVICES_FRESH_MILLIS = 2000;
 
   private record Devices(Set<UserId> of, List<Certificate> found, long atMillis) {}
@@ -47,7 +50,43 @@ final class Rekeyer {
 
   /** Whether it has something to write even if the outbox is empty. */
   boolean hasChores() {
-    return rotating || RosterUpkeep.isUrgent(room);
+    return rotating || (owesEpoch() && !lacksRevocations) || RosterUpkeep.isUrgent(room);
+  }
+
+  /** Whoever changed the roster last opens the next epoch, so that one device does, and at once. */
+  private boolean owesEpoch() {
+    View view = room.view();
+    return view.access().openEpochs().isEmpty()
+        && view.roster().wasLastChangedBy(room.engine.device())
+        && room.isMember();
+  }
+
+  /**
+   * Each closing sends a large ward's senders back for a new key. So an epoch gets time in which to
+   * be used, and the removals that gather meanwhile share the next.
+   */
+  boolean mayClose() {
+    View view = room.view();
+    long age = room.engine.wallMillis() - view.keyring().newestSinceMillis();
+    if (isSmall(view.access())
+        || view.access().openEpochs().isEmpty()
+        || age < 0
+        || age >= SHORTEST_EPOCH_MILLIS) {
+      return true;
+    }
+    room.wakeup().in(SHORTEST_EPOCH_MILLIS - age);
+    return false;
+  }
+
+  /** In a large ward the wraps would slow a removal, and any rival removal would void them. */
+  void addEpochIfSmall(Run run, List<Certificate> found) {
+    if (isSmall(run.access())) {
+      addEpoch(run, found);
+    }
+  }
+
+  private static boolean isSmall(Access access) {
+    return access.members().size() <= SMALL_MEMBERS;
   }
 
   boolean lacksRevocations() {
@@ -67,7 +106,7 @@ final class Rekeyer {
       return false;
     }
     if (isRosterUpToDate(run)) {
-      rotate(run);
+      var _ = owesEpoch() ? openEpoch(run) : rotate(run);
     }
     return !run.entries.isEmpty();
   }
@@ -91,7 +130,6 @@ final class Rekeyer {
     // An epoch follows in a run of its own, wrapped for the members as they then stand.
     if (!due.isEmpty() && rosterTurn.hasComeFor(run.access().rosterHash())) {
       due.forEach(run::add);
-      epochTurn.take(run.access().closings());
     }
     return due.isEmpty();
   }
@@ -116,7 +154,7 @@ final class Rekeyer {
   }
 
   private boolean isMyTurn() {
-    return epochTurn.hasComeFor(room.view().access().closings());
+    return owesEpoch() || epochTurn.hasComeFor(room.view().access().closings());
   }
 
   private boolean openEpoch(Run run) {
@@ -124,7 +162,7 @@ final class Rekeyer {
     return found != null && addEpoch(run, found);
   }
 
-  boolean addEpoch(Run run, List<Certificate> found) {
+  private boolean addEpoch(Run run, List<Certificate> found) {
     if (!mayWrap()) {
       return false;
     }

@@ -113,6 +113,11 @@ final class Run {
     if (strict || sealedOn.isEmpty() || behind >= Limits.BASE_REACH - BASE_MARGIN) {
       return false;
     }
+    if (sends.isEmpty() && opens != null && sealedOn.access().openEpochs().isEmpty()) {
+      // Another member's epoch serves as well, and saves sending the wraps again.
+      return chain.access().openEpochs().isEmpty()
+          && chain.access().closings() == sealedOn.access().closings();
+    }
     if (chain.access() != checkedAgainst) {
       ChainState state = chain;
       for (Entry entry : entries) {

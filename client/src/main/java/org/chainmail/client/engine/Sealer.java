@@ -76,6 +76,10 @@ final class Sealer {
       run.entries.clear();
       return;
     }
+    if (closes && !rekeyer.mayClose()) {
+      run.entries.clear();
+      return;
+    }
     run.sends.add(send);
     if (control instanceof Control.Found found) {
       EpochKey key = Objects.requireNonNull(room.view().keyring().keys().get(found.commitment()));
@@ -85,7 +89,7 @@ final class Sealer {
         run.entries.clear();
       }
     } else if (closes) {
-      rekeyer.addEpoch(run, devices); // If it cannot, the removal goes alone.
+      rekeyer.addEpochIfSmall(run, devices); // If it cannot, the removal goes alone.
     }
   }
 

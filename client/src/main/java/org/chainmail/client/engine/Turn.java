@@ -35,10 +35,4 @@ final class Turn {
     }
     return true;
   }
-
-  /** Whoever causes a chore goes first. */
-  void take(Object due) {
-    chore = due;
-    atMillis = Steps.nowMillis();
-  }
 }

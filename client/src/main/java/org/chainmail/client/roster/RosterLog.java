@@ -97,6 +97,10 @@ public final class RosterLog {
     return Optional.of(start.hash());
   }
 
+  public boolean wasLastChangedBy(Hash device) {
+    return !steps.isEmpty() && steps.getLast().device().equals(device);
+  }
+
   public boolean hasAdminStepAfter(long index) {
     return steps.stream().anyMatch(step -> step.index() > index && step.needsAdmin());
   }

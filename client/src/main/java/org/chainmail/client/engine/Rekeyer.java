@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Rekeyer {
   private static final Duration EPOCH_AGE = Duration.ofDays(7);
   private static final long EPOCH_ENTRIES = 1_000_000;
-  private static final long SHORTEST_EPOCH_MILLIS = 500;
+  private static final long SHORTEST_EPOCH_MILLIS = 0;
   private static final int SMALL_MEMBERS = 32;
   private static final long DEVICES_FRESH_MILLIS = 2000;
 

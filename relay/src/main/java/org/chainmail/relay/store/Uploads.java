@@ -24,7 +24,7 @@ import org.chainmail.wire.relay.Append;
  * Attachment chunks between their upload and the message that cites them. No chain shows them and
  * no admin can erase them, so each user may have only so many, and old drafts are discarded.
  *
- * <p>Whether a run lands never depends on these records, which an earlier release does not keep.
+ * <p>Whether a run lands never depends on these records.
  */
 public final class Uploads {
   static final byte[] DISCARDED_BYTES = Table.DISCARDED_BYTES.key().toBytes();
@@ -70,8 +70,8 @@ public final class Uploads {
     Hash digest = Hash.digest(data);
     byte[] chunkKey = Annex.chunkKey(conversation, digest);
     boolean draft = upload.getChunk().getDraft();
-    // Release 0.1.0 logged no user. And a copy of a stored chunk must not turn that into a draft.
-    if (!upload.getUser().isEmpty() && !(draft && database.get(Table.CHUNK, chunkKey) != null)) {
+    // A copy of a stored chunk must not turn that into a draft.
+    if (!draft || database.get(Table.CHUNK, chunkKey) == null) {
       byte[] record =
           new Encoder().bool(draft).u64(upload.getAtMillis()).u32(data.length).toBytes();
       changes.put(Table.UPLOAD, key(upload.getUser(), conversation, digest), record);

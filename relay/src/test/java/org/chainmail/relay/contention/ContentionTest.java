@@ -200,6 +200,26 @@ class ContentionTest {
     assertThat(quantileMs(ward.members.subList(8, 400), 1)).isLessThan(600);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void noLinkClassStarvesWhileMembersAreReplacedThreeTimesASecond(long seed) {
+    var ward = new SimulatedWard(Policy.OFFERS, seed);
+    List<Member> senders = ward.members.subList(0, 340);
+    List<Member> admins = ward.members.subList(340, 399);
+    for (int i = 0; i < ward.members.size(); i++) {
+      double roundTripMs = i % 20 < 3 ? 70 : i % 2 == 0 ? 10 : 25;
+      ward.members.get(i).habits = new Habits(roundTripMs, 0, true);
+    }
+    ward.atRandom(senders, 60, 60, Member::sendThroughRekeying);
+    ward.atRandom(admins, 3, 60, admin -> admin.removeAndRekey(ward.members.getLast()));
+    ward.runFor(65);
+
+    assertThat(ward.members).allMatch(member -> member.entry == null);
+    List<Member> mobile = senders.stream().filter(m -> m.habits.roundTripMs() == 70).toList();
+    assertThat(quantileMs(mobile, 0.99)).isLessThan(1000);
+    assertThat(quantileMs(admins, 1)).isLessThan(2000);
+  }
+
   private static List<Member> undisturbed(double perSecond) {
     return UNDISTURBED.computeIfAbsent(perSecond, rate -> beside(rate, 0, Habits.CLEAN));
   }

@@ -1,5 +1,6 @@
 package org.chainmail.relay.contention;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,12 +9,16 @@ import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.relay.Staff;
 import org.chainmail.relay.store.Extension;
@@ -44,6 +49,13 @@ final class SimulatedWard implements Tail {
     int signatures;
     int rejections;
     Entry entry;
+
+    /** The epoch that follows its removal, in the same run. */
+    private List<Entry> rest = List.of();
+
+    /** Starts its send again after a rejection, if it is that kind of member. */
+    private Runnable again;
+
     long since;
 
     Member(String name) {
@@ -59,6 +71,32 @@ final class SimulatedWard implements Tail {
 
     void send() {
       send(seen -> STAFF.message(name, seen, "give dose"));
+    }
+
+    /** As a real device does, fetches the new key and seals again if its epoch closes. */
+    void sendThroughRekeying() {
+      again = () -> after(2 * oneWay(), this::sendThroughRekeying);
+      long first = entry == null ? now : since;
+      send();
+      since = first;
+    }
+
+    void removeAndRekey(Member removed) {
+      again = () -> removeAndRekey(removed);
+      long first = entry == null ? now : since;
+      send(
+          seen -> {
+            Hash key = Hash.digest(Longs.toByteArray(random.nextLong()));
+            Control epoch = new Control.Epoch(key, seen.access().closings() + 1, new byte[0]);
+            Entry removal = STAFF.removal(name, seen, removed.name);
+            long seq = removal.header().seq() + 1;
+            rest =
+                List.of(
+                    Entry.unsigned(
+                        seen, removal.sender(), seq, Kind.EPOCH, Hash.ZERO, epoch.encode()));
+            return removal;
+          });
+      since = first;
     }
 
     /** Sends again and again from now on. */
@@ -77,12 +115,18 @@ final class SimulatedWard implements Tail {
               .setRoundTripMs((int) habits.roundTripMs)
               .build();
       Run run =
-          new Run(previous, List.of(entry), frame, answer -> after(trip(), () -> hear(answer)));
+          new Run(
+              previous,
+              Stream.concat(Stream.of(entry), rest.stream()).toList(),
+              frame,
+              answer -> after(trip(), () -> hear(answer)));
       after(trip(), () -> inbox.add(run));
     }
 
     private void hear(RelayFrame answer) {
-      if (answer.hasRejected()) {
+      if (answer.hasRejected() && again != null) {
+        again.run();
+      } else if (answer.hasRejected()) {
         rejections++;
         entry = null;
       } else if (entry != null && baseIsAging()) {
@@ -152,13 +196,17 @@ final class SimulatedWard implements Tail {
 
   /** Idle members among some post at random times. */
   void chatter(List<Member> senders, double perSecond, double seconds) {
+    atRandom(senders, perSecond, seconds, Member::send);
+  }
+
+  void atRandom(List<Member> senders, double perSecond, double seconds, Consumer<Member> act) {
     for (double at = 0; at < seconds; at += random.nextExponential() / perSecond) {
       Member member = senders.get(random.nextInt(senders.size()));
       after(
           (long) (at * 1000 * MS),
           () -> {
             if (member.entry == null) {
-              member.send();
+              act.accept(member);
             }
           });
     }
@@ -229,7 +277,7 @@ final class SimulatedWard implements Tail {
       throw new AssertionError("appended without compare-and-swap");
     }
     state = fits.state();
-    hashes.add(state.head().hash());
+    fits.steps().forEach(step -> hashes.add(step.link().hash()));
     delivered.put(now + COMMIT, state);
     String sender = run.entries().getFirst().sender().subject().name();
     Member member = members.get(Integer.parseInt(sender.substring("nurse".length())));

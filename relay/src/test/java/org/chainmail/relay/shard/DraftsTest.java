@@ -86,8 +86,8 @@ class DraftsTest implements Replica {
   @Test
   void onlyAnOldDraftThatNobodyCitedIsDiscarded() {
     apply(draft("alice", "abandoned"), draft("alice", "sent"), draft("alice", "sent by bob"));
-    apply(upload("alice", "not a draft", false), upload("", "logged by 0.1.0", false));
-    apply(draft("bob", "not a draft"), draft("bob", "logged by 0.1.0"));
+    apply(upload("alice", "not a draft", false));
+    apply(draft("bob", "not a draft"));
     apply(op().setAppend(citing("alice", "sent")).build());
     apply(op().setAppend(citing("bob", "sent by bob")).build());
     assertThat(sweep.step(store, TOO_LATE - 1)).isEmpty();
@@ -95,7 +95,7 @@ class DraftsTest implements Replica {
     apply(op().setDiscard(expired()).build());
 
     assertThat(holds("abandoned")).isFalse();
-    assertThat(List.of("sent", "sent by bob", "not a draft", "logged by 0.1.0"))
+    assertThat(List.of("sent", "sent by bob", "not a draft"))
         .allMatch(this::holds);
     assertThat(sweep.step(store, TOO_LATE)).isEmpty();
   }

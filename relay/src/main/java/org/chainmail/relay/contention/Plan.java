@@ -63,6 +63,7 @@ final class Plan implements Contention {
   private final int maxEntries;
   private final Punctuality punctuality = new Punctuality();
   private final SlowTurns slowTurns = new SlowTurns();
+  private final Closings closings = new Closings();
 
   /** By device, in chain order. Firm places come before the others. */
   private final LinkedHashMap<Hash, Place> places = new LinkedHashMap<>();
@@ -119,6 +120,7 @@ final class Plan implements Contention {
     for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && hasRoom(tail); left--) {
       admit(tail, waiting.pollFirstEntry().getValue());
     }
+    closings.release(this::hasFirmPlace, clockNanos).forEach(run -> admit(tail, run));
     for (Run run : slowTurns.start(clockNanos)) {
       dropLoosePlaces();
       if (!places.containsKey(run.device()) && place(tail, run, Hold.SLOW_TURN)) {
@@ -135,7 +137,7 @@ final class Plan implements Contention {
   @Override
   public boolean isIdle() {
     // An idle plan is cached and gets no ticks, so it would never let go of a run that it held.
-    return places.isEmpty() && waiting.isEmpty() && slowTurns.isIdle();
+    return places.isEmpty() && waiting.isEmpty() && slowTurns.isIdle() && closings.isEmpty();
   }
 
   private void advanceClock(long nowNanos) {
@@ -144,7 +146,16 @@ final class Plan implements Contention {
     lastCallNanos = OptionalLong.of(nowNanos);
   }
 
+  private boolean hasFirmPlace(Hash device) {
+    Place place = places.get(device);
+    return place != null && place.isFirm();
+  }
+
   private void admit(Tail tail, Run run) {
+    if (closings.holds(run, this::hasFirmPlace, clockNanos)) {
+      slowTurns.leave(run);
+      return;
+    }
     if (places.isEmpty() || !places.firstEntry().getValue().isFirm()) {
       Tail.Attempt attempt = tail.attempt(run);
       if (attempt == Tail.Attempt.APPENDED) {
@@ -228,6 +239,7 @@ final class Plan implements Contention {
 
   private void onAppended(Run run) {
     punctuality.of(run).onAppended();
+    closings.onAppended(run);
     slowTurns.leave(run);
   }
 

@@ -3,11 +3,14 @@ package org.chainmail.relay.contention;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;
@@ -50,6 +53,22 @@ public record Run(Head previous, List<Entry> entries, Append frame, Consumer<Rel
   boolean isRelinkOf(Run fitting) {
     return headerDigests().equals(fitting.headerDigests())
         && entries.stream().noneMatch(Entry::isErased);
+  }
+
+  /** Whether it would void the messages that are sealed under the present keys. */
+  boolean closesEpochs() {
+    return entries.stream()
+        .anyMatch(entry -> entry.header().kind() == Kind.REVOKE || removesAnybody(entry));
+  }
+
+  private static boolean removesAnybody(Entry entry) {
+    try {
+      return entry.header().kind() == Kind.MEMBERS
+          && Control.of(entry) instanceof Control.Members change
+          && !change.removed().isEmpty();
+    } catch (MalformedException e) {
+      return false; // The chain's rules turn it away.
+    }
   }
 
   List<Hash> headerDigests() {

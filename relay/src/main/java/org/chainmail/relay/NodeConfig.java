@@ -93,7 +93,7 @@ public record NodeConfig(
 
   /** They sleep while the links thread has the time to do their work. */
   private static int threadsFor(int connections) {
-    return Math.clamp(connections / 8000, 4, 16);
+    return Math.clamp(connections / 8000, 2, 16);
   }
 
   private static int connectionsThatFit() {

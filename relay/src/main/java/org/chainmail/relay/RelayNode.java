@@ -69,7 +69,7 @@ public final class RelayNode implements AutoCloseable {
 
     LendableLoops loops = new LendableLoops("gateway", config.gatewayThreads());
     parts.register(() -> Transport.shutDown(loops));
-    Cluster cluster = new RaftCluster(clusterOptions(config, identity, mirror, loops), meters);
+    Cluster cluster = new RaftCluster(clusterOptions(config, identity, mirror, SideWork.NONE), meters);
     Tuning tuning = new Tuning((long) config.storageMemoryMib() << 20);
     ThreadScheduler scheduler = new ThreadScheduler();
     parts.register(scheduler::close);

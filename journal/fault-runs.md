@@ -44,7 +44,7 @@ by hand in 200 s, so those two rules rest on few samples, and the rest on thousa
 |---|---|---|
 | 110 s on one machine, three nodes: kills, freezes, a frozen majority, a wiped disk, all nodes killed, the witness and authority killed | `4fc7963` | All rules kept over 4,263 sends |
 | 150 s, three stores and two gateways: those and an old disk, with `chaos record` beside it | `4fc7963` | All kept, over 5,763 and 7,021 sends |
-| Six machines, both kinds of cluster ([details](../docs/fault-testing.md#results)) | `65b776f` | All kept, over 58,399 sends |
+| Six machines, both kinds of cluster with power cut on each and twice on all | `65b776f` | All kept, over 58,399 sends |
 
 No run was repeated. None replaced a machine: a node came back with an empty disk instead. Power loss took most of
 the servers' logs, which are not synced, so they could not be searched for errors.
@@ -62,6 +62,40 @@ copied folder with pending sends.
 
 An earlier power-loss run, on `7085717` and five 2-core machines, also passed: 13,011 sends, with power cut on each node in
 turn and on all during a partition. Its longest stall was 24 s.
+
+## Ten machines, with browsers and a surge
+
+Two runs had the same schedule, seed and workloads. [The manual](../docs/fault-testing.md#on-ten-machines) has the second, on `6f8a5304`'s code.
+In the first, on `a371d040`, the checker kept all 13 rules over 22,926 sends and the bench found no violation, but the second judge failed two.
+
+**A browser froze for up to 96 s.** Two members piped lines in and never read, so each of their messages crossed thousands. To count those, the page
+decrypted up to 4,096 entries for every row, about 45 ms a row, in the thread that also sends. It now looks at the nearest 64 and says "at least".
+The slowest read of new messages in the second run took 2 s. No unit test holds that bound.
+
+**`exactly_once` failed 22 times, all on browsers.** We opened the profile of the browser that had 20 of them. 16 sends had expired, were shown as not sent, and
+never landed; the recorder did not note refusals. Six had landed once, but the recorder ran out of time before reading them. It now
+notes refusals. An expiry still fails `refused_for_cause`.
+
+**`crossed` failed 7 times, and the rule was out of date.** It took `read --last 20` for a read of everything before, but what that sets aside
+crosses for 12 hours. The rule now goes by every message that the author was not shown. With it, that record passes.
+
+**Why receipts are slow to resume after all servers lose power.** We first suspected devices' back-offs and the probes between replicas.
+Neither takes much over a second. With a nearly empty log, on one loaded machine, starting took 3.4 s, electing 1 s and the first receipt 0.3 s.
+Under load, the first run's shards took 13 to 15 s from confirmed to leading, both times, while the meta group, whose log is tiny, took 0.3 s or less.
+A shard's database has no write-ahead log of its own, so a crash loses its memtables, and a leader serves only once it has applied
+the log again. When one node restarts, another leads meanwhile. We read this from the logs and the code, and took no profile.
+Flushing more often would shorten it, at the price of more compaction all day. That trade was not measured, so nothing was changed.
+
+## Earlier runs
+
+| Run | Commit | Result |
+|---|---|---|
+| 32 runs of 25 s | `4fc7963` to `65b776f` | All passed |
+| 99 runs of 25 s | `7085717` | 98 passed; seed 5070 is explained below |
+| `chaos --seed 1000 --seconds 1800` | `0d4dd4c` | Passed, with 369 faults and 153,983 sends. It had failed twice before, on the bad bit above |
+| Seven machines in three zones: two cut off in turn, and the third destroyed | `b9b6672` | Passed, over 11,297 sends. `NO_MINORITY` was not judged |
+| `chaos failover`, worst of 7 trials at 100 messages a second | Before links were suspected after 0.1 s | 526 ms after a kill, 1,110 ms after a freeze, 955 ms after a silent cut |
+| `chaos maintenance`, 15 steps | The same | 467 ms at worst |
 
 ## Where the tests were wrong
 

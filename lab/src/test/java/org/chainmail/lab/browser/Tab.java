@@ -242,7 +242,9 @@ final class Tab implements AutoCloseable {
   /** Wherever it is now about eight in the morning, so that no test runs across midnight. */
   private static String morningZone() {
     int hour = LocalTime.now(ZoneOffset.UTC).getHour();
-    return "Etc/GMT%+d".formatted(Math.floorMod(hour + 4, 24) - 12);
+    int hoursBehind = Math.floorMod(hour + 4, 24) - 12;
+    // Firefox takes only canonical names, which Etc/GMT+0 is not.
+    return hoursBehind == 0 ? "UTC" : "Etc/GMT%+d".formatted(hoursBehind);
   }
 
   private void shoot(String name, int width, int height, ColorScheme scheme) {

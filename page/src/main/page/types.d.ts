@@ -1,4 +1,4 @@
-// What the device's process sends. Each type mirrors a record in View.java.
+// What the device's process sends. Each type mirrors a record in Shown.java.
 // Times are milliseconds since 1970.
 
 interface Person {

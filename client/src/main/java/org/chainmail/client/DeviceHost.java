@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.chainmail.client.host.SharedChecks;
-import org.chainmail.device.host.Server;
 import org.chainmail.protocol.Trust;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.identity.TrustAnchor;
@@ -19,7 +18,7 @@ import org.chainmail.wire.transport.WebSocketClient;
 public final class DeviceHost {
   private final EventLoopGroup group;
   private final Trust trust;
-  private final Function<Server, WebSocketClient> clients;
+  private final Function<ServerRole, WebSocketClient> clients;
 
   private final Optional<SharedChecks> sharedChecks;
 
@@ -34,7 +33,7 @@ public final class DeviceHost {
   private DeviceHost(
       EventLoopGroup group,
       Trust trust,
-      Function<Server, WebSocketClient> clients,
+      Function<ServerRole, WebSocketClient> clients,
       Optional<SharedChecks> sharedChecks) {
     this.group = group;
     this.trust = trust;
@@ -61,16 +60,14 @@ public final class DeviceHost {
     return trust;
   }
 
-  public WebSocketClient client(Server server) {
+  public WebSocketClient client(ServerRole server) {
     return clients.apply(server);
   }
 
   /** Each holds a TLS context, and is made when it is first needed. */
-  private static Function<Server, WebSocketClient> clientsOf(
+  private static Function<ServerRole, WebSocketClient> clientsOf(
       EventLoopGroup group, TrustAnchor anchor) {
-    Map<Server, WebSocketClient> made = new ConcurrentHashMap<>();
-    return server ->
-        made.computeIfAbsent(
-            server, _ -> new WebSocketClient(group, anchor, ServerRole.valueOf(server.name())));
+    Map<ServerRole, WebSocketClient> made = new ConcurrentHashMap<>();
+    return server -> made.computeIfAbsent(server, _ -> new WebSocketClient(group, anchor, server));
   }
 }

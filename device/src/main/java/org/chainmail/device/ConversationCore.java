@@ -31,7 +31,6 @@ import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Letter;
-import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
@@ -46,8 +45,6 @@ import org.chainmail.device.content.RecentMessages;
 import org.chainmail.device.content.SealedMarks;
 import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.conversation.ActiveConversation;
-import org.chainmail.device.conversation.ActiveConversations;
-import org.chainmail.device.conversation.DeviceServices;
 import org.chainmail.device.conversation.Succession;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
@@ -70,23 +67,13 @@ import org.chainmail.protocol.UserId;
  */
 public final class ConversationCore {
   private final ConversationId id;
-  private final DeviceCore device;
-  private final ActiveConversations conversations;
-  private final DeviceServices services;
+  private final DeviceParts parts;
   private final Steps steps;
-  private final DeviceStore store;
 
-  ConversationCore(
-      ConversationId id,
-      DeviceCore device,
-      ActiveConversations conversations,
-      DeviceServices services) {
+  ConversationCore(ConversationId id, DeviceParts parts) {
     this.id = id;
-    this.device = device;
-    this.conversations = conversations;
-    this.services = services;
-    steps = services.steps();
-    store = services.shared().store();
+    this.parts = parts;
+    steps = parts.steps;
   }
 
   public ConversationId id() {
@@ -101,7 +88,7 @@ public final class ConversationCore {
     Outgoing.Post post =
         new Outgoing.Post(
             payload, seen, skipped, options.strict(), Chunks.citedBy(payload, options));
-    SendId send = options.id().orElseGet(device::newSendId);
+    SendId send = options.id().orElseGet(() -> SendId.random(steps.secrets()));
     conversation.outbox().enqueue(send, post, options.expiry(), watcher);
     return send;
   }
@@ -115,8 +102,8 @@ public final class ConversationCore {
     change(
         Seats.asMeant(
             new Control.Members(removed, added),
-            conversations.get(line().getLast()).state.view().access(),
-            store.pending(id, Integer.MAX_VALUE)),
+            parts.conversations.get(line().getLast()).state.view().access(),
+            parts.store.pending(id, Integer.MAX_VALUE)),
         send,
         watcher);
   }
@@ -148,7 +135,8 @@ public final class ConversationCore {
 
   /** The messages of some dates and their files, in a form that {@code Audit} checks. */
   public Extraction extract(long fromMillis, long untilMillis) {
-    return new Extraction(device.signer(), conversations, chunks(), fromMillis, untilMillis);
+    return new Extraction(
+        parts.setup.signer(), parts.conversations, chunks(), fromMillis, untilMillis);
   }
 
   public void cancel(SendId send) {
@@ -163,8 +151,8 @@ public final class ConversationCore {
             .flatMap(
                 each ->
                     Stream.concat(
-                        store.setbacks(each).stream(),
-                        store.pending(each, Integer.MAX_VALUE).stream()))
+                        parts.store.setbacks(each).stream(),
+                        parts.store.pending(each, Integer.MAX_VALUE).stream()))
             .toList()) {
       if (send.intent() instanceof Outgoing.Post post && !send.isOverruled()) {
         boolean stopping = send.stopReason() != null && send.isPending();
@@ -183,7 +171,7 @@ public final class ConversationCore {
 
   public List<Overruled> overruled() {
     List<Overruled> overruled = new ArrayList<>();
-    for (Outgoing send : store.setbacks(id)) {
+    for (Outgoing send : parts.store.setbacks(id)) {
       if (send.stopReason() != null && send.outcome() instanceof Outcome.Saved saved) {
         overruled.add(new Overruled(send.id(), send.stopReason(), saved.index(), saved.hash()));
       }
@@ -193,12 +181,12 @@ public final class ConversationCore {
 
   /** Forgets a refused send, or that a send was overruled. */
   public void dismiss(SendId send) {
-    Outgoing stored = store.outgoing(send);
+    Outgoing stored = parts.store.outgoing(send);
     if (stored != null && stored.outcome() instanceof Outcome.Refused) {
-      store.forget(send);
+      parts.store.forget(send);
       active().state.markChanged();
     } else if (stored != null && stored.isOverruled()) {
-      store.put(stored.stoppedFor(null)); // Its id must still be known as used.
+      parts.store.put(stored.stoppedFor(null)); // Its id must still be known as used.
       active().state.markChanged();
     }
   }
@@ -206,7 +194,8 @@ public final class ConversationCore {
   /** It is sent once, however often it is asked for. */
   public void acknowledge(Message urgent, SendWatcher watcher) {
     Citation cited = Citation.of(Citation.Kind.ACKNOWLEDGEMENT, urgent);
-    if (device.outcome(cited.remarkId()).orElse(null) instanceof Outcome.Refused) {
+    Outgoing earlier = parts.store.outgoing(cited.remarkId());
+    if (earlier != null && earlier.outcome() instanceof Outcome.Refused) {
       dismiss(cited.remarkId());
     }
     remark(cited, watcher);
@@ -225,7 +214,7 @@ public final class ConversationCore {
     Citation.Kind kind =
         message.stop() == Refusal.CANCELLED ? Citation.Kind.CANCELLED : Citation.Kind.EXPIRED;
     Citation cited = new Citation(kind, message.index(), message.hash());
-    if (device.outcome(cited.remarkId()).isPresent()) {
+    if (parts.store.outgoing(cited.remarkId()) != null) {
       return true;
     }
     List<Item> own = active().timeline().stored(message.index(), message.index()).orElse(List.of());
@@ -250,12 +239,13 @@ public final class ConversationCore {
   public void continueInSuccessor(SendId send, SendWatcher watcher) {
     Callback<NewConversation> found =
         Callback.of(
-            successor -> device.found(successor, send, watcher),
+            successor -> parts.founder().found(successor, send, watcher),
             why -> steps.afterCommit(() -> watcher.onFailed(why)));
-    boolean hasWitness = device.heads().hasWitness();
+    boolean hasWitness = parts.findings.heads().hasWitness();
     // In this order: the witness may show that entries are missing, and the relay then gets its
     // turn.
-    device
+    parts
+        .findings
         .heads()
         .removals(
             id,
@@ -293,7 +283,8 @@ public final class ConversationCore {
                 summary -> {
                   if (summary.restore().isPresent() && summary.successor().isEmpty()) {
                     // Its successor, if it has one, is known only from the relay's list.
-                    device.whenCaughtUp(() -> active().summarize(caller));
+                    parts.readiness.whenCaughtUp(
+                        () -> steps.task(() -> active().summarize(caller)).in(0));
                   } else {
                     caller.accept(summary);
                   }
@@ -324,7 +315,8 @@ public final class ConversationCore {
     boolean[] ledOn = {false};
     Runnable leadOn =
         () ->
-            services
+            parts
+                .services
                 .summaries()
                 .sequels()
                 .successorOf(id)
@@ -332,13 +324,13 @@ public final class ConversationCore {
                 .ifPresent(
                     next -> {
                       ledOn[0] = true;
-                      device.conversation(next).follow(0, reader, open);
+                      new ConversationCore(next, parts).follow(0, reader, open);
                     });
     active().timeline().follow(bounded(index), reader, open, leadOn);
   }
 
   public void review() {
-    line().forEach(conversations::review);
+    line().forEach(parts.conversations::review);
   }
 
   public List<Long> crossedBy(Message message, int reach) {
@@ -370,9 +362,9 @@ public final class ConversationCore {
         steps,
         summary().orElseThrow(() -> new MalformedException("there is no conversation " + id)),
         this::fromWithinAMinute,
-        new ConversationReading(device.signer().certificate().subject(), source()),
-        device.colleagues(),
-        services.relay().isOnline(),
+        new ConversationReading(parts.user(), source()),
+        parts.loadedColleagues(),
+        parts.relay.isOnline(),
         time);
   }
 
@@ -394,7 +386,7 @@ public final class ConversationCore {
   }
 
   public ExportParts export(boolean discloseKeys) {
-    return new ExportParts(new ExportSource(), device.signer(), discloseKeys);
+    return new ExportParts(new ExportSource(), parts.setup.signer(), discloseKeys);
   }
 
   public void upload(OutgoingFile file, Callback<Attachment> result) {
@@ -436,7 +428,7 @@ public final class ConversationCore {
   }
 
   public ReadMarkKeeper readMarks() {
-    return new ReadMarkKeeper(id, steps, store, sealedMarks());
+    return new ReadMarkKeeper(id, steps, parts.store, sealedMarks());
   }
 
   /**
@@ -448,47 +440,47 @@ public final class ConversationCore {
   }
 
   private List<UserId> leavers() {
-    return services.sending().revocations().departuresIn(active().state.view().access()).stream()
+    return parts.revocations.departuresIn(active().state.view().access()).stream()
         .map(Revocation::subject)
         .toList();
   }
 
   private Chunks chunks() {
-    return new Chunks(id, predecessor(id), steps, device.callerRequests());
+    return new Chunks(id, predecessor(id), steps, parts.callerRequests);
   }
 
   private SealedMarks sealedMarks() {
     return new SealedMarks(
-        device.signer(),
+        parts.setup.signer(),
         steps,
-        services.verifier(),
-        device.callerRequests(),
-        each -> conversations.get(each).state);
+        parts.services.verifier(),
+        parts.callerRequests,
+        each -> parts.conversations.get(each).state);
   }
 
   private List<ConversationId> line() {
-    return services.summaries().sequels().line(id);
+    return parts.services.summaries().sequels().line(id);
   }
 
   private Optional<ConversationId> predecessor(ConversationId of) {
-    return Optional.ofNullable(conversations.view(of))
+    return Optional.ofNullable(parts.conversations.view(of))
         .flatMap(view -> view.access().charter().restored())
         .map(Charter.Restored::predecessor);
   }
 
   /** A send that is known stays one send, on whichever side of a restore it is repeated. */
   private ActiveConversation holding(SendId send) {
-    Outgoing known = store.outgoing(send);
+    Outgoing known = parts.store.outgoing(send);
     boolean related =
         known != null
             && !known.conversation().equals(id)
             && (line().contains(known.conversation())
-                || services.summaries().sequels().line(known.conversation()).contains(id));
-    return known != null && related ? conversations.get(known.conversation()) : active();
+                || parts.services.summaries().sequels().line(known.conversation()).contains(id));
+    return known != null && related ? parts.conversations.get(known.conversation()) : active();
   }
 
   private ActiveConversation active() {
-    return conversations.get(id);
+    return parts.conversations.get(id);
   }
 
   private static long bounded(long index) {
@@ -501,7 +493,7 @@ public final class ConversationCore {
     @Override
     public void isLevel(Callback<Boolean> result) {
       Consumer<Boolean> first = steps.within(PATIENCE, false, steps.deferred(result)::accept);
-      if (services.relay().isOnline()) {
+      if (parts.relay.isOnline()) {
         active()
             .whenCaughtUp(
                 Callback.of(
@@ -514,7 +506,7 @@ public final class ConversationCore {
 
     @Override
     public Chain chain() {
-      return device.heads().chain(id);
+      return parts.findings.heads().chain(id);
     }
 
     @Override
@@ -533,7 +525,7 @@ public final class ConversationCore {
 
     @Override
     public MessageSource of(ConversationId other) {
-      return device.conversation(other).source();
+      return new ConversationCore(other, parts).source();
     }
 
     @Override
@@ -543,7 +535,7 @@ public final class ConversationCore {
 
     @Override
     public long nowMillis() {
-      return device.time().hospitalMillis();
+      return parts.clock.now().hospitalMillis();
     }
 
     @Override
@@ -563,7 +555,7 @@ public final class ConversationCore {
 
     @Override
     public void prefetch(long index) {
-      if (!fetching && services.relay().isOnline()) {
+      if (!fetching && parts.relay.isOnline()) {
         fetching = true;
         from(index, 1, Callback.of(_ -> fetching = false, _ -> fetching = false));
       }

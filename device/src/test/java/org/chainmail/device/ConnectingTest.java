@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Trouble;
 import org.chainmail.device.host.Callback;
-import org.chainmail.device.host.Server;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.junit.jupiter.api.Test;
 
@@ -88,7 +88,7 @@ class ConnectingTest {
                     .build()
                     .toByteArray()));
 
-    assertThat(authority.server).isEqualTo(Server.AUTHORITY);
+    assertThat(authority.server).isEqualTo(ServerRole.AUTHORITY);
     assertThat(failures).containsExactly("no such device");
     assertThat(authority.closed).isTrue();
   }

@@ -9,22 +9,22 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.host.Host;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.device.step.Steps;
+import org.chainmail.wire.identity.ServerRole;
 
 /** A host whose time the test sets, and whose sockets the test answers. */
 public final class TestHost implements Host {
   /** A socket that keeps what the core wrote to it. */
   public static final class Dialled implements Socket {
-    public final Server server;
+    public final ServerRole server;
     public final HostAndPort address;
     public final SocketEvents<?> events;
     public final Queue<byte[]> written = new ArrayDeque<>();
     public boolean closed;
 
-    Dialled(Server server, HostAndPort address, SocketEvents<?> events) {
+    Dialled(ServerRole server, HostAndPort address, SocketEvents<?> events) {
       this.server = server;
       this.address = address;
       this.events = events;
@@ -56,7 +56,7 @@ public final class TestHost implements Host {
   }
 
   @Override
-  public <F> Socket dial(Server server, HostAndPort address, SocketEvents<F> events) {
+  public <F> Socket dial(ServerRole server, HostAndPort address, SocketEvents<F> events) {
     dialled.add(new Dialled(server, address, events));
     return dialled.getLast();
   }

@@ -17,11 +17,11 @@ import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.device.host.Server;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Welcome;
@@ -102,7 +102,8 @@ final class TestWard {
   private boolean serve(TestDevice device) {
     TestHost.Dialled dial =
         device.host.dialled.stream()
-            .filter(it -> it.server == Server.RELAY && !it.closed && !it.equals(device.connection))
+            .filter(
+                it -> it.server == ServerRole.RELAY && !it.closed && !it.equals(device.connection))
             .findFirst()
             .orElse(null);
     if (dial != null && device.reachable) {

@@ -49,10 +49,10 @@ record CheckRoutes(Session session, Updates updates, People people) {
     session.device().heads().paste(text, call.then(answer));
   }
 
-  private View.Comparison view(Compared compared, View.Code reply) {
-    View.Person colleague = people.of(compared.with());
+  private Shown.Comparison view(Compared compared, Shown.Code reply) {
+    Shown.Person colleague = people.of(compared.with());
     String name = colleague.name();
-    return new View.Comparison(
+    return new Shown.Comparison(
         compared.verdictName(),
         compared.verdict() instanceof Comparison.Agreed(Head through) ? through.index() : 0,
         reply,
@@ -73,8 +73,8 @@ record CheckRoutes(Session session, Updates updates, People people) {
     };
   }
 
-  private void draw(String code, Call call, Consumer<View.Code> next) {
-    session.host().drawQr(code, call.patiently(rows -> next.accept(new View.Code(code, rows))));
+  private void draw(String code, Call call, Consumer<Shown.Code> next) {
+    session.host().drawQr(code, call.patiently(rows -> next.accept(new Shown.Code(code, rows))));
   }
 
   private void transcript(ConversationCore conversation, Call call) {

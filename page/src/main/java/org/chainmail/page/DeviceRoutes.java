@@ -60,24 +60,24 @@ final class DeviceRoutes {
   private void devices(Call call) {
     boolean locked = session.host().isLocked();
     Consumer<RuntimeException> without =
-        why -> call.answer(new View.OwnDevices(List.of(), locked, why.getMessage()));
-    Callback<View.OwnDevices> answer = call.then(call::answer);
+        why -> call.answer(new Shown.OwnDevices(List.of(), locked, why.getMessage()));
+    Callback<Shown.OwnDevices> answer = call.then(call::answer);
     Session.attempt(
         () -> {
           session.requireOnline();
           device.ownDevices(
               Callback.of(
-                  own -> answer.accept(new View.OwnDevices(views(own), locked, null)),
+                  own -> answer.accept(new Shown.OwnDevices(views(own), locked, null)),
                   why -> call.later(() -> without.accept(fromAuthority(why)))));
         },
         without);
   }
 
-  private List<View.OwnDevice> views(List<OwnDevice> devices) {
+  private List<Shown.OwnDevice> views(List<OwnDevice> devices) {
     return devices.stream()
         .map(
             own ->
-                new View.OwnDevice(
+                new Shown.OwnDevice(
                     own.id().toString(),
                     OwnDevice.fingerprint(own.id()),
                     !own.spareKey() && own.id().equals(device.signer().certificate().id()),

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param annotations complete for every message that is quoted
  */
 record Excerpts(Annotations annotations, People people) {
-  View.Excerpt of(Message message) {
+  Shown.Excerpt of(Message message) {
     return of(
         message,
         annotations
@@ -24,8 +24,8 @@ record Excerpts(Annotations annotations, People people) {
             .orElseGet(() -> Excerpt.of(message)));
   }
 
-  View.Excerpt of(Message message, String text) {
-    return new View.Excerpt(
+  Shown.Excerpt of(Message message, String text) {
+    return new Shown.Excerpt(
         message.index(),
         people.of(message.sender()),
         text,
@@ -35,17 +35,17 @@ record Excerpts(Annotations annotations, People people) {
   }
 
   /** What stands in a message's place, if it has been corrected. */
-  View.@Nullable Excerpt current(Message message) {
+  Shown.@Nullable Excerpt current(Message message) {
     return annotations
         .successorOf(message)
         .map(successor -> of(successor, Excerpt.contrasting(successor, message)))
         .orElse(null);
   }
 
-  static View.@Nullable FileLabel fileOf(Content content) {
+  static Shown.@Nullable FileLabel fileOf(Content content) {
     return content
         .file()
-        .map(file -> new View.FileLabel(Legible.line(file.name()), file.size(), file.type()))
+        .map(file -> new Shown.FileLabel(Legible.line(file.name()), file.size(), file.type()))
         .orElse(null);
   }
 }

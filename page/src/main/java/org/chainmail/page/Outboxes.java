@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Describes the user's messages that are on their way, were not sent, or went unwanted. */
 record Outboxes(Uploads uploads) {
 
-  List<View.Outgoing> of(ConversationCore conversation) {
-    List<View.Outgoing> uploading = uploads.in(conversation.id());
-    List<View.Outgoing> all = new ArrayList<>();
+  List<Shown.Outgoing> of(ConversationCore conversation) {
+    List<Shown.Outgoing> uploading = uploads.in(conversation.id());
+    List<Shown.Outgoing> all = new ArrayList<>();
     for (Unsent unsent : conversation.unsent()) {
       Content content =
           Content.in(unsent.payload()).orElse(Content.of(unsent.payload().toString()));
@@ -44,15 +44,15 @@ record Outboxes(Uploads uploads) {
     return all;
   }
 
-  private static View.Outgoing unsent(Unsent unsent, Content content) {
+  private static Shown.Outgoing unsent(Unsent unsent, Content content) {
     return unsent.outcome() instanceof Outcome.Refused(Refusal reason)
         ? shown(unsent.id(), "refused", inPlainWords(reason), content, null)
         : shown(unsent.id(), unsent.stopping() ? "stopping" : "pending", null, content, null);
   }
 
-  private static View.Outgoing shown(
+  private static Shown.Outgoing shown(
       SendId id, String state, @Nullable String reason, Content content, @Nullable Long index) {
-    return new View.Outgoing(
+    return new Shown.Outgoing(
         id.toString(),
         state,
         reason,

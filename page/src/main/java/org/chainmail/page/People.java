@@ -16,27 +16,27 @@ import org.chainmail.protocol.UserId;
 /** Colleagues as the page is told of them. */
 record People(DeviceCore device) {
   /** Also once the device has ended. */
-  View.Person self() {
+  Shown.Person self() {
     Certificate own = device.signer().certificate();
     return device.ending().isEmpty()
         ? of(own)
         : view(device.addressBook().of(own.subject(), own.claims().displayName()));
   }
 
-  View.Person of(Certificate signer) {
+  Shown.Person of(Certificate signer) {
     return view(device.colleagues().of(signer));
   }
 
-  View.Person of(UserId user) {
+  Shown.Person of(UserId user) {
     return of(List.of(user)).getFirst();
   }
 
-  List<View.Person> of(Collection<UserId> users) {
+  List<Shown.Person> of(Collection<UserId> users) {
     return device.colleagues().of(users).stream().map(People::view).toList();
   }
 
-  View.Role of(Duty duty) {
-    return new View.Role(
+  Shown.Role of(Duty duty) {
+    return new Shown.Role(
         duty.role().name(),
         Legible.line(duty.name()),
         duty.holder().map(this::of).orElse(null),
@@ -47,9 +47,9 @@ record People(DeviceCore device) {
   }
 
   /** With all who are on its rota. */
-  View.Role inFull(Duty duty) {
-    View.Role role = of(duty);
-    return new View.Role(
+  Shown.Role inFull(Duty duty) {
+    Shown.Role role = of(duty);
+    return new Shown.Role(
         role.id(),
         role.name(),
         role.holder(),
@@ -72,8 +72,8 @@ record People(DeviceCore device) {
         .cautions();
   }
 
-  static View.Person view(Person person) {
-    return new View.Person(
-        person.user().name(), person.label(), person.department(), View.word(person.reach()));
+  static Shown.Person view(Person person) {
+    return new Shown.Person(
+        person.user().name(), person.label(), person.department(), Shown.word(person.reach()));
   }
 }

@@ -57,23 +57,23 @@ final class Presenter {
   }
 
   /** Empty until the conversation's founding has been saved. */
-  Optional<View.Summary> summary(ConversationId id) {
+  Optional<Shown.Summary> summary(ConversationId id) {
     ConversationCore conversation = device.conversation(id);
     return conversation.summary().map(summary -> summary(conversation, summary));
   }
 
-  private View.Summary summary(ConversationCore conversation, Summary summary) {
+  private Shown.Summary summary(ConversationCore conversation, Summary summary) {
     ConversationId id = summary.id();
-    List<View.Outgoing> outbox = outboxes.of(conversation);
+    List<Shown.Outgoing> outbox = outboxes.of(conversation);
     ConversationReading.Overview overview = readings.of(id).overview(summary);
     Annotations annotations = overview.annotations();
     Excerpts excerpts = new Excerpts(annotations, people);
     Unread unread = overview.unread();
     List<Spans.Span> spans = unread.spans().list();
     marks.onListed(id, unread.count() > 0);
-    List<View.Outgoing> refused = inState(outbox, "refused");
+    List<Shown.Outgoing> refused = inState(outbox, "refused");
     int went = inState(outbox, "went").size();
-    return new View.Summary(
+    return new Shown.Summary(
         id.toString(),
         titles.of(summary),
         summary.partner().isPresent(),
@@ -95,7 +95,7 @@ final class Presenter {
             .toList(),
         outbox.size() - refused.size() - went,
         refused.size(),
-        refused.stream().filter(View.Outgoing::urgent).count(),
+        refused.stream().filter(Shown.Outgoing::urgent).count(),
         went,
         summary.status().state().accuses() && !isReportedFork(summary),
         Standings.hindrance(summary.status()),
@@ -104,7 +104,7 @@ final class Presenter {
         !summary.calls(session.user()));
   }
 
-  private static List<View.Outgoing> inState(List<View.Outgoing> outbox, String state) {
+  private static List<Shown.Outgoing> inState(List<Shown.Outgoing> outbox, String state) {
     return outbox.stream().filter(send -> send.state().equals(state)).toList();
   }
 
@@ -112,9 +112,9 @@ final class Presenter {
     return urgent.subList(Math.max(0, urgent.size() - URGENT_LISTED), urgent.size());
   }
 
-  private View.Unanswered unanswered(Message urgent, Excerpts excerpts) {
+  private Shown.Unanswered unanswered(Message urgent, Excerpts excerpts) {
     Acknowledgements answers = excerpts.annotations().acknowledgementsOf(urgent);
-    return new View.Unanswered(
+    return new Shown.Unanswered(
         excerpts.of(urgent), answers.given().size(), people.of(answers.outstanding()));
   }
 
@@ -152,7 +152,7 @@ final class Presenter {
   }
 
   /** In one step, so that a send is either among the rows or in the outbox. */
-  private View.Page page(ConversationCore conversation, long from, long askedThrough) {
+  private Shown.Page page(ConversationCore conversation, long from, long askedThrough) {
     Summary summary = Routes.summaryOf(conversation);
     long through = Math.min(askedThrough, summary.shown());
     Excerpts excerpts = excerpts(summary, Math.min(from, summary.shown() + 1));
@@ -165,12 +165,13 @@ final class Presenter {
             oldestQuoted,
             index -> excerpts(summary, index),
             this::crossedBy);
-    List<View.Row> rows = new Rows(source, excerpts, session.user()).of(items);
+    List<Shown.Row> rows = new Rows(source, excerpts, session.user()).of(items);
     long revision = readings.of(conversation.id()).revision();
-    return new View.Page(from, through, rows, detail(summary, outboxes.of(conversation), revision));
+    return new Shown.Page(
+        from, through, rows, detail(summary, outboxes.of(conversation), revision));
   }
 
-  private static View.@Nullable Succession succession(
+  private static Shown.@Nullable Succession succession(
       ConversationCore conversation, Summary summary) {
     if (summary.predecessor().isEmpty()
         || summary.charter().restored().isPresent()
@@ -179,7 +180,7 @@ final class Presenter {
     }
     String earlier = summary.predecessor().get().conversation().toString();
     return conversation.source().between(0, 0).stream()
-        .map(founding -> new View.Succession(earlier, founding.sender().subject().name()))
+        .map(founding -> new Shown.Succession(earlier, founding.sender().subject().name()))
         .findFirst()
         .orElse(null);
   }
@@ -196,19 +197,19 @@ final class Presenter {
         _ -> device.conversation(message.conversation()).crossedBy(message, Rows.CROSSED_REACH));
   }
 
-  private View.Detail detail(Summary summary, List<View.Outgoing> unsent, long revision) {
+  private Shown.Detail detail(Summary summary, List<Shown.Outgoing> unsent, long revision) {
     List<UserId> users = summary.members().keySet().stream().sorted().toList();
-    List<View.Person> persons = people.of(users);
-    List<View.Member> members = new ArrayList<>();
+    List<Shown.Person> persons = people.of(users);
+    List<Shown.Member> members = new ArrayList<>();
     for (UserId user : users) {
       members.add(
-          new View.Member(
+          new Shown.Member(
               persons.get(members.size()),
               summary.isAdmin(user),
               summary.unconfirmed().contains(user),
               summary.charter().isKeeper(user)));
     }
-    return new View.Detail(
+    return new Shown.Detail(
         members,
         Standings.of(summary.status(), people),
         unsent,
@@ -222,13 +223,13 @@ final class Presenter {
   }
 
   /** The last messages before a restore, which lead into this conversation. */
-  private Optional<View.Earlier> earlier(Summary summary) {
+  private Optional<Shown.Earlier> earlier(Summary summary) {
     return predecessor(summary)
         .map(
             old -> {
               long from = Math.max(old.oldest(), old.shown() - EARLIER_QUOTED + 1);
               Excerpts excerpts = excerpts(old, from);
-              return new View.Earlier(
+              return new Shown.Earlier(
                   old.id().toString(),
                   Item.messagesIn(device.conversation(old.id()).source().between(from, old.shown()))
                       .stream()

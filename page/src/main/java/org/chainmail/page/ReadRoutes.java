@@ -14,7 +14,7 @@ record ReadRoutes(Readings readings, MarkTraffic marks, People people) {
   private void readers(ConversationCore conversation, Call call) {
     call.answer(
         marks.of(conversation.id()).entrySet().stream()
-            .map(mark -> new View.Reader(people.of(mark.getKey()), mark.getValue().seen().list()))
+            .map(mark -> new Shown.Reader(people.of(mark.getKey()), mark.getValue().seen().list()))
             .toList());
   }
 

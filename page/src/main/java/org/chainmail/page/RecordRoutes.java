@@ -28,7 +28,7 @@ record RecordRoutes(Session session, People people, Titles titles) {
             call.patiently(
                 found ->
                     call.answer(
-                        new View.Findings(
+                        new Shown.Findings(
                             found.stream()
                                 .sorted(Comparator.comparing(Summary::title))
                                 .limit(MOST_FOUND)
@@ -37,10 +37,10 @@ record RecordRoutes(Session session, People people, Titles titles) {
                             Math.max(0, found.size() - MOST_FOUND)))));
   }
 
-  private View.Kept view(Summary summary) {
+  private Shown.Kept view(Summary summary) {
     List<UserId> members =
         summary.members().keySet().stream().filter(user -> !summary.isOnlyKeeper(user)).toList();
-    return new View.Kept(
+    return new Shown.Kept(
         summary.id().toString(),
         titles.of(summary),
         people.of(members.subList(0, Math.min(members.size(), MEMBERS_NAMED))),

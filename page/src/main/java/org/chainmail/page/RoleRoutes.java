@@ -61,9 +61,9 @@ record RoleRoutes(Session session, People people) {
         .lookUp(users.distinct().toList(), call.then(_ -> call.answer(answer.get())));
   }
 
-  private View.Handover view(Handover handover) {
+  private Shown.Handover view(Handover handover) {
     Handover.Request request = handover.request();
-    return new View.Handover(
+    return new Shown.Handover(
         handover.head().index(),
         handover.atMillis(),
         people.of(request.holder()),

@@ -53,7 +53,7 @@ final class Rows {
     this.me = me;
   }
 
-  List<View.Row> of(List<Item> items) {
+  List<Shown.Row> of(List<Item> items) {
     items.forEach(item -> atHand.put(item.index(), item));
     quotableFrom = items.isEmpty() ? 0 : items.getFirst().index();
     return items.stream().filter(Rows::hasRow).map(this::row).toList();
@@ -64,7 +64,7 @@ final class Rows {
         || message.content().filter(it -> it.isRemark() && !it.isAcknowledgement()).isEmpty();
   }
 
-  private View.Row row(Item item) {
+  private Shown.Row row(Item item) {
     return switch (item) {
       case MembershipChange change -> bare(item, "notice", notice(change));
       case Message message ->
@@ -87,12 +87,12 @@ final class Rows {
   }
 
   /** Between Unicode's isolates, so that a right-to-left name cannot reorder the sentence. */
-  private static String isolated(View.Person person) {
+  private static String isolated(Shown.Person person) {
     return "%c%s%c".formatted(0x2068, person.name(), 0x2069);
   }
 
-  private View.Row bare(Item item, String kind, String text) {
-    return new View.Row(
+  private Shown.Row bare(Item item, String kind, String text) {
+    return new Shown.Row(
         item.index(),
         item.hash().toString(),
         kind,
@@ -100,14 +100,14 @@ final class Rows {
         text,
         0,
         item instanceof Message message && message.disowned(),
-        View.Body.NONE);
+        Shown.Body.NONE);
   }
 
-  private View.Row readable(Message message, Content content) {
+  private Shown.Row readable(Message message, Content content) {
     Annotations annotations = excerpts.annotations();
     Acknowledgements answers = annotations.acknowledgementsOf(message);
-    View.Body body =
-        new View.Body(
+    Shown.Body body =
+        new Shown.Body(
             content.urgent(),
             Excerpts.fileOf(content),
             content.cites().map(citation -> cited(citation, message)).orElse(null),
@@ -119,10 +119,10 @@ final class Rows {
             message.isFromFeed(),
             message.timing() == Message.Timing.ON_TIME
                 ? null
-                : new View.Timing(View.word(message.timing()), message.writtenAtMillis()),
-            annotations.stopOf(message).map(View::word).orElse(null),
+                : new Shown.Timing(Shown.word(message.timing()), message.writtenAtMillis()),
+            annotations.stopOf(message).map(Shown::word).orElse(null),
             annotations.isEscalated(message));
-    return new View.Row(
+    return new Shown.Row(
         message.index(),
         message.hash().toString(),
         "message",
@@ -133,25 +133,25 @@ final class Rows {
         body);
   }
 
-  private View.Citation cited(Citation citation, Message by) {
+  private Shown.Citation cited(Citation citation, Message by) {
     Optional<Message> original =
         citation.index() < by.index() && citation.kind() != Citation.Kind.ACKNOWLEDGEMENT
             ? quotable(citation.index()).filter(citation::matches)
             : Optional.empty();
-    Optional<View.Excerpt> quoted =
+    Optional<Shown.Excerpt> quoted =
         citation.kind() == Citation.Kind.CORRECTION
             ? original
                 .map(cited -> excerpts.annotations().predecessorOf(by).orElse(cited))
                 .map(replaced -> excerpts.of(replaced, Excerpt.contrasting(replaced, by)))
             : original.map(it -> excerpts.of(it));
-    return new View.Citation(
-        View.word(citation.kind()),
-        quoted.map(View.Excerpt::index).orElse(citation.index()),
+    return new Shown.Citation(
+        Shown.word(citation.kind()),
+        quoted.map(Shown.Excerpt::index).orElse(citation.index()),
         quoted.orElse(null));
   }
 
   /** None are listed if they are far back or not on this device, and the warning still stands. */
-  private View.Crossing crossing(Message message) {
+  private Shown.Crossing crossing(Message message) {
     List<Long> unseen = source.crossedBy.apply(message);
     List<Message> latest =
         unseen.subList(Math.max(0, unseen.size() - CROSSED_QUOTED), unseen.size()).stream()
@@ -160,7 +160,7 @@ final class Rows {
     long listedFrom =
         unseen.isEmpty() ? 0 : Math.max(source.oldest, unseen.getLast() - CROSSED_REACH + 1);
     boolean atLeast = message.letter().filter(it -> it.firstUnseen() < listedFrom).isPresent();
-    return new View.Crossing(unseen.size(), atLeast, latest.stream().map(excerpts::of).toList());
+    return new Shown.Crossing(unseen.size(), atLeast, latest.stream().map(excerpts::of).toList());
   }
 
   private Optional<Message> quotable(long index) {

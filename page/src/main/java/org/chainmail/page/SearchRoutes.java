@@ -83,7 +83,7 @@ final class SearchRoutes {
 
   /** A hit is shown with its corrections, which takes reading all that follows it. */
   private void quote(
-      MessageSearch search, List<MessageSearch.Hit> hits, List<View.Hit> shown, Call call) {
+      MessageSearch search, List<MessageSearch.Hit> hits, List<Shown.Hit> shown, Call call) {
     if (shown.size() == hits.size()) {
       answer(search, shown, call);
       return;
@@ -96,24 +96,24 @@ final class SearchRoutes {
         conversation,
         call,
         () -> {
-          View.Excerpt excerpt =
+          Shown.Excerpt excerpt =
               presenter
                   .excerpts(Routes.summaryOf(conversation), message.index())
                   .of(message, hit.excerpt());
           shown.add(
-              new View.Hit(
+              new Shown.Hit(
                   conversation.id().toString(), excerpt, search.matchesIn(excerpt.text())));
           quote(search, hits, shown, call);
         });
   }
 
-  private void answer(MessageSearch search, List<View.Hit> hits, Call call) {
+  private void answer(MessageSearch search, List<Shown.Hit> hits, Call call) {
     String next = search.hasMore() ? device.newSendId().toString() : null;
     if (next != null) {
       unfinished.put(next, search);
     }
     call.answer(
-        new View.SearchResults(
+        new Shown.SearchResults(
             device.conversations().stream()
                 .filter(summary -> search.matches(titles.of(summary)))
                 .map(summary -> summary.id().toString())

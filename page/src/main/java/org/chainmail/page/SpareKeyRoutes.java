@@ -40,7 +40,7 @@ public final class SpareKeyRoutes {
         call.patiently(
             added ->
                 call.answer(
-                    new View.SpareKey(
+                    new Shown.SpareKey(
                         phrase == null ? List.of() : phrase.words(), added.waiting()))));
   }
 

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 final class Standings {
   private Standings() {}
 
-  static View.Standing of(Status status, People people) {
+  static Shown.Standing of(Status status, People people) {
     Optional<Confirmation> confirmation =
         status.confirmation().filter(_ -> status.state() == Status.State.CONFIRMED);
     Place place = placeOf(status);
-    return new View.Standing(
+    return new Shown.Standing(
         place.state(),
         place.index(),
         confirmation.map(it -> it.signedAtMillis().orElse(0)).orElse(0L),

@@ -48,7 +48,7 @@ final class Titles {
             .limit(NAMES_IN_TITLE)
             .toList();
     String names =
-        people.of(others).stream().map(View.Person::name).collect(Collectors.joining(", "));
+        people.of(others).stream().map(Shown.Person::name).collect(Collectors.joining(", "));
     return switch (others.size()) {
       case 0 -> "Untitled conversation";
       case 1 -> "Group with " + names;

@@ -142,13 +142,13 @@ final class Updates implements DeviceListener {
     }
   }
 
-  private View.Update update(List<View.Summary> news, List<View.Summary> next, int unlisted) {
+  private Shown.Update update(List<Shown.Summary> news, List<Shown.Summary> next, int unlisted) {
     Optional<Trouble> trouble = device.trouble();
     List<Notice> notices = session.hasEnded() ? List.of() : device.notices();
-    return new View.Update(
+    return new Shown.Update(
         people.self(),
         trouble.isEmpty(),
-        trouble.map(View::word).orElse(null),
+        trouble.map(Shown::word).orElse(null),
         trouble
             .map(
                 it ->
@@ -158,7 +158,7 @@ final class Updates implements DeviceListener {
             .map(Legible::line)
             .orElse(null),
         notices.stream()
-            .map(it -> new View.Notice(it.id(), View.word(it.kind()), it.text(), it.atMillis()))
+            .map(it -> new Shown.Notice(it.id(), Shown.word(it.kind()), it.text(), it.atMillis()))
             .toList(),
         session.hasEnded() ? 0 : device.time().errorMillis(),
         news,
@@ -202,11 +202,11 @@ final class Updates implements DeviceListener {
         return;
       }
       due = false;
-      List<View.Summary> news = new ArrayList<>();
+      List<Shown.Summary> news = new ArrayList<>();
       for (int i = 0; i < SUMMARIES_PER_LINE && !changed.isEmpty(); i++) {
         summarize(changed.take(), news);
       }
-      List<View.Summary> next = new ArrayList<>();
+      List<Shown.Summary> next = new ArrayList<>();
       long endMillis = session.host().nowMillis() + LISTING_MILLIS_PER_LINE;
       while (!unlisted.isEmpty()
           && next.size() < LISTED_PER_LINE
@@ -226,7 +226,7 @@ final class Updates implements DeviceListener {
     }
 
     /** One conversation that cannot be read must not cut the page off from all the others. */
-    private void summarize(ConversationId id, List<View.Summary> line) {
+    private void summarize(ConversationId id, List<Shown.Summary> line) {
       if (!session.hasEnded()) {
         listed.add(id);
         Session.attempt(

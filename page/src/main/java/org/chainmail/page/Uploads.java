@@ -112,23 +112,23 @@ final class Uploads {
     }
   }
 
-  List<View.Outgoing> in(ConversationId conversation) {
+  List<Shown.Outgoing> in(ConversationId conversation) {
     return attempts.entrySet().stream()
         .filter(entry -> entry.getValue().conversation.equals(conversation))
         .map(entry -> shown(entry.getKey(), entry.getValue()))
         .toList();
   }
 
-  private static View.Outgoing shown(SendId id, Attempt attempt) {
+  private static Shown.Outgoing shown(SendId id, Attempt attempt) {
     OutgoingFile file = attempt.file;
-    return new View.Outgoing(
+    return new Shown.Outgoing(
         id.toString(),
         attempt.failure == null ? "uploading" : "refused",
         attempt.failure,
         Legible.text(attempt.content.text()),
         attempt.content.urgent(),
         null,
-        new View.FileLabel(Legible.line(file.name()), file.size(), file.type()),
+        new Shown.FileLabel(Legible.line(file.name()), file.size(), file.type()),
         null);
   }
 

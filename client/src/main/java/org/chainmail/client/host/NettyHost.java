@@ -17,10 +17,10 @@ import org.chainmail.client.DeviceHost;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.store.StoreFailure;
 import org.chainmail.device.host.Host;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.protocol.Signer;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.transport.Route;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,7 +128,7 @@ public final class NettyHost implements Host {
   }
 
   @Override
-  public <F> Socket dial(Server server, HostAndPort address, SocketEvents<F> events) {
+  public <F> Socket dial(ServerRole server, HostAndPort address, SocketEvents<F> events) {
     NettySocket<F> socket =
         new NettySocket<>(this, address, events, shared.sharedChecks().orElse(null));
     socket.dial(shared.client(server).on(loop), signer, route);

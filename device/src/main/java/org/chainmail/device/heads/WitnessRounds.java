@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.store.StoreFailure;
 import org.chainmail.device.host.Host;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.link.Connector;
 import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Steps;
@@ -27,6 +26,7 @@ import org.chainmail.protocol.evidence.SignedHead;
 import org.chainmail.wire.Addresses;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.heads.PostLimits;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Notice;
@@ -79,7 +79,7 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
     this.examiner = examiner;
     this.confirmations = confirmations;
     reconciler = new Reconciler(chains, self.certificate().subject(), this, steps::chance);
-    connector = new Connector<>(Server.WITNESS, host, steps, this);
+    connector = new Connector<>(ServerRole.WITNESS, host, steps, this);
     poster = steps.task(() -> guarded(this::post));
     silence = steps.task(this::checkSilence);
   }

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.chainmail.wire.identity.ServerRole;
 
 /** What a device's core runs on. No call may lead back into the core before it returns. */
 public interface Host {
@@ -14,7 +15,7 @@ public interface Host {
    * Connects, checks the server's identity and proves the device's. The socket opens or closes in
    * bounded time, and says so in later steps.
    */
-  <F> Socket dial(Server server, HostAndPort address, SocketEvents<F> events);
+  <F> Socket dial(ServerRole server, HostAndPort address, SocketEvents<F> events);
 
   /** Asks for a step at this time, or later, in place of any asked for before. */
   void wakeAt(long nowMillis);

@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Map;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Host;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.identity.ServerRole;
 
 /** Questions to the authority. It is connected only while one is open, and none is repeated. */
 public final class AuthorityConnection implements Connector.Owner<AuthorityReply> {
@@ -28,7 +28,7 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
 
   public AuthorityConnection(Host host, Steps steps, RelayNodes nodes) {
     this.nodes = nodes;
-    connector = new Connector<>(Server.AUTHORITY, host, steps, this);
+    connector = new Connector<>(ServerRole.AUTHORITY, host, steps, this);
     limit = steps.task(() -> failAll("the authority did not answer in " + REPLY_SECONDS + " s"));
   }
 

@@ -9,10 +9,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.device.host.Host;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
+import org.chainmail.wire.identity.ServerRole;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +67,7 @@ public final class Connector<F> {
     default void onUnreachable() {}
   }
 
-  private final Server server;
+  private final ServerRole server;
   private final Host host;
   private final Steps steps;
   private final Owner<F> owner;
@@ -97,7 +97,7 @@ public final class Connector<F> {
   private volatile @Nullable String problem = "not connected yet";
   private volatile boolean revoked;
 
-  public Connector(Server server, Host host, Steps steps, Owner<F> owner) {
+  public Connector(ServerRole server, Host host, Steps steps, Owner<F> owner) {
     this.server = server;
     this.host = host;
     this.steps = steps;
@@ -267,7 +267,7 @@ public final class Connector<F> {
   }
 
   void onOpen(ServerLink<F> link) {
-    if (server != Server.RELAY) {
+    if (server != ServerRole.RELAY) {
       adopt(link);
     }
   }
@@ -312,7 +312,7 @@ public final class Connector<F> {
       rest();
     } else if (active == null) {
       problem = why;
-      if (server == Server.WITNESS
+      if (server == ServerRole.WITNESS
           && link.patience.isAnswered()
           && ++refusalsThisRound == servers) {
         refusedRounds.fail();

@@ -4,10 +4,10 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.util.List;
 import org.chainmail.device.host.Host;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Ping;
 import org.chainmail.wire.relay.RelayFrame;
@@ -61,7 +61,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     this.steps = steps;
     this.nodes = nodes;
     this.events = events;
-    connector = new Connector<>(Server.RELAY, host, steps, this);
+    connector = new Connector<>(ServerRole.RELAY, host, steps, this);
     timer = steps.task(() -> {});
   }
 

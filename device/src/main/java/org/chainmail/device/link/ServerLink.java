@@ -4,11 +4,11 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.util.List;
 import org.chainmail.device.host.Host;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.identity.ServerRole;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to one server, from dialling to closing. */
@@ -30,7 +30,7 @@ final class ServerLink<F> implements SocketEvents<F> {
     patience = new DialPatience(dialledAtMillis);
   }
 
-  void dial(Host host, Server server) {
+  void dial(Host host, ServerRole server) {
     socket = host.dial(server, address, this);
   }
 

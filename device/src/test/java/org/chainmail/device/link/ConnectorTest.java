@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.net.HostAndPort;
 import java.util.List;
 import org.chainmail.device.TestHost;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.step.Steps;
+import org.chainmail.wire.identity.ServerRole;
 import org.junit.jupiter.api.Test;
 
 /** Two witnesses that will not have the device, for ten minutes. */
@@ -15,7 +15,8 @@ class ConnectorTest implements Connector.Owner<byte[]> {
 
   private final TestHost host = new TestHost(1);
   private final Steps steps = host.newSteps();
-  private final Connector<byte[]> connector = new Connector<>(Server.WITNESS, host, steps, this);
+  private final Connector<byte[]> connector =
+      new Connector<>(ServerRole.WITNESS, host, steps, this);
 
   @Test
   void fullWitnessesAreAskedAboutOnceAMinute() {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.chainmail.client.store.View;
-import org.chainmail.device.host.Server;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.liar.Lies;
@@ -25,6 +24,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.Rejected;
@@ -68,7 +68,7 @@ final class Liar {
   private final World world;
   private final SimulatedStaff staff;
   private final Dice dice;
-  private final Map<SimulatedDevice, Server> victims = new LinkedHashMap<>();
+  private final Map<SimulatedDevice, ServerRole> victims = new LinkedHashMap<>();
   private final List<Runnable> undoings = new ArrayList<>();
   private boolean ended;
 
@@ -104,12 +104,12 @@ final class Liar {
     SimulatedDevice victim = dice.pick(staff.devices());
     Lie lie = dice.pick(List.of(Lie.values()));
     Duration lasts = dice.millis(200, 8000);
-    Server liar = lie.suitsAWitness() && dice.oneIn(3) ? Server.WITNESS : Server.RELAY;
+    ServerRole liar = lie.suitsAWitness() && dice.oneIn(3) ? ServerRole.WITNESS : ServerRole.RELAY;
     Telling telling = new Telling(victim, liar, lie, dice.split());
     if (victims.putIfAbsent(victim, liar) == null) {
       world.recordFault(
           "%s by the %s to %s for %d ms".formatted(lie, liar, victim.name(), lasts.toMillis()));
-      if (liar == Server.RELAY) { // A witness must not be able to frame it.
+      if (liar == ServerRole.RELAY) { // A witness must not be able to frame it.
         world.record(new Observation.LiedTo(world.millis(), victim.name()));
       }
       victim.setLie(liar, telling::rewrite);
@@ -120,7 +120,7 @@ final class Liar {
 
   /** An honest node would not keep a connection on which it had lost frames. */
   private void release(SimulatedDevice victim) {
-    Server liar = victims.remove(victim);
+    ServerRole liar = victims.remove(victim);
     if (liar != null) {
       victim.setLie(liar, List::of);
       victim.cutFrom(liar);
@@ -129,13 +129,13 @@ final class Liar {
 
   private final class Telling {
     private final SimulatedDevice victim;
-    private final Server liar;
+    private final ServerRole liar;
     private final Lie lie;
     private final Dice own;
     private final int oneIn;
     private final List<byte[]> sent = new ArrayList<>();
 
-    Telling(SimulatedDevice victim, Server liar, Lie lie, Dice own) {
+    Telling(SimulatedDevice victim, ServerRole liar, Lie lie, Dice own) {
       this.liar = liar;
       this.victim = victim;
       this.lie = lie;
@@ -148,7 +148,7 @@ final class Liar {
       if (!own.oneIn(oneIn)) {
         return List.of(bytes);
       }
-      RelayFrame frame = liar == Server.RELAY ? parse(bytes) : RelayFrame.getDefaultInstance();
+      RelayFrame frame = liar == ServerRole.RELAY ? parse(bytes) : RelayFrame.getDefaultInstance();
       return switch (lie) {
         case ALTER_ENTRY -> one(Lies.inDeliveries(it -> alter(it, frame)).apply(frame));
         case DROP_ENTRY -> withEntries(frame, all -> all.remove(own.nextInt(all.size())));

@@ -15,7 +15,6 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.device.host.Server;
 import org.chainmail.lab.sim.devices.SentWraps;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
@@ -24,6 +23,7 @@ import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
 
@@ -39,11 +39,11 @@ class FoundBySimulationTest {
 
   @Test
   void aSendThatWasErasedBeforeItsReceiptCameIsSavedOnce() {
-    doctor.setLie(Server.RELAY, _ -> List.of());
+    doctor.setLie(ServerRole.RELAY, _ -> List.of());
     send(doctor, "give dose");
     change(sister, new Control.Erase(2));
-    doctor.setLie(Server.RELAY, List::of);
-    doctor.cutFrom(Server.RELAY);
+    doctor.setLie(ServerRole.RELAY, List::of);
+    doctor.cutFrom(ServerRole.RELAY);
     settle();
 
     assertThat(outcomes).singleElement().extracting("index").isEqualTo(1L);
@@ -66,14 +66,14 @@ class FoundBySimulationTest {
     site.witnesses().forEach(witness -> witness.machine().unplug());
     List<byte[]> held = new ArrayList<>();
     nurse.setLie(
-        Server.RELAY,
+        ServerRole.RELAY,
         frame -> {
           if (parse(frame).hasDelivery()) {
             held.add(frame);
             return List.of();
           }
           if (parse(frame).hasDirectory() && parse(frame).getRequest() == 0) {
-            nurse.setLie(Server.RELAY, List::of);
+            nurse.setLie(ServerRole.RELAY, List::of);
             return List.of(frame, held.getFirst());
           }
           return List.of(frame);

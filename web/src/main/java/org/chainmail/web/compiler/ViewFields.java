@@ -8,7 +8,7 @@ public final class ViewFields extends SimpleReflectionPolicy {
   protected void setup() {
     selectClasses(
             type ->
-                type.name().startsWith("org.chainmail.page.View$")
+                type.name().startsWith("org.chainmail.page.Shown$")
                     || type.name()
                         .matches(
                             "org\\.chainmail\\.web\\.worker\\.(Entrance|SharedPc|ProviderRoutes)\\$[A-Z]\\w*")

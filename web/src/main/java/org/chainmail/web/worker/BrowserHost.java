@@ -15,7 +15,6 @@ import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Host;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.page.PageHost;
@@ -117,7 +116,7 @@ final class BrowserHost implements Host, PageHost {
   }
 
   @Override
-  public <F> Socket dial(Server server, HostAndPort address, SocketEvents<F> heard) {
+  public <F> Socket dial(ServerRole server, HostAndPort address, SocketEvents<F> heard) {
     Channel.Listener inSteps =
         new Channel.Listener() {
           @Override

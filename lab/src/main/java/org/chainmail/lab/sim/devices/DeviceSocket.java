@@ -8,10 +8,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.Disconnect;
@@ -23,14 +23,15 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
   private final SimulatedDevice device;
   private final SimulatedHost host;
   private final World world;
-  private final Server server;
+  private final ServerRole server;
   private final SocketEvents<F> events;
   private final List<byte[]> arrived = new ArrayList<>();
   private String name = "";
   private @Nullable Connection connection;
   private boolean closed;
 
-  DeviceSocket(SimulatedDevice device, SimulatedHost host, Server server, SocketEvents<F> events) {
+  DeviceSocket(
+      SimulatedDevice device, SimulatedHost host, ServerRole server, SocketEvents<F> events) {
     this.device = device;
     this.host = host;
     this.server = server;
@@ -39,7 +40,7 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
   }
 
   void dial(HostAndPort address) {
-    HostAndPort target = server == Server.RELAY ? device.route(address) : address;
+    HostAndPort target = server == ServerRole.RELAY ? device.route(address) : address;
     name = target.getHost();
     trace("dials");
     var _ =
@@ -80,7 +81,7 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
     if (world.isTracing()) {
       world.trace(device.name() + " > " + name + " " + FrameText.sent(server, frame));
     }
-    if (server == Server.RELAY) {
+    if (server == ServerRole.RELAY) {
       try {
         device.onRequest(DeviceFrame.parseFrom(frame));
       } catch (InvalidProtocolBufferException e) {
@@ -125,7 +126,7 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
   }
 
   /** As if the server had closed it, with all that was on its way. */
-  void cutIfTo(Server which) {
+  void cutIfTo(ServerRole which) {
     if (server == which) {
       arrived.clear();
       onClose(new Disconnect(Disconnect.Reason.LOST, "the connection was lost"));

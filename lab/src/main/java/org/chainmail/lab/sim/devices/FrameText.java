@@ -8,7 +8,7 @@ import com.google.protobuf.Parser;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.chainmail.device.host.Server;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.witness.Bulletin;
@@ -22,12 +22,12 @@ final class FrameText {
 
   private FrameText() {}
 
-  static String sent(Server to, byte[] frame) {
-    return of(to == Server.RELAY ? DeviceFrame.parser() : Post.parser(), frame);
+  static String sent(ServerRole to, byte[] frame) {
+    return of(to == ServerRole.RELAY ? DeviceFrame.parser() : Post.parser(), frame);
   }
 
-  static String received(Server from, byte[] frame) {
-    return of(from == Server.RELAY ? RelayFrame.parser() : Bulletin.parser(), frame);
+  static String received(ServerRole from, byte[] frame) {
+    return of(from == ServerRole.RELAY ? RelayFrame.parser() : Bulletin.parser(), frame);
   }
 
   private static String of(Parser<? extends Message> parser, byte[] frame) {

@@ -20,7 +20,6 @@ import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
 import org.chainmail.device.directory.Revocations;
-import org.chainmail.device.host.Server;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.servers.SimulatedAuthority;
 import org.chainmail.lab.sim.servers.SimulatedServers;
@@ -33,6 +32,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,8 @@ public final class SimulatedDevice implements Program {
   private final SentWraps wraps;
   private final Recorder recorder = new Recorder(this);
   private UnaryOperator<HostAndPort> route = UnaryOperator.identity();
-  private final Map<Server, Function<byte[], List<byte[]>>> lies = new EnumMap<>(Server.class);
+  private final Map<ServerRole, Function<byte[], List<byte[]>>> lies =
+      new EnumMap<>(ServerRole.class);
   private @Nullable SimulatedHost host;
   private @Nullable Backup backup;
   private boolean restoring;
@@ -187,15 +188,15 @@ public final class SimulatedDevice implements Program {
   /** Whichever node it dials, it reaches the one that this gives. */
   public void reroute(UnaryOperator<HostAndPort> newRoute) {
     route = newRoute;
-    cutFrom(Server.RELAY);
+    cutFrom(ServerRole.RELAY);
   }
 
   /** From now on it gets these in place of each frame that such a server sends. */
-  public void setLie(Server liar, Function<byte[], List<byte[]>> lie) {
+  public void setLie(ServerRole liar, Function<byte[], List<byte[]>> lie) {
     lies.put(liar, lie);
   }
 
-  public void cutFrom(Server server) {
+  public void cutFrom(ServerRole server) {
     SimulatedHost running = host;
     if (running != null) {
       running
@@ -208,7 +209,7 @@ public final class SimulatedDevice implements Program {
     return route.apply(address);
   }
 
-  List<byte[]> asTold(Server sender, byte[] frame) {
+  List<byte[]> asTold(ServerRole sender, byte[] frame) {
     return lies.getOrDefault(sender, List::of).apply(frame);
   }
 

@@ -13,12 +13,12 @@ import java.util.random.RandomGenerator;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
 import org.chainmail.device.host.Host;
-import org.chainmail.device.host.Server;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.SimulatedThread;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.wire.identity.ServerRole;
 
 /**
  * One run of a device's core. A commit takes a moment to reach the disk, and all that its step
@@ -120,7 +120,7 @@ final class SimulatedHost implements Host {
   }
 
   @Override
-  public <F> Socket dial(Server server, HostAndPort address, SocketEvents<F> events) {
+  public <F> Socket dial(ServerRole server, HostAndPort address, SocketEvents<F> events) {
     DeviceSocket<F> socket = new DeviceSocket<>(device, this, server, events);
     sockets.add(socket);
     thread.execute(() -> socket.dial(address));

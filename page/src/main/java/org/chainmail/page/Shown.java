@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What the page is sent, as JSON. The page's types.d.ts mirrors and explains these. All text in
  * them has been through {@link Legible}.
  */
-final class View {
+final class Shown {
   record Person(String user, String name, String department, String reach) {}
 
   record Member(Person person, boolean admin, boolean unconfirmed, boolean keeper) {}
@@ -185,7 +185,7 @@ final class View {
       String headline,
       String advice) {}
 
-  private View() {}
+  private Shown() {}
 
   /** Such as "no-device". */
   static String word(Enum<?> constant) {

@@ -1,0 +1,260 @@
+package org.chainmail.device;
+
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import org.chainmail.client.Arrival;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.conversation.DeviceServices;
+import org.chainmail.device.conversation.FirstFetch;
+import org.chainmail.device.conversation.Founder;
+import org.chainmail.device.conversation.HeadFindings;
+import org.chainmail.device.conversation.Readiness;
+import org.chainmail.device.conversation.Sequels;
+import org.chainmail.device.conversation.Summaries;
+import org.chainmail.device.directory.AuthorityClock;
+import org.chainmail.device.directory.ColleagueLookups;
+import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.directory.NewDevices;
+import org.chainmail.device.directory.RevocationWatch;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.history.Foreground;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.Host;
+import org.chainmail.device.keys.KeyWrapper;
+import org.chainmail.device.link.AuthorityConnection;
+import org.chainmail.device.link.CallerRequests;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.link.RelayNodes;
+import org.chainmail.device.link.Requests;
+import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.sending.RunWindow;
+import org.chainmail.device.sending.SendingServices;
+import org.chainmail.device.sending.Warrants;
+import org.chainmail.device.spare.SpareKeys;
+import org.chainmail.device.step.Listeners;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.syncing.ShardSync;
+import org.chainmail.device.wards.WarrantSweep;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.evidence.Evidence;
+import org.chainmail.wire.authority.AuthorityReply;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the parts that a device has one of, and hands each what it needs of the others. */
+final class DeviceParts {
+  final Setup setup;
+  final DeviceStore store;
+  final Steps steps;
+  final Listeners listeners;
+  final RelayNodes nodes;
+  final RelayConnection relay;
+  final Requests requests;
+  final ShardSync sync;
+  final FirstFetch firstFetch;
+  final AuthorityClock clock;
+  final Revocations revocations;
+  final NewDevices newDevices;
+  final DirectoryLookups directory;
+  final KnownDecrees decrees;
+  final RevocationWatch revocationWatch;
+  final ActiveConversations conversations;
+  final HeadFindings findings;
+  final Readiness readiness;
+  final DeviceServices services;
+  final Supplier<ColleagueLookups> colleagues;
+  final SpareKeys spareKeys;
+  final CallerRequests callerRequests;
+  final Errands errands;
+  private final Host host;
+  private @Nullable AuthorityConnection authority;
+
+  DeviceParts(Setup setup, Host host) {
+    this.setup = setup;
+    this.host = host;
+    store = setup.store();
+    Certificate self = setup.signer().certificate();
+    Dispatcher events = new Dispatcher(this);
+    steps = new Steps(host, store, events);
+    listeners = new Listeners(steps, store);
+    conversations = new ActiveConversations(store, this::services);
+    nodes = new RelayNodes(self.subject(), setup.relays(), store);
+    relay = new RelayConnection(host, steps, nodes, events);
+    requests = new Requests(steps, relay);
+    callerRequests = new CallerRequests(steps, relay, requests);
+    sync = new ShardSync(steps, relay, requests, nodes, listeners::toldThrough);
+    firstFetch = new FirstFetch(steps, store, relay, sync, conversations);
+    readiness = new Readiness(listeners, relay, nodes, sync, firstFetch, conversations);
+    clock = new AuthorityClock(steps, store, this::authority, this::onClockChecked);
+    revocations = new Revocations(setup.trust(), store, clock::onSigned);
+    newDevices =
+        new NewDevices(self, store, steps, notice -> listeners.tell(it -> it.onNotice(notice)));
+    decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, this::onDecrees);
+    directory =
+        new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);
+    Warrants warrants = new Warrants(revocations, decrees, clock, nodes);
+    errands = new Errands(this, new WarrantSweep(warrants, conversations, steps));
+    revocations.onLearned(errands::sweep);
+    revocationWatch =
+        new RevocationWatch(
+            steps, revocations, directory, clock, setup.oldestRevocations(), events);
+    Verifier verifier =
+        new Verifier(setup.trust(), steps, revocations, relay, requests, listeners, this::onFork);
+    findings =
+        new HeadFindings(
+            store,
+            chains ->
+                new HeadChecks(
+                    host, steps, setup.signer(), setup.trust(), setup.witnesses(), chains),
+            conversations,
+            firstFetch,
+            listeners,
+            revocations,
+            verifier,
+            callerRequests);
+    RunWindow window =
+        new RunWindow(id -> conversations.get(id).outboxInUse().ifPresent(Outbox::wake), steps);
+    SendingServices sending =
+        new SendingServices(
+            steps,
+            store,
+            setup.signer(),
+            listeners,
+            relay,
+            requests,
+            window,
+            directory,
+            revocations,
+            revocationWatch,
+            clock,
+            new KeyWrapper(steps, revocations, clock),
+            errands::wakeWhoIsCalled,
+            warrants);
+    spareKeys =
+        new SpareKeys(
+            setup.signer(),
+            setup.trust(),
+            store,
+            steps,
+            conversations,
+            firstFetch,
+            readiness,
+            directory,
+            newDevices,
+            revocations,
+            this::askAuthority);
+    ConversationState.Shared shared =
+        new ConversationState.Shared(
+            self,
+            steps,
+            store,
+            relay,
+            requests,
+            listeners,
+            () -> revocations.news(clock.nowMillis()),
+            id -> decrees.notice(id).isPresent());
+    Foreground foreground = new Foreground(steps, requests, conversations::reviewAll);
+    services =
+        new DeviceServices(
+            setup.wrappingKey(),
+            setup.verified(),
+            steps,
+            listeners,
+            relay,
+            verifier,
+            sync,
+            firstFetch,
+            foreground,
+            findings,
+            () -> new Arrival(clock.now().hospitalMillis(), readiness.hasCaughtUp()),
+            shared,
+            sending,
+            new Summaries(
+                steps,
+                relay,
+                nodes,
+                revocationWatch,
+                findings.heads(),
+                decrees,
+                new Sequels(decrees, store),
+                warrants),
+            errands);
+    colleagues =
+        Suppliers.memoize(
+            () ->
+                new ColleagueLookups(
+                    user(),
+                    steps,
+                    store,
+                    directory,
+                    callerRequests,
+                    () -> listeners.tell(DeviceListener::onPeopleChanged)));
+  }
+
+  UserId user() {
+    return setup.signer().certificate().subject();
+  }
+
+  ColleagueLookups loadedColleagues() {
+    colleagues.get().load();
+    return colleagues.get();
+  }
+
+  private DeviceServices services() {
+    return services;
+  }
+
+  void askAuthority(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
+    readiness.whenClusterKnown(() -> authority().ask(request, result));
+  }
+
+  Founder founder() {
+    return new Founder(
+        setup.signer().certificate(),
+        steps,
+        conversations,
+        readiness,
+        relay,
+        nodes,
+        directory,
+        revocations,
+        clock);
+  }
+
+  private AuthorityConnection authority() {
+    authority = authority == null ? new AuthorityConnection(host, steps, nodes) : authority;
+    return authority;
+  }
+
+  private void onFork(Evidence evidence) {
+    findings.forked(evidence);
+    findings.heads().rounds().announce(evidence.conversation());
+  }
+
+  private void onDecrees() {
+    conversations.reviewAll();
+    listeners.tell(DeviceListener::onRolesChanged);
+    errands.sweep();
+  }
+
+  private void onClockChecked() {
+    conversations.reviewAll();
+    revocationWatch.onNews();
+  }
+
+  void release(String why) {
+    relay.connector().close(why);
+    findings.heads().rounds().close();
+    if (authority != null) {
+      authority.close();
+    }
+    store.close();
+  }
+}

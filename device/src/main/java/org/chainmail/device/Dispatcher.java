@@ -1,0 +1,159 @@
+package org.chainmail.device;
+
+import com.google.protobuf.ByteString;
+import java.util.stream.Stream;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.DeviceListener;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.directory.RevocationWatch;
+import org.chainmail.device.link.RelayConnection;
+import org.chainmail.device.sending.Outbox;
+import org.chainmail.device.step.Steps;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.ConversationHead;
+import org.chainmail.wire.relay.Heads;
+import org.chainmail.wire.relay.RelayFrame;
+
+/** Passes each frame from the relay, and each change in the device's lot, to whom it concerns. */
+record Dispatcher(DeviceParts parts)
+    implements Steps.Hooks, RelayConnection.Events, RevocationWatch.Events {
+  @Override
+  public void onFrame(RelayFrame frame) {
+    if (frame.getRequest() != 0 && parts.requests.onReply(frame)) {
+      return;
+    }
+    switch (frame.getKindCase()) {
+      case DELIVERY -> {
+        if (frame.getRequest() == 0) {
+          named(frame.getDelivery().getConversation()).onPush(frame.getDelivery());
+        }
+      }
+      case OFFER -> named(frame.getOffer().getConversation()).outbox().onOffer(frame.getOffer());
+      case REJECTED ->
+          named(frame.getRejected().getConversation()).outbox().onRejected(frame.getRejected());
+      case HEADS -> onHeads(frame.getHeads(), frame.getRequest());
+      case DIRECTORY -> {
+        if (parts.directory.certified(frame.getDirectory()).stream()
+            .anyMatch(Certificate::isSpareKey)) {
+          parts.spareKeys.refresh();
+        }
+        parts.decrees.learn(frame.getDirectory());
+        parts.revocationWatch.onPush(frame.getDirectory());
+      }
+      case RETRY -> onRetry(frame.getRetry().getShard());
+      case RESYNC -> parts.sync.onResync(frame.getResync().getShardsList());
+      case WELCOME -> parts.sync.onClusterChanged();
+      case KEYS_WANTED ->
+          named(frame.getKeysWanted().getConversation()).onWanted(frame.getKeysWanted());
+      case KEYS_GRANTED -> named(frame.getKeysGranted().getConversation()).keys.fetchAgain();
+      default -> {} // A late reply, or a push that a later release understands.
+    }
+  }
+
+  private ActiveConversation named(ByteString id) {
+    return parts.conversations.get(Protos.conversation(id));
+  }
+
+  private void onHeads(Heads heads, int request) {
+    for (ConversationHead head : heads.getHeadsList()) {
+      ConversationId id = Protos.conversation(head.getConversation());
+      parts.firstFetch.inTurn(id, head.getAge(), () -> onListed(id, head));
+    }
+    parts.sync.onHeads(heads, request);
+    if (parts.sync.isSynced(heads.getShard())) {
+      inShard(heads.getShard())
+          .forEach(
+              each -> {
+                each.keys.onSynced();
+                each.review();
+              });
+    }
+  }
+
+  private void onListed(ConversationId id, ConversationHead head) {
+    long stored = parts.conversations.headIndex(id);
+    long listed = Protos.index(head.getIndex());
+    if (listed > parts.listeners.toldThrough(id, stored)) {
+      parts.conversations.review(id).gap.hint(listed);
+    } else if (listed < stored) {
+      ActiveConversation ahead = parts.conversations.get(id);
+      ahead.state.showReceipt();
+      ahead.gap.refresh(); // A push may have overtaken the listing, and a read will tell.
+      parts.errands.handBack().onRelayBehind(id, listed);
+    }
+    if (head.getKeysWanted()) {
+      parts.conversations.get(id).keys.fetchAgain();
+    }
+  }
+
+  private void onRetry(int shard) {
+    parts.requests.onRetry(shard);
+    parts.sync.onRetry(shard);
+    inShard(shard).forEach(each -> each.outboxInUse().ifPresent(Outbox::repeat));
+  }
+
+  private Stream<ActiveConversation> inShard(int shard) {
+    return parts.conversations.stream().filter(each -> each.state.id().shard() == shard);
+  }
+
+  @Override
+  public void onConnected() {
+    parts.requests.onConnected();
+    parts.directory.onConnected(parts.user(), parts.spareKeys::onListed);
+    parts.revocationWatch.onConnected();
+    parts.conversations.reviewAll();
+    parts.conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::repeat));
+    parts.sync.onConnected();
+    parts.readiness.onConnected();
+    parts.readiness.whenCaughtUp(parts.errands::sweep);
+    parts.listeners.tell(listener -> listener.onConnection(true));
+  }
+
+  @Override
+  public void onDisconnected() {
+    parts.revocationWatch.onDisconnected();
+    parts.conversations.reviewAll();
+    parts.listeners.tell(listener -> listener.onConnection(false));
+  }
+
+  @Override
+  public boolean isWaiting() {
+    return !parts.conversations.sending().isEmpty()
+        || !parts.requests.isIdle()
+        || parts.readiness.isWaiting();
+  }
+
+  @Override
+  public void onUsable() {
+    parts.conversations.reviewAll();
+  }
+
+  @Override
+  public void onWarningChanged() {
+    parts
+        .store
+        .conversations()
+        .forEach(id -> parts.listeners.tell(listener -> listener.onChanged(id)));
+  }
+
+  @Override
+  public void beforeCommit() {
+    parts.relay.watch();
+    parts.steps.runQueued(); // It may have given the connection up.
+    parts.firstFetch.check();
+    parts.readiness.check();
+    parts.steps.runQueued(); // And whoever was waiting may have more to do.
+    parts.conversations.save();
+  }
+
+  @Override
+  public void onFailure() {
+    if (parts.relay.isOnline()) {
+      parts.listeners.tell(listener -> listener.onConnection(false));
+    }
+    parts.release(parts.steps.ending().map(ChainmailException::getMessage).orElseThrow());
+    parts.listeners.tell(DeviceListener::onStopped);
+  }
+}

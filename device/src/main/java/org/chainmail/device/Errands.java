@@ -1,0 +1,143 @@
+package org.chainmail.device;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.client.Message;
+import org.chainmail.client.Payload;
+import org.chainmail.client.content.Citation;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.Sweep;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.restoring.HandBack;
+import org.chainmail.device.restoring.Restoration;
+import org.chainmail.device.sending.Wakes;
+import org.chainmail.device.wards.Escalations;
+import org.chainmail.device.wards.WarrantSweep;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a device does unasked for other people: waking them, escalating their urgent messages,
+ * acting on the authority's word and carrying on after a restore. Most devices never need most of
+ * it, so each part is made on first use.
+ */
+final class Errands implements ActiveConversation.Features {
+  private final DeviceParts parts;
+  private final Sweep warrantSweep;
+  private @Nullable Wakes wakes;
+  private @Nullable HandBack handBack;
+  private @Nullable Sweep handBackSweep;
+  private @Nullable Escalations escalations;
+  private @Nullable Restoration restoration;
+
+  Errands(DeviceParts parts, WarrantSweep warrants) {
+    this.parts = parts;
+    warrantSweep = new Sweep("swept/warrants", parts.steps, parts.store, 1, warrants);
+  }
+
+  /** Takes up what the store shows to be unfinished. */
+  void start() {
+    if (Wakes.areDue(parts.store)) {
+      wakes().resume();
+    }
+    if (Escalations.areWatched(parts.store)) {
+      escalations().review();
+    }
+  }
+
+  void beforeClosing(Runnable then) {
+    if (wakes == null) {
+      then.run();
+    } else {
+      wakes.beforeClosing(then);
+    }
+  }
+
+  @Override
+  public Optional<KeyFinder.Borrowed> spareKey() {
+    return parts.spareKeys.opened();
+  }
+
+  @Override
+  public void onMessageToRole(Message message) {
+    escalations().watch(message);
+  }
+
+  void wakeWhoIsCalled(Access access, Payload saved) {
+    UserId self = parts.user();
+    Runnable wake =
+        () -> {
+          List<UserId> called =
+              Wakes.calledBy(saved, self, access, access.role().flatMap(parts.decrees::duty))
+                  .stream()
+                  .filter(user -> !user.equals(self))
+                  .toList();
+          if (!called.isEmpty()) {
+            wakes().add(called);
+          }
+        };
+    // Only those on a rota are told of its handovers, so a sender asks who holds the role now.
+    access
+        .role()
+        .ifPresentOrElse(role -> parts.directory.lookUp(Set.of(role), _ -> wake.run()), wake);
+  }
+
+  Wakes wakes() {
+    wakes = wakes == null ? new Wakes(parts.steps, parts.store, parts::askAuthority) : wakes;
+    return wakes;
+  }
+
+  void sweep() {
+    if (parts.readiness.hasCaughtUp() && parts.revocations.isCurrent(parts.clock.nowMillis())) {
+      warrantSweep.review();
+    }
+    if (parts.decrees.newestNoticeMillis() > 0) {
+      handBackSweep =
+          handBackSweep == null
+              ? new Sweep("swept/restores", parts.steps, parts.store, HandBack.AT_ONCE, handBack())
+              : handBackSweep;
+      handBackSweep.review();
+    }
+  }
+
+  HandBack handBack() {
+    handBack =
+        handBack == null
+            ? new HandBack(parts.conversations, parts.requests, parts.decrees)
+            : handBack;
+    return handBack;
+  }
+
+  @Override
+  public Restoration restorer() {
+    restoration =
+        restoration == null
+            ? new Restoration(
+                parts.conversations,
+                parts.steps,
+                parts.store,
+                parts.decrees,
+                parts.revocations,
+                parts.findings.heads(),
+                parts.founder())
+            : restoration;
+    return restoration;
+  }
+
+  private Escalations escalations() {
+    escalations =
+        escalations == null
+            ? new Escalations(
+                parts.conversations, parts.steps, parts.store, parts.clock, this::escalate)
+            : escalations;
+    return escalations;
+  }
+
+  private void escalate(Message urgent) {
+    new ConversationCore(urgent.conversation(), parts)
+        .remark(Citation.of(Citation.Kind.ESCALATED, urgent), SendWatcher.NONE);
+  }
+}

@@ -1,8 +1,0 @@
-package org.chainmail.device.host;
-
-/** Whom a device connects to. */
-public enum Server {
-  RELAY,
-  WITNESS,
-  AUTHORITY
-}

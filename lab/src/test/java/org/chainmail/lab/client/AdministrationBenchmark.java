@@ -1,5 +1,11 @@
 package org.chainmail.lab.client;
 
+import static org.chainmail.lab.client.TimedHospital.PATIENCE;
+import static org.chainmail.lab.client.TimedHospital.get;
+import static org.chainmail.lab.client.TimedHospital.saved;
+import static org.chainmail.lab.client.TimedHospital.time;
+import static org.chainmail.lab.client.TimedHospital.until;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -52,28 +58,19 @@ import org.chainmail.wire.transport.Transport;
  * are an empty folder and a scale: 1 for 60,000 staff and wards of 400, or 10.
  */
 final class AdministrationBenchmark {
-  private static final Duration PATIENCE = Duration.ofMinutes(10);
-
-  private final Path folder;
-  private final int scale;
-  private final LocalCluster cluster;
+  private final TimedHospital hospital;
   private final AuthorityClient authority;
-  private final DeviceHost host;
+  private final int scale;
 
-  private AdministrationBenchmark(Path folder, int scale, LocalCluster cluster) throws IOException {
-    this.folder = folder;
+  private AdministrationBenchmark(TimedHospital hospital, int scale) {
+    this.hospital = hospital;
     this.scale = scale;
-    this.cluster = cluster;
-    authority = cluster.connectToAuthority();
-    host = new DeviceHost(Transport.newGroup("devices", 3), cluster.trustAnchor());
+    authority = hospital.authority;
   }
 
   public static void main(String[] args) throws Exception {
-    Path folder = Path.of(args[0]);
-    try (LocalCluster cluster =
-        LocalCluster.create(folder.resolve("cluster"), ClusterPlan.ofNodes(3))) {
-      cluster.start();
-      new AdministrationBenchmark(folder, Integer.parseInt(args[1]), cluster).run();
+    try (TimedHospital hospital = new TimedHospital(args[0])) {
+      new AdministrationBenchmark(hospital, Integer.parseInt(args[1])).run();
     }
     System.exit(0);
   }
@@ -86,12 +83,12 @@ final class AdministrationBenchmark {
         .apply();
     List<UserId> ward = staff.subList(0, 400 * scale - 2);
     // Their devices are never online, but every key is wrapped for them.
-    authority.certify(
+    hospital.certify(
         IntStream.range(0, ward.size() * 5 / 2)
-            .mapToObj(n -> claims(ward.get(n % ward.size())))
+            .mapToObj(n -> ward.get(n % ward.size()))
             .toList());
-    Device ann = device("ann");
-    Device ben = device("ben");
+    Device ann = hospital.device("ann");
+    Device ben = hospital.device("ben");
     onCall(staff, ann, ben);
     Conversation inherited = heirs(staff, ward, ben);
     records(ben, ann);
@@ -120,7 +117,7 @@ final class AdministrationBenchmark {
 
   private Conversation heirs(List<UserId> staff, List<UserId> members, Device ben)
       throws Exception {
-    Device admin = device("admin");
+    Device admin = hospital.device("admin");
     Conversation ward =
         ben.conversation(
             get(admin.create(
@@ -164,7 +161,7 @@ final class AdministrationBenchmark {
     send(busy, 2000 * scale);
     keeper.catchUp().join();
     time("find records", () -> get(keeper.findRecords("team 77", Optional.of(ben.user()))));
-    Path file = folder.resolve("extract");
+    Path file = hospital.folder.resolve("extract");
     try (OutputStream out = Files.newOutputStream(file)) {
       time("extract", () -> keeper.conversation(busy.id()).extract(from, Instant.now(), out));
     }
@@ -175,41 +172,27 @@ final class AdministrationBenchmark {
   }
 
   private void restore(Device ben, Conversation ward, List<UserId> members) throws Exception {
-    Device cy = device("cy");
+    Device cy = hospital.device("cy");
     List<Conversation> own =
         IntStream.range(0, 50 * scale)
             .mapToObj(n -> get(cy.create("Own " + n, members.subList(1, 3))))
             .toList();
-    try (ClusterAdmin admin = new ClusterAdmin(cluster.operator())) {
-      for (Server node : cluster.nodes()) {
-        admin.send(
-            List.of(node.address()),
-            ClusterCommand.newBuilder().setBackupTo(folder.resolve(node.name()).toString()).build(),
-            PATIENCE);
-      }
-    }
+    hospital.backUp();
     own.forEach(each -> send(each, 100));
     send(ward, 100);
-    for (Server node : cluster.nodes()) {
-      node.kill();
-      MoreFiles.deleteRecursively(node.dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
-      Files.move(folder.resolve(node.name()), node.dataDir());
-    }
     cy.suspend();
-    cluster.start(cluster.nodes());
-    cluster.awaitReady();
-    cluster.command(ClusterCommand.newBuilder().setGrowToShards(4).build());
-    until(() -> cluster.awaitReady().getShardsCount() == 4 && ben.isOnline());
+    hospital.restore();
+    until(ben::isOnline);
     time(
         "notice to first message",
         () -> {
-          authority.announceRestore(Map.of(0, 3, 1, 3, 2, 3));
+          hospital.announceRestore();
           return ward.send("we go on", SendOptions.DEFAULT.withExpiry(PATIENCE))
               .settled()
               .thenApply(Outcome.Saved.class::cast)
               .join();
         });
-    Device other = device("cy");
+    Device other = hospital.device("cy");
     time(
         "hand back",
         () -> {
@@ -230,43 +213,5 @@ final class AdministrationBenchmark {
         Lists.partition(IntStream.range(0, messages).boxed().toList(), 2000)) {
       saved(some.stream().map(n -> conversation.send("observation " + n)).toList().getLast());
     }
-  }
-
-  private static void until(BooleanSupplier condition) {
-    if (!Waiting.until(PATIENCE, condition)) {
-      throw new IllegalStateException("it did not happen in " + PATIENCE);
-    }
-  }
-
-  private static <T> T time(String what, Callable<T> work) throws Exception {
-    Stopwatch watch = Stopwatch.createStarted();
-    T result = work.call();
-    System.out.printf("%s: %d ms%n", what, watch.elapsed().toMillis());
-    return result;
-  }
-
-  private Device device(String user) throws IOException {
-    Path home = Files.createTempDirectory(folder, user).resolve("device");
-    DeviceFolder.enrol(home, cluster.invite(user));
-    Device device = Device.at(home).host(host).open();
-    device.catchUp().join();
-    return device;
-  }
-
-  private static Certificate.Claims claims(UserId user) {
-    return new Certificate.Claims(
-        Role.DEVICE,
-        user,
-        user.name(),
-        SigningKey.generate(Ed25519.fastest()).publicKey(),
-        new WrappingKey(Entropy.bytes(WrappingKey.BYTES)).publicKey());
-  }
-
-  private static <T> T get(CompletableFuture<T> future) {
-    return future.copy().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
-  }
-
-  private static Outcome.Saved saved(Send send) {
-    return (Outcome.Saved) get(send.settled());
   }
 }

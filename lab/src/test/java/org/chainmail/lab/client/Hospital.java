@@ -211,7 +211,7 @@ final class Hospital implements BeforeEachCallback, AfterEachCallback {
         device.signer(), device.wrappingKey(), device.anchor(), device.relays(), List.of());
   }
 
-  private static List<HostAndPort> addresses(List<Server> servers) {
+  static List<HostAndPort> addresses(List<Server> servers) {
     return servers.stream()
         .map(server -> HostAndPort.fromParts(server.host(), server.port()))
         .toList();

@@ -20,6 +20,12 @@ handovers a day (computed).
 
 A replaced rota is revoked. Otherwise a relay could keep showing it, and senders' devices would add someone who had been taken off.
 
+## Who drops someone who is off the rota
+
+At first only the sender could, as the admin. While her phone was off, the person read on in what the holder wrote. Now the signed rota is a warrant
+for the removal. It seats nobody: the chain's rules cannot see that a rota has been revoked, so an old one would let its people back in. A serial
+in the chain's state would stop that only in conversations that had already seen a later rota.
+
 ## Who passes a message on
 
 The relay cannot tell what is urgent, and the sender may be off. The backup already holds the message, so its device keeps the timer.

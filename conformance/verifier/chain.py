@@ -4,7 +4,7 @@ from . import warrants
 from .encoding import ZERO, Head, Invalid, Malformed, require, tagged_hash
 from .entry import ROSTER_KINDS, Action, Departures, Entry, Epoch, Erase, Found, Hold, Kind
 from .entry import LostRemoval, Members, Rename, Revoke, Seat, Warrant
-from .identity import RecordsPolicy, Revocation, Role
+from .identity import RecordsPolicy, Revocation, Role, Rota
 from .signatures import is_signed
 from .state import MAX_BASE_LAG, State
 
@@ -90,7 +90,7 @@ class Chain:
         match warrant:
             case Departures(departures):
                 return self._are_authentic(departures)
-            case RecordsPolicy(attestation=attestation):
+            case RecordsPolicy(attestation=attestation) | Rota(attestation=attestation):
                 return attestation.is_from(self._authority)
             case LostRemoval(conversation, previous, entry):
                 index = previous.position + 1

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from .encoding import ZERO, Head, Malformed, Reader, parse, sha256, tagged_hash, u64
-from .identity import Certificate, RecordsPolicy, RestoreNotice, Revocation
+from .identity import Certificate, RecordsPolicy, RestoreNotice, Revocation, Rota
 
 MAX_BODY_BYTES = 1 << 20
 MAX_CARRIED_REVOCATIONS = 4096
@@ -57,7 +57,7 @@ class LostRemoval:
     change: "Members"
 
 
-Warrant = Departures | Vacancy | RecordsPolicy | LostRemoval
+Warrant = Departures | Vacancy | RecordsPolicy | LostRemoval | Rota
 
 
 @dataclass(frozen=True)
@@ -179,13 +179,15 @@ def _read_members(reader: Reader, may_have_warrant: bool = True) -> Members:
 
 
 def _read_warrant(reader: Reader) -> Warrant:
-    match reader.number(1, 4):
+    match reader.number(1, 5):
         case 0:
             return Departures(_read_revocations(reader, 1))
         case 1:
             return Vacancy()
         case 2:
             return RecordsPolicy.read(reader)
+        case 4:
+            return Rota.read(reader)
     conversation, previous = reader.conversation(), reader.head()
     entry = parse(reader.blob(), Entry.read)
     if entry.kind == Kind.MEMBERS and entry.body is not None:

@@ -104,6 +104,20 @@ class RecordsPolicy:
 
 
 @dataclass(frozen=True)
+class Rota:
+    role: str
+    people: list[str]
+    attestation: Attestation
+
+    @staticmethod
+    def read(reader: Reader) -> "Rota":
+        start = reader.offset
+        role, _name, people = reader.user(), reader.name(), reader.many(Reader.user)
+        _patience, _serial = reader.u32(), reader.u64()
+        return Rota(role, people, Attestation.finish("rota", reader, start))
+
+
+@dataclass(frozen=True)
 class RestoreNotice:
     shard: bytes
     successor_shard: bytes

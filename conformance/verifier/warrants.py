@@ -1,7 +1,7 @@
 """The changes of members that need no admin."""
 
 from .entry import Departures, LostRemoval, Members, Seat, Vacancy, Warrant
-from .identity import RecordsPolicy
+from .identity import RecordsPolicy, Rota
 from .state import State
 
 HEIRS = 3
@@ -32,6 +32,11 @@ def _called_for(warrant: Warrant, state: State) -> list[tuple[list[str], list[Se
             dismissed = [charter.guest] if charter.guest and charter.guest != keeper else []
             seated = [(keeper, False)] if keeper and keeper not in members else []
             return [(dismissed, seated)] if serial > charter.policy else []
+        case Rota(role, listed):
+            roles = sorted(user for user in members if user[0] == "@")
+            staying = {*roles, *listed, charter.keeper}
+            removed = sorted(u for u in members if u not in staying and not members[u].admin)
+            return [(removed, [])] if roles[:1] == [role] and removed else []
         case LostRemoval(conversation, previous, entry, change):
             signer = entry.sender.subject
             founders = {user for user, member in members.items() if member.admitted_at == 0}

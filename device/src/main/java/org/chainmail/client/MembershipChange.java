@@ -33,6 +33,7 @@ public record MembershipChange(
     DEPARTURE,
     VACANCY,
     RECORDS_POLICY,
+    ROTA,
     /** The founding that follows a restore, or a removal that the restore had lost. */
     RESTORE,
     RENAMED,
@@ -65,6 +66,7 @@ public record MembershipChange(
                   ? "recorded that the hospital no longer has a records keeper"
                   : "recorded that the hospital's records keeper is %s, who can read everything here"
                       .formatted(nameOf.apply(new UserId(detail)));
+          case ROTA -> "recorded that the rota no longer lists %s".formatted(gone);
           case RESTORE ->
               index == 0
                   ? "carried this conversation on after the relay was restored from a backup"

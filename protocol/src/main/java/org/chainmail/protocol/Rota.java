@@ -1,9 +1,11 @@
 package org.chainmail.protocol;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
- * The authority's word on who may hold an on-call role.
+ * The authority's word on who may hold an on-call role. As a warrant it drops those who have come
+ * off it from a conversation with the role.
  *
  * @param role stands for the role in the roster of each conversation with it
  * @param people empty once the role has been ended
@@ -16,7 +18,8 @@ public record Rota(
     List<UserId> people,
     int patienceSeconds,
     long serial,
-    byte[] signature) {
+    byte[] signature)
+    implements Warrant {
   public static final int MOST_PEOPLE = 200;
 
   public static Rota issue(
@@ -37,23 +40,53 @@ public record Rota(
   }
 
   public static Rota decode(byte[] bytes) {
-    return Decoder.whole(
-        bytes,
-        "rota",
-        in ->
-            new Rota(
-                UserId.read(in),
-                in.name(),
-                in.list(UserId::read),
-                in.u32(),
-                in.u64(),
-                in.raw(Ed25519.SIGNATURE_BYTES)));
+    return Decoder.whole(bytes, "rota", Rota::read);
+  }
+
+  static Rota read(Decoder in) {
+    return new Rota(
+        UserId.read(in),
+        in.name(),
+        in.list(UserId::read),
+        in.u32(),
+        in.u64(),
+        in.raw(Ed25519.SIGNATURE_BYTES));
+  }
+
+  /** The plain members of a conversation with this role whom it does not list. */
+  public List<UserId> unlistedIn(Access access) {
+    return access.members().keySet().stream()
+        .filter(
+            user ->
+                !user.isRole()
+                    && !access.isAdmin(user)
+                    && !access.charter().isKeeper(user)
+                    && !people.contains(user))
+        .toList();
+  }
+
+  /** It seats nobody, since the chain's rules cannot tell that a rota has been replaced. */
+  public Control.Members change(Access access) {
+    return new Control.Members(unlistedIn(access), List.of()).under(this);
+  }
+
+  @Override
+  public boolean allows(Control.Members change, Access access) {
+    return access.role().equals(Optional.of(role))
+        && !change.removed().isEmpty()
+        && change.isLike(change(access));
+  }
+
+  @Override
+  public Encoder write(Encoder out) {
+    return out.u8(4).raw(encode());
   }
 
   public byte[] encode() {
     return claims().raw(signature).toBytes();
   }
 
+  @Override
   public boolean isAuthentic(Trust trust) {
     return trust.wasIssued(id(), () -> trust.authoritySigned(Purpose.ROTA, digest(), signature));
   }

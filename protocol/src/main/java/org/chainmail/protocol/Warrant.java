@@ -7,7 +7,7 @@ import java.util.List;
  * that it {@linkplain #allows calls for}.
  */
 public sealed interface Warrant
-    permits Warrant.Departures, Warrant.Vacancy, Warrant.LostRemoval, RecordsPolicy {
+    permits Warrant.Departures, Warrant.Vacancy, Warrant.LostRemoval, RecordsPolicy, Rota {
   /** The lists of the change are all that it judges. */
   boolean allows(Control.Members change, Access access);
 
@@ -22,6 +22,7 @@ public sealed interface Warrant
       case 1 -> new Vacancy();
       case 2 -> RecordsPolicy.read(in);
       case 3 -> LostRemoval.read(in);
+      case 4 -> Rota.read(in);
       default -> throw in.malformed("has a warrant of an unknown kind");
     };
   }

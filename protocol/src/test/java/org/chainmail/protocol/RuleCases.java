@@ -46,6 +46,7 @@ final class RuleCases {
     rules.erasure();
     rules.departures();
     rules.heirs();
+    rules.rotas();
     rules.renaming();
     rules.records();
     rules.restores();
@@ -452,6 +453,52 @@ final class RuleCases {
         Fault.UNWARRANTED,
         orphaned.get().post(BOB, appoint.apply(BOB)),
         c -> c.control(CAROL, appoint.apply(CAROL)));
+  }
+
+  private void rotas() {
+    UserId role = new UserId("@icu");
+    Control seatsRole = new Control.Members(List.of(), List.of(new Control.Seat(role, false)));
+    Supplier<TestChain> thread = () -> ward().post(ALICE, seatsRole);
+    Access before = thread.get().state().access();
+    Rota rota = withoutCarol(role, AUTHORITY);
+    valid(
+        "a member drops whoever is off the rota",
+        thread.get(),
+        c -> c.control(BOB, rota.change(before)));
+    broken(
+        "a rota that drops the admin",
+        Fault.UNWARRANTED,
+        thread.get(),
+        c ->
+            c.control(
+                BOB,
+                new Control.Members(List.of(Cast.user(ALICE), Cast.user(CAROL)), List.of())
+                    .under(rota)));
+    broken(
+        "a rota that seats someone",
+        Fault.UNWARRANTED,
+        thread.get(),
+        c ->
+            c.control(
+                BOB,
+                new Control.Members(
+                        List.of(Cast.user(CAROL)),
+                        List.of(new Control.Seat(Cast.user(DAVE), false)))
+                    .under(rota)));
+    broken(
+        "the rota of another role",
+        Fault.UNWARRANTED,
+        thread.get(),
+        c -> c.control(BOB, withoutCarol(new UserId("@renal"), AUTHORITY).change(before)));
+    broken(
+        "a forged rota",
+        Fault.BAD_SIGNATURE,
+        thread.get(),
+        c -> c.control(BOB, withoutCarol(role, BOB.key()).change(before)));
+  }
+
+  private static Rota withoutCarol(UserId role, SigningKey issuer) {
+    return Rota.issue(role, "On call", List.of(Cast.user(BOB), Cast.user(DAVE)), 300, 2, issuer);
   }
 
   private void renaming() {

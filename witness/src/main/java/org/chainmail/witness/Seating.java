@@ -20,6 +20,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 import org.chainmail.wire.heads.RosterChange;
@@ -181,6 +182,11 @@ final class Seating {
                       user ->
                           seatedBy(user, stored).flatMap(by -> by.change().warrant()).orElse(null)
                               instanceof RecordsPolicy);
+      case Rota rota ->
+          added.isEmpty()
+              && seatedBy(rota.role(), stored).isPresent()
+              && change.removed().stream()
+                  .noneMatch(user -> rota.people().contains(user) || isAdmin(user, stored));
       case Warrant.LostRemoval lost -> {
         UserId signer = lost.removal().sender().subject();
         yield added.isEmpty()

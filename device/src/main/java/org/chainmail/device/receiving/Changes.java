@@ -15,6 +15,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class Changes {
             case Warrant.Departures _ -> Cause.DEPARTURE;
             case Warrant.Vacancy _ -> Cause.VACANCY;
             case RecordsPolicy _ -> Cause.RECORDS_POLICY;
+            case Rota _ -> Cause.ROTA;
             case Warrant.LostRemoval _ -> Cause.RESTORE;
           };
       case Control.Rename _ -> Cause.RENAMED;

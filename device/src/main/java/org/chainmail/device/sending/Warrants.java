@@ -75,8 +75,8 @@ public record Warrants(
     }
     return access
         .role()
-        .filter(role -> access.isAdmin(state.user()) && revocations.countOf(role) > 0)
-        .filter(role -> decrees.rota(role).map(it -> !offRota(it, access).isEmpty()).orElse(true))
+        .filter(role -> revocations.countOf(role) > 0)
+        .filter(role -> decrees.rota(role).map(it -> !it.unlistedIn(access).isEmpty()).orElse(true))
         .isPresent();
   }
 
@@ -223,12 +223,13 @@ public record Warrants(
   private Optional<Control> rota(ConversationState state) {
     Access access = state.view().access();
     Rota rota = access.role().flatMap(decrees::rota).orElse(null);
-    if (rota == null
-        || !access.isAdmin(state.user())
-        || !revocations.isCurrent(clock.nowMillis())) {
+    if (rota == null || !revocations.isCurrent(clock.nowMillis())) {
       return Optional.empty();
     }
-    List<UserId> removed = offRota(rota, access);
+    List<UserId> removed = rota.unlistedIn(access);
+    if (!access.isAdmin(state.user())) {
+      return removed.isEmpty() ? Optional.empty() : Optional.of(rota.change(access));
+    }
     List<Control.Seat> added =
         rota.people().stream()
             .filter(user -> !access.isMember(user))
@@ -237,17 +238,6 @@ public record Warrants(
     return removed.isEmpty() && added.isEmpty()
         ? Optional.empty()
         : Optional.of(carrying(new Control.Members(removed, added), access));
-  }
-
-  private static List<UserId> offRota(Rota rota, Access access) {
-    return access.members().keySet().stream()
-        .filter(
-            user ->
-                !user.isRole()
-                    && !access.isAdmin(user)
-                    && !access.charter().isKeeper(user)
-                    && !rota.people().contains(user))
-        .toList();
   }
 
   private Control carrying(Control.Members change, Access access) {

@@ -6,52 +6,27 @@ import static org.chainmail.lab.client.TimedHospital.saved;
 import static org.chainmail.lab.client.TimedHospital.time;
 import static org.chainmail.lab.client.TimedHospital.until;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.BufferedInputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
-import org.chainmail.client.DeviceFolder;
-import org.chainmail.client.DeviceHost;
 import org.chainmail.client.Outcome;
-import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
-import org.chainmail.client.crypto.Entropy;
-import org.chainmail.client.crypto.WrappingKey;
-import org.chainmail.cluster.ClusterAdmin;
-import org.chainmail.cluster.ClusterPlan;
-import org.chainmail.cluster.LocalCluster;
-import org.chainmail.cluster.Server;
-import org.chainmail.cluster.Waiting;
-import org.chainmail.consensus.admin.ClusterCommand;
-import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Ed25519;
-import org.chainmail.protocol.Role;
-import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.transport.Transport;
 
 /**
  * Times heirs, on-call roles, records and a restore on a real cluster of three nodes. Its arguments
@@ -84,9 +59,7 @@ final class AdministrationBenchmark {
     List<UserId> ward = staff.subList(0, 400 * scale - 2);
     // Their devices are never online, but every key is wrapped for them.
     hospital.certify(
-        IntStream.range(0, ward.size() * 5 / 2)
-            .mapToObj(n -> ward.get(n % ward.size()))
-            .toList());
+        IntStream.range(0, ward.size() * 5 / 2).mapToObj(n -> ward.get(n % ward.size())).toList());
     Device ann = hospital.device("ann");
     Device ben = hospital.device("ben");
     onCall(staff, ann, ben);

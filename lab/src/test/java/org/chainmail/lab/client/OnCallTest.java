@@ -115,6 +115,26 @@ class OnCallTest {
         .containsOnlyKeys(nurse.user(), holder.user(), backup.user(), locum.user());
   }
 
+  @Test
+  void someoneWhoIsTakenOffTheRotaReadsNoMoreThoughTheSendersDeviceIsOff() {
+    Conversation thread = get(nurse.onCall().writeTo(role));
+    saved(thread.send("Bed 9: chest pain"));
+    eventually(() -> texts(offDuty, thread).size() == 1 && texts(holder, thread).size() == 1);
+    nurse.suspend();
+    offDuty.suspend();
+    list(holder, backup);
+    eventually(
+        () -> get(holder.onCall().own()).stream().anyMatch(duty -> !duty.lists(offDuty.user())));
+
+    saved(holder.conversation(thread.id()).send("troponin is raised"));
+    offDuty.resume();
+    assertThat(texts(offDuty, thread)).containsExactly("Bed 9: chest pain");
+    nurse.resume();
+    eventually(() -> texts(nurse, thread).contains("troponin is raised"));
+    assertThat(summary(nurse, thread).members())
+        .containsOnlyKeys(nurse.user(), holder.user(), backup.user());
+  }
+
   private void list(Device... people) {
     ListRole.Builder order =
         ListRole.newBuilder()

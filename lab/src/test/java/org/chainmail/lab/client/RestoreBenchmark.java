@@ -51,7 +51,8 @@ final class RestoreBenchmark {
       List<Long> millis =
           forAll(
                   teams.subList(0, count),
-                  team -> send(team, 1).thenApply(_ -> (System.nanoTime() - startNanos) / 1_000_000))
+                  team ->
+                      send(team, 1).thenApply(_ -> (System.nanoTime() - startNanos) / 1_000_000))
               .stream()
               .sorted()
               .toList();

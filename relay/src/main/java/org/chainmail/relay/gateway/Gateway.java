@@ -51,7 +51,7 @@ public final class Gateway implements Gate {
   private final Sessions sessions;
   private volatile long revocationsTold;
   private final RequestRouter requests;
-  private final Map<Integer, ShardRoute> subscriptions = new ConcurrentHashMap<>();
+  private final Map<Integer, ShardRoute> routes = new ConcurrentHashMap<>();
   private final Counter pushed;
   private final Counter admitted;
 
@@ -78,11 +78,11 @@ public final class Gateway implements Gate {
     allowances = Caffeine.newBuilder().weakValues().build(_ -> new Allowance(clock.nanoTime()));
     sessions =
         new Sessions(
-            cluster, loops, this::subscription, mostUnsentBytes, scheduler.random().nextLong());
+            cluster, loops, this::route, mostUnsentBytes, scheduler.random().nextLong());
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
     requests =
         new RequestRouter(
-            cluster, screening, mirror.directory(), this::subscription, scheduler::spawn, meters);
+            cluster, screening, mirror.directory(), this::route, scheduler::spawn, meters);
     pushed = meters.counter("chainmail.pushes");
     admitted = meters.counter("chainmail.admissions");
     meters.gauge("chainmail.connections", sessions, Sessions::count);
@@ -161,8 +161,8 @@ public final class Gateway implements Gate {
     long now = clock.nanoTime();
     boolean following = false;
     for (int shard = 0; shard < cluster.shardCount(); shard++) {
-      subscription(shard).onTick(now);
-      following |= subscription(shard).isFollowing();
+      route(shard).onTick(now);
+      following |= route(shard).isFollowing();
     }
     List<Integer> closed =
         IntStream.range(0, cluster.shardCount()).filter(cluster::mayHaveLostData).boxed().toList();
@@ -231,24 +231,24 @@ public final class Gateway implements Gate {
 
   public void onLinkDown(String node) {
     sessions.onLinkDown(node);
-    subscriptions.values().forEach(subscription -> subscription.onLost(node));
+    routes.values().forEach(route -> route.onLost(node));
   }
 
   public void onLeader(int shard, String node) {
-    subscription(shard).follow(node);
+    route(shard).follow(node);
   }
 
   public void onNotLeading(String node, int shard) {
-    subscription(shard).onLost(node);
+    route(shard).onLost(node);
   }
 
   public void onFollowing(String node, int shard, Following following) {
-    subscription(shard).onFollowing(node, following);
+    route(shard).onFollowing(node, following);
   }
 
   public void onPushes(String node, int shard, Pushes pushes) {
     pushed.increment(sessions.push(pushes));
-    subscription(shard).onPushes(node, pushes.getPosition());
+    route(shard).onPushes(node, pushes.getPosition());
   }
 
   public void onReply(Reply reply) {
@@ -279,8 +279,8 @@ public final class Gateway implements Gate {
     return RelayFrame.newBuilder().setWelcome(welcome).build();
   }
 
-  private ShardRoute subscription(int shard) {
-    return subscriptions.computeIfAbsent(
+  private ShardRoute route(int shard) {
+    return routes.computeIfAbsent(
         shard, _ -> new ShardRoute(shard, cluster, sessions, clock));
   }
 }

@@ -35,7 +35,7 @@ final class RequestRouter {
   private final Cluster cluster;
   private final Screening screening;
   private final Roster roster;
-  private final IntFunction<ShardRoute> subscriptions;
+  private final IntFunction<ShardRoute> routes;
   private final Executor slowWork;
   private final Counter turnedAway;
 
@@ -43,14 +43,14 @@ final class RequestRouter {
       Cluster cluster,
       Screening screening,
       Roster roster,
-      IntFunction<ShardRoute> subscriptions,
+      IntFunction<ShardRoute> routes,
       Executor slowWork,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.screening = screening;
     this.roster = roster;
     this.slowWork = slowWork;
-    this.subscriptions = subscriptions;
+    this.routes = routes;
     turnedAway = meters.counter("chainmail.requests.turned.away");
   }
 
@@ -160,7 +160,7 @@ final class RequestRouter {
     }
     Forwarding request =
         new Forwarding(
-            session, frame, subscriptions.apply(shard), screening, outlook.isLikelyToLand());
+            session, frame, routes.apply(shard), screening, outlook.isLikelyToLand());
     Turnstile<Session> turnstile = session.outlet().turnstiles().of(shard, request.traffic());
     // Others may be waiting behind the answer to an offer, and its deadline is short.
     if (outlook.isAnswer()) {

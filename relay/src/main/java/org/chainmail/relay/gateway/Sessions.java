@@ -41,7 +41,7 @@ final class Sessions {
   Sessions(
       Cluster cluster,
       EventLoopGroup loops,
-      IntFunction<ShardRoute> subscriptions,
+      IntFunction<ShardRoute> routes,
       long mostUnsentBytes,
       long randomId) {
     this.cluster = cluster;
@@ -51,7 +51,7 @@ final class Sessions {
     for (EventLoop loop : Iterables.filter(loops, EventLoop.class)) {
       outlets.put(
           loop,
-          new Outlet(loop, new Turnstiles(outlets.size(), subscriptions, loop.ticker()), share));
+          new Outlet(loop, new Turnstiles(outlets.size(), routes, loop.ticker()), share));
     }
   }
 

@@ -18,14 +18,14 @@ final class Turnstiles {
 
   private final int loop;
   private final Ticker clock;
-  private final IntFunction<ShardRoute> subscriptions;
+  private final IntFunction<ShardRoute> routes;
   private final Turnstile.Budget budget = new Turnstile.Budget(WAITING_BYTES);
   private final Map<Way, Turnstile<Session>> byWay = new LinkedHashMap<>();
 
-  Turnstiles(int loop, IntFunction<ShardRoute> subscriptions, Ticker clock) {
+  Turnstiles(int loop, IntFunction<ShardRoute> routes, Ticker clock) {
     this.loop = loop;
     this.clock = clock;
-    this.subscriptions = subscriptions;
+    this.routes = routes;
   }
 
   Turnstile<Session> of(int shard, Traffic traffic) {
@@ -36,7 +36,7 @@ final class Turnstiles {
 
   private void probe(Way way, long number) {
     Probe.Builder probe = Probe.newBuilder().setLoop(loop).setTraffic(way.traffic);
-    subscriptions.apply(way.shard).probe(probe.setNumber(number).build());
+    routes.apply(way.shard).probe(probe.setNumber(number).build());
   }
 
   void onNewLeader(int shard) {

@@ -79,6 +79,9 @@ final class ClientHandshake extends SimpleChannelInboundHandler<FullHttpResponse
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+    if (!context.channel().isOpen()) {
+      return; // The upgrade ends in a later task, which would find the pipeline taken apart.
+    }
     upgrade.finishHandshake(context.channel(), response);
     connection.markUpgraded();
     context.pipeline().replace(this, null, new WebSocketFrameAggregator(Limits.FRAME_BYTES));

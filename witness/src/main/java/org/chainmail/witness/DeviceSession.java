@@ -25,7 +25,6 @@ import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.Disconnect;
 import org.chainmail.wire.transport.FrameHandler;
-import org.chainmail.wire.transport.ServerFrame;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dispatch;
 import org.chainmail.wire.witness.Dossier;
@@ -242,7 +241,7 @@ final class DeviceSession implements FrameHandler {
     if (connection.channel().bytesBeforeWritable() > UNSENT_BYTES) {
       close(Disconnect.Reason.BUSY, "the device reads too slowly");
     } else {
-      connection.send(List.of(new ServerFrame(Protos.bytes(encode(heading.build())))));
+      connection.send(List.of(Protos.bytes(encode(heading.build()))));
     }
     notices = new ArrayList<>(); // A first listing is large, and clear() would keep its array.
     dossiers.clear();

@@ -77,8 +77,7 @@ public final class Gateway implements Gate {
     clock = loops.next().ticker();
     allowances = Caffeine.newBuilder().weakValues().build(_ -> new Allowance(clock.nanoTime()));
     sessions =
-        new Sessions(
-            cluster, loops, this::route, mostUnsentBytes, scheduler.random().nextLong());
+        new Sessions(cluster, loops, this::route, mostUnsentBytes, scheduler.random().nextLong());
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
     requests =
         new RequestRouter(
@@ -280,7 +279,6 @@ public final class Gateway implements Gate {
   }
 
   private ShardRoute route(int shard) {
-    return routes.computeIfAbsent(
-        shard, _ -> new ShardRoute(shard, cluster, sessions, clock));
+    return routes.computeIfAbsent(shard, _ -> new ShardRoute(shard, cluster, sessions, clock));
   }
 }

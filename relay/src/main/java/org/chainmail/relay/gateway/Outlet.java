@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,7 +11,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.chainmail.wire.transport.Disconnect;
-import org.chainmail.wire.transport.ServerFrame;
 
 /**
  * Carries frames from the links between nodes to the connections of one event loop. The cost of a
@@ -22,7 +22,11 @@ final class Outlet {
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final Set<Session> lagging = new LinkedHashSet<>();
   private final Runnable drain = this::drain;
-  private final List<Session> unflushed = new ArrayList<>();
+
+  // Those with frames to flush. A race's entries take long to send to a whole ward, and its senders
+  // wait for their receipts, so they go first.
+  private final List<Session> senders = new ArrayList<>();
+  private final List<Session> readers = new ArrayList<>();
 
   // Filled under the lock by any thread, and swapped with the spare by the loop.
   private WaitingFrames<Session> waiting = new WaitingFrames<>();
@@ -40,12 +44,26 @@ final class Outlet {
     var _ = loop.scheduleWithFixedDelay(tick, 1, 1, TimeUnit.SECONDS);
   }
 
-  /** Takes effect after {@link #wake}. */
-  synchronized void add(Session session, ServerFrame frame, boolean push) {
-    waiting.add(session, frame, push);
+  void reply(Session session, ByteString frame) {
+    synchronized (this) {
+      waiting.add(session, frame, false);
+    }
+    wake();
   }
 
-  void wake() {
+  /** Takes each frame for the recipient at the same index, if that is one of its own. */
+  void push(List<Session> recipients, List<ByteString> frames) {
+    synchronized (this) {
+      for (int i = 0; i < recipients.size(); i++) {
+        if (recipients.get(i).outlet() == this) {
+          waiting.add(recipients.get(i), frames.get(i), true);
+        }
+      }
+    }
+    wake();
+  }
+
+  private void wake() {
     synchronized (this) {
       if (awake || waiting.isEmpty()) {
         return;
@@ -63,25 +81,24 @@ final class Outlet {
       spare = frames;
       awake = false;
     }
-    boolean complete = frames.drainTo(this::write);
-    // A race's entries take long to send to a whole ward, and its senders wait for their receipts.
     long nowNanos = nanoTime();
-    for (Session session : unflushed) {
-      if (session.hasJustAppended(nowNanos)) {
-        session.flush();
-      }
-    }
-    unflushed.forEach(Session::flush);
-    unflushed.clear();
+    boolean complete =
+        frames.drainTo(
+            (session, frame, push) -> {
+              if (session.write(frame, push)) {
+                (session.hasJustAppended(nowNanos) ? senders : readers).add(session);
+              }
+            });
+    flush(senders);
+    flush(readers);
     if (!complete) {
       List.copyOf(sessions).forEach(Session::onSkipped);
     }
   }
 
-  private void write(Session session, ServerFrame frame, boolean push) {
-    if (session.write(frame, push)) {
-      unflushed.add(session);
-    }
+  private static void flush(List<Session> unflushed) {
+    unflushed.forEach(Session::flush);
+    unflushed.clear();
   }
 
   /**

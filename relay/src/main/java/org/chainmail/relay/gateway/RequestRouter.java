@@ -159,8 +159,7 @@ final class RequestRouter {
       return;
     }
     Forwarding request =
-        new Forwarding(
-            session, frame, routes.apply(shard), screening, outlook.isLikelyToLand());
+        new Forwarding(session, frame, routes.apply(shard), screening, outlook.isLikelyToLand());
     Turnstile<Session> turnstile = session.outlet().turnstiles().of(shard, request.traffic());
     // Others may be waiting behind the answer to an offer, and its deadline is short.
     if (outlook.isAnswer()) {

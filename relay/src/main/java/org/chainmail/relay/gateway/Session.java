@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
@@ -22,7 +23,6 @@ import org.chainmail.wire.relay.Retry;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.Disconnect;
 import org.chainmail.wire.transport.FrameHandler;
-import org.chainmail.wire.transport.ServerFrame;
 import org.jspecify.annotations.Nullable;
 
 /** One admitted connection, with its bounds. Confined to that connection's event loop. */
@@ -50,7 +50,7 @@ final class Session implements FrameHandler {
   private CompletableFuture<Void> inOrder = CompletableFuture.completedFuture(null);
 
   /** What the next flush sends. Nearly always it is one frame, which needs no array. */
-  private List<ServerFrame> gathered = List.of();
+  private List<ByteString> gathered = List.of();
 
   private long appendedNanos = NEVER;
   private int gatheredBytes;
@@ -123,13 +123,13 @@ final class Session implements FrameHandler {
   }
 
   /** Queues a frame from another node. Gives true for the first one since the last flush. */
-  boolean write(ServerFrame frame, boolean push) {
+  boolean write(ByteString frame, boolean push) {
     if (!connection.isWritable()) {
       skipped = true;
       return false;
     }
     if (!push) {
-      charge(0, frame.length() / 4); // Serving bytes is cheaper than saving them.
+      charge(0, frame.size() / 4); // Serving bytes is cheaper than saving them.
     }
     boolean first = gathered.isEmpty();
     if (first) {
@@ -138,7 +138,7 @@ final class Session implements FrameHandler {
       gathered = gathered.size() == 1 ? new ArrayList<>(gathered) : gathered;
       gathered.add(frame);
     }
-    gatheredBytes += frame.length();
+    gatheredBytes += frame.size();
     if (gatheredBytes > MOST_GATHERED_BYTES) {
       flush();
     }
@@ -146,19 +146,19 @@ final class Session implements FrameHandler {
   }
 
   void flush() {
-    List<ServerFrame> frames = gathered;
+    List<ByteString> frames = gathered;
     gathered = List.of();
     gatheredBytes = 0;
     if (!frames.isEmpty()) {
       connection.send(frames);
-      if (unsentBytes() > 0) {
+      if (!connection.isClear()) {
         outlet.onLagging(this);
       }
     }
   }
 
   void send(RelayFrame frame) {
-    write(new ServerFrame(frame.toByteString()), false);
+    write(frame.toByteString(), false);
     flush();
   }
 

@@ -1,8 +1,10 @@
 package org.chainmail.relay.gateway;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +27,6 @@ import org.chainmail.relay.peer.Reply;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RelayFrame;
-import org.chainmail.wire.transport.ServerFrame;
 
 /** The connections of this gateway. Tells every node which users they belong to. Thread-safe. */
 final class Sessions {
@@ -34,6 +35,8 @@ final class Sessions {
   private final Map<Long, Session> byId = new ConcurrentHashMap<>();
   private final LocalUsers<Session> users;
   private final Set<String> linked = new HashSet<>();
+  private final List<Session> recipients = new ArrayList<>();
+  private final List<ByteString> frames = new ArrayList<>();
 
   /** Starts at random, so that a reply from before a restart reaches nobody. */
   private final AtomicLong ids;
@@ -50,8 +53,7 @@ final class Sessions {
     long share = mostUnsentBytes / Iterables.size(loops);
     for (EventLoop loop : Iterables.filter(loops, EventLoop.class)) {
       outlets.put(
-          loop,
-          new Outlet(loop, new Turnstiles(outlets.size(), routes, loop.ticker()), share));
+          loop, new Outlet(loop, new Turnstiles(outlets.size(), routes, loop.ticker()), share));
     }
   }
 
@@ -111,24 +113,20 @@ final class Sessions {
   }
 
   /** Gives the number of frames that it queued. */
-  int push(Pushes pushes) {
-    int frames = queue(pushes);
-    outlets.values().forEach(Outlet::wake);
-    return frames;
-  }
-
-  private synchronized int queue(Pushes pushes) {
-    int frames = 0;
+  synchronized int push(Pushes pushes) {
+    // Recipients are cold. With no lock taken between them, the processor fetches several at once.
+    recipients.clear();
+    frames.clear();
     for (Push push : pushes.getPushesList()) {
-      ServerFrame frame = new ServerFrame(push.getFrame());
       for (int i = 0; i < push.getUsersCount(); i++) {
         for (Session session : users.sessionsOf(push.getUsers(i))) {
-          session.outlet().add(session, frame, true);
-          frames++;
+          recipients.add(session);
+          frames.add(push.getFrame());
         }
       }
     }
-    return frames;
+    outlets.values().forEach(outlet -> outlet.push(recipients, frames));
+    return frames.size();
   }
 
   void reply(Reply reply) {
@@ -139,8 +137,7 @@ final class Sessions {
     if (reply.hasOffer()) {
       session.outlet().execute(() -> session.offers().add(reply.getOffer()));
     }
-    session.outlet().add(session, new ServerFrame(reply.getFrame()), false);
-    session.outlet().wake();
+    session.outlet().reply(session, reply.getFrame());
   }
 
   /** It waits behind the loop's deliveries, so a loop that falls behind takes on less. */

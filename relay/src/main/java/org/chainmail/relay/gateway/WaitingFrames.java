@@ -1,9 +1,9 @@
 package org.chainmail.relay.gateway;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.chainmail.wire.transport.ServerFrame;
 
 /**
  * Frames on their way to an event loop's connections. Reused, so that queueing allocates nothing.
@@ -15,23 +15,24 @@ final class WaitingFrames<T> {
   private static final int BYTES_FOR_EACH_RECIPIENT = 64;
 
   private final List<T> recipients = new ArrayList<>();
-  private final List<ServerFrame> frames = new ArrayList<>();
+  private final List<ByteString> frames = new ArrayList<>();
   private final BitSet pushed = new BitSet();
   private long bytes;
   private boolean overflowed;
 
   interface Writer<T> {
-    void write(T recipient, ServerFrame frame, boolean push);
+    void write(T recipient, ByteString frame, boolean push);
   }
 
   /** Drops the frame if too much is waiting. */
-  void add(T recipient, ServerFrame frame, boolean push) {
+  @SuppressWarnings("ReferenceEquality") // An equal copy takes memory of its own.
+  void add(T recipient, ByteString frame, boolean push) {
     if (bytes >= MOST_BYTES) {
       overflowed = true;
       return;
     }
-    boolean shared = !frames.isEmpty() && frames.getLast().equals(frame);
-    bytes += BYTES_FOR_EACH_RECIPIENT + (shared ? 0 : frame.length());
+    boolean shared = !frames.isEmpty() && frames.getLast() == frame;
+    bytes += BYTES_FOR_EACH_RECIPIENT + (shared ? 0 : frame.size());
     pushed.set(frames.size(), push);
     recipients.add(recipient);
     frames.add(frame);

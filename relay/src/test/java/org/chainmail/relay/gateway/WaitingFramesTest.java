@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.chainmail.wire.transport.ServerFrame;
 import org.junit.jupiter.api.Test;
 
 class WaitingFramesTest {
@@ -17,19 +16,19 @@ class WaitingFramesTest {
 
   @Test
   void frameForManyRecipientsCountsOnce() {
-    ServerFrame frame = new ServerFrame(MEBIBYTE);
-    IntStream.range(0, 1000).forEach(recipient -> waiting.add(recipient, frame, true));
+    IntStream.range(0, 1000).forEach(recipient -> waiting.add(recipient, MEBIBYTE, true));
     assertThat(drain()).isTrue();
     assertThat(written).isEqualTo(IntStream.range(0, 1000).boxed().toList());
   }
 
   @Test
   void overflowIsReportedOnce() {
-    IntStream.range(0, 70).forEach(i -> waiting.add(i, new ServerFrame(MEBIBYTE), true));
+    IntStream.range(0, 70)
+        .forEach(i -> waiting.add(i, ByteString.copyFrom(new byte[1 << 20]), true));
     assertThat(drain()).isFalse();
     assertThat(written).isEqualTo(IntStream.range(0, 64).boxed().toList());
 
-    waiting.add(70, new ServerFrame(MEBIBYTE), false);
+    waiting.add(70, ByteString.copyFrom(new byte[1 << 20]), false);
     assertThat(drain()).isTrue();
     assertThat(written).endsWith(63, 70);
   }

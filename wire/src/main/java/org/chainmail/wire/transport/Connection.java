@@ -1,5 +1,6 @@
 package org.chainmail.wire.transport;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,7 +16,6 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
@@ -52,10 +52,7 @@ public final class Connection {
   private final Channel channel;
   private @Nullable FrameHandler handler;
   private @Nullable Future<?> deadline;
-
-  /** Set by the upgrade. What is written here goes straight to TLS. */
-  private volatile @Nullable ChannelHandlerContext encoder;
-
+  private boolean upgraded;
   private @Nullable Shortcut shortcut;
   private boolean sealed;
   private boolean admissionOwed;
@@ -78,7 +75,7 @@ public final class Connection {
             new WebSocket13FrameEncoder(false),
             new WebSocket13FrameDecoder(decoderConfig(false, Limits.FRAME_BYTES)),
             connection.new Events());
-    connection.encoder = channel.pipeline().context(WebSocketFrameEncoder.class);
+    connection.upgraded = true;
     try {
       connection.handOver(open.handlerFor(connection));
       connection.flush();
@@ -98,7 +95,12 @@ public final class Connection {
 
   /** False while more than the channel's high water mark waits to be sent. */
   public boolean isWritable() {
-    return channel.isWritable();
+    return isClear() || channel.isWritable();
+  }
+
+  /** True only if the kernel has all that was written. Far cheaper than asking the channel. */
+  public boolean isClear() {
+    return shortcut != null && shortcut.isClear();
   }
 
   /** Takes over one reference to the buffer. */
@@ -120,28 +122,20 @@ public final class Connection {
     write(frame.toByteArray());
   }
 
-  /** For a server, on the event loop. As writes and a flush, and cheaper. */
-  public void send(List<ServerFrame> frames) {
+  /** On the event loop. As writes and a flush, and cheaper for a server. */
+  public void send(List<ByteString> frames) {
     if (closed) {
       return;
     }
     confirmAdmission();
     if (shortcut == null || !shortcut.send(frames)) {
-      frames.forEach(this::write);
+      frames.forEach(frame -> write(Unpooled.wrappedBuffer(frame.asReadOnlyByteBuffer())));
       flush();
     }
   }
 
-  private void write(ServerFrame frame) {
-    if (sealed) {
-      write(frame.payload());
-    } else {
-      Objects.requireNonNull(encoder).write(frame.buffer(), encoder.voidPromise());
-    }
-  }
-
   public void flush() {
-    (encoder == null ? channel : encoder).flush();
+    channel.flush();
   }
 
   public void send(byte[] frame) {
@@ -193,7 +187,7 @@ public final class Connection {
 
   void markUpgraded() {
     startHandshakeStep();
-    encoder = channel.pipeline().context(WebSocketFrameEncoder.class);
+    upgraded = true;
   }
 
   /** From now on each message is sealed, so none may take a way round the pipeline. */
@@ -242,7 +236,7 @@ public final class Connection {
     if (closed) {
       return;
     }
-    if (encoder != null && channel.isActive() && why.reason() != Disconnect.Reason.LOST) {
+    if (upgraded && channel.isActive() && why.reason() != Disconnect.Reason.LOST) {
       channel.writeAndFlush(Disconnects.toFrame(why));
       finish(why);
       deadline =
@@ -302,7 +296,7 @@ public final class Connection {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (event instanceof SslHandshakeCompletionEvent tls && tls.isSuccess() && encoder == null) {
+      if (event instanceof SslHandshakeCompletionEvent tls && tls.isSuccess() && !upgraded) {
         startHandshakeStep();
       }
     }

@@ -1,5 +1,6 @@
 package org.chainmail.wire.transport;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -25,6 +26,12 @@ final class Shortcut {
 
   private static final int RECORD_BYTES = 16 << 10;
 
+  // A frame's header (RFC 6455, section 5.2). A server masks nothing.
+  private static final byte WHOLE_BINARY_MESSAGE = (byte) 0x82;
+  private static final byte TWO_BYTE_LENGTH = 126;
+  private static final byte EIGHT_BYTE_LENGTH = 127;
+  private static final int LONGEST_HEADER = 10;
+
   /** The engine's other forms of wrap write to arrays of its own, which are cold. */
   private static final class Scratch {
     final ByteBuffer plain = ByteBuffer.allocateDirect(RECORD_BYTES);
@@ -40,30 +47,38 @@ final class Shortcut {
         }
       };
 
-  private final Channel channel;
   private final ChannelHandlerContext belowTls;
   private final SSLEngine engine;
+  private final ChannelOutboundBuffer queued;
   private final Socket socket;
 
-  private Shortcut(Channel channel, ChannelHandlerContext tls, Socket socket) {
-    this.channel = channel;
+  private Shortcut(ChannelHandlerContext tls, ChannelOutboundBuffer queued, Socket socket) {
     this.belowTls = tls;
     this.engine = ((SslHandler) tls.handler()).engine();
+    this.queued = queued;
     this.socket = socket;
   }
 
   /** Null where the transport does not expose its sockets. */
   static @Nullable Shortcut of(Channel channel) {
     ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
-    return tls != null && channel instanceof UnixChannel unix && unix.fd() instanceof Socket socket
-        ? new Shortcut(channel, tls, socket)
+    ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
+    return tls != null
+            && queued != null
+            && channel instanceof UnixChannel unix
+            && unix.fd() instanceof Socket socket
+        ? new Shortcut(tls, queued, socket)
         : null;
   }
 
+  /** Whether nothing waits in the pipeline. A closed socket's number may be another's by now. */
+  boolean isClear() {
+    return queued.totalPendingWriteBytes() == 0 && socket.isOpen();
+  }
+
   /** Gives false, having done nothing, if the frames are too long or would overtake anything. */
-  boolean send(List<ServerFrame> frames) {
-    ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
-    if (queued == null || queued.totalPendingWriteBytes() > 0 || lengthOf(frames) > MOST_BYTES) {
+  boolean send(List<ByteString> frames) {
+    if (!isClear() || lengthOf(frames) > MOST_BYTES) {
       return false;
     }
     ByteBuffer sealed;
@@ -71,39 +86,54 @@ final class Shortcut {
       sealed = seal(frames);
       sealed.position(socket.send(sealed, 0, sealed.limit()));
     } catch (IOException e) {
-      channel.pipeline().fireExceptionCaught(e);
+      belowTls.pipeline().fireExceptionCaught(e);
       return true;
     }
     if (sealed.hasRemaining()) {
       belowTls.writeAndFlush(
-          channel.alloc().ioBuffer(sealed.remaining()).writeBytes(sealed), belowTls.voidPromise());
+          belowTls.alloc().ioBuffer(sealed.remaining()).writeBytes(sealed), belowTls.voidPromise());
     }
     return true;
   }
 
-  private static long lengthOf(List<ServerFrame> frames) {
+  private static long lengthOf(List<ByteString> frames) {
     long bytes = 0;
     for (int i = 0; i < frames.size(); i++) {
-      bytes += frames.get(i).length();
+      bytes += LONGEST_HEADER + frames.get(i).size();
     }
     return bytes;
   }
 
   /** Into as few records as hold them. */
-  private ByteBuffer seal(List<ServerFrame> frames) throws IOException {
+  private ByteBuffer seal(List<ByteString> frames) throws IOException {
     Scratch scratch = SCRATCH.get();
-    scratch.plain.clear();
+    ByteBuffer plain = scratch.plain.clear();
     scratch.sealed.clear();
     for (int i = 0; i < frames.size(); i++) {
-      ServerFrame frame = frames.get(i);
-      for (int done = 0; done < frame.length(); done += frame.copyTo(scratch.plain, done)) {
-        if (!scratch.plain.hasRemaining()) {
-          sealRecord(scratch);
-        }
+      if (plain.remaining() < LONGEST_HEADER) {
+        sealRecord(scratch);
       }
+      ByteString rest = frames.get(i);
+      putHeader(rest.size(), plain);
+      for (int room; (room = plain.remaining()) < rest.size(); rest = rest.substring(room)) {
+        rest.substring(0, room).copyTo(plain);
+        sealRecord(scratch);
+      }
+      rest.copyTo(plain);
     }
     sealRecord(scratch);
     return scratch.sealed.flip();
+  }
+
+  private static void putHeader(int size, ByteBuffer out) {
+    out.put(WHOLE_BINARY_MESSAGE);
+    if (size < TWO_BYTE_LENGTH) {
+      out.put((byte) size);
+    } else if (size <= Character.MAX_VALUE) {
+      out.put(TWO_BYTE_LENGTH).putChar((char) size);
+    } else {
+      out.put(EIGHT_BYTE_LENGTH).putLong(size);
+    }
   }
 
   private void sealRecord(Scratch scratch) throws IOException {

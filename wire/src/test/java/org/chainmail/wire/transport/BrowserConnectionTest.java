@@ -64,7 +64,7 @@ class BrowserConnectionTest {
     return new FrameHandler() {
       @Override
       public void onFrame(ByteBuf frame) {
-        connection.send(List.of(new ServerFrame(ByteString.copyFrom(frame.nioBuffer()))));
+        connection.send(List.of(ByteString.copyFrom(frame.nioBuffer())));
       }
 
       @Override

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -124,10 +125,26 @@ class WebSocketTest {
         connection.write(numbered(next++));
       } else {
         connection.send(
-            IntStream.range(next, end)
-                .mapToObj(i -> new ServerFrame(ByteString.copyFrom(numbered(i))))
-                .toList());
+            IntStream.range(next, end).mapToObj(i -> ByteString.copyFrom(numbered(i))).toList());
         next = end;
+      }
+    }
+  }
+
+  @Test
+  void serverFramesOfEveryKindOfLengthArriveWhereverRecordsEnd() throws Exception {
+    connect(operator);
+    assertThat(inbox.frames.poll(30, SECONDS)).isNotNull();
+    Connection served = admitted.join();
+    for (int first = (16 << 10) - 20; first <= 16 << 10; first++) {
+      List<ByteString> frames =
+          IntStream.of(first, 65_536, 0, 125, 126, 65_535)
+              .mapToObj(
+                  size -> ByteString.copyFromUtf8("chainmail".repeat(size)).substring(0, size))
+              .toList();
+      served.channel().eventLoop().submit(() -> served.send(frames)).get();
+      for (ByteString frame : frames) {
+        assertThat(inbox.frames.poll(30, SECONDS)).isEqualTo(frame.toByteArray());
       }
     }
   }

@@ -29,4 +29,6 @@ that took over a second shard collected without a break, on 0.8 of a core. p99 w
 With 6 GiB the same case takes a cycle every few seconds. The service units give a node half its host's memory, so only
 test clusters, which stop at 3 GiB, needed telling.
 
-The generator keeps generations. Its heap is large, and a fault there can only spoil a run.
+The generator kept generations at first, on the guess that tracing all its devices in each cycle would cost more. Its heap is so large that
+cycles are rare. Alternately on one 6-core machine with 4,500 devices, two runs each, the collector took 0.22 and 0.21 cores without
+generations against 0.14 and 0.09, and the whole worker 3.0 and 3.2 against 3.3 and 3.4. So it does without them too.

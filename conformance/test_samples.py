@@ -57,6 +57,18 @@ class ExportTest(unittest.TestCase):
         self.assertRaises(Invalid, export.verify, EXPORT, EVIDENCE_TRUST)
 
 
+class MessageKeysTest(unittest.TestCase):
+    def test_each_key_opens_its_own_message_and_no_other(self) -> None:
+        file = (SAMPLES / "message-keys.export").read_bytes()
+        trust = Trust(parse((SAMPLES / "message-keys.anchor").read_bytes(), read_anchor))
+        history = export.verify(file, trust)
+        self.assertEqual(["stop dose", "stopped, 5 µg left"], texts(history))
+
+        keys = history.disclosures
+        keys[1], keys[2] = keys[2], keys[1]
+        self.assertEqual([], texts(history))
+
+
 class EvidenceTest(unittest.TestCase):
     def setUp(self) -> None:
         reader = Reader(EVIDENCE[5:])

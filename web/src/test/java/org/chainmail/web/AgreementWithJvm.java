@@ -32,6 +32,7 @@ final class AgreementWithJvm {
   static String answer(String question) {
     return switch (question) {
       case "hmac" -> HEX.formatHex(Primitives.hmacSha256(KEY, PLAIN));
+      case "chacha" -> HEX.formatHex(Primitives.chaCha20Decrypt(KEY, NONCE, PLAIN));
       case "aes" -> HEX.formatHex(Primitives.aesGcmEncrypt(KEY, NONCE, INFO, PLAIN));
       case "collections" -> CollectionStories.tell();
       case "sealed" -> HEX.formatHex(sealed());
@@ -61,7 +62,7 @@ final class AgreementWithJvm {
 
   @Test
   void bothComputeTheSame() {
-    for (String question : List.of("hmac", "aes", "frames", "folded")) {
+    for (String question : List.of("hmac", "aes", "chacha", "frames", "folded")) {
       assertThat(answer(question)).isEqualTo(Suite.ask(question));
     }
   }

@@ -17,12 +17,7 @@ public final class Aead {
   public static byte[] seal(byte[] key, byte[] context, byte[] plain, RandomGenerator random) {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
-    return Bytes.concat(nonce, encrypt(key, nonce, context, plain));
-  }
-
-  /** The ciphertext and the tag. The nonce must never be used again with this key. */
-  static byte[] encrypt(byte[] key, byte[] nonce, byte[] context, byte[] plain) {
-    return Primitives.aesGcmEncrypt(key, nonce, context, plain);
+    return Bytes.concat(nonce, Primitives.aesGcmEncrypt(key, nonce, context, plain));
   }
 
   /** Empty if the box, the key or the context is not the one that was sealed. */
@@ -34,12 +29,7 @@ public final class Aead {
     int start = offset + NONCE_BYTES;
     return bytes.length < start
         ? Optional.empty()
-        : decrypt(key, Arrays.copyOfRange(bytes, offset, start), context, bytes, start);
-  }
-
-  /** The reverse of {@link #encrypt}, for the bytes from {@code start} on. */
-  static Optional<byte[]> decrypt(
-      byte[] key, byte[] nonce, byte[] context, byte[] bytes, int start) {
-    return Primitives.aesGcmDecrypt(key, nonce, context, bytes, start);
+        : Primitives.aesGcmDecrypt(
+            key, Arrays.copyOfRange(bytes, offset, start), context, bytes, start);
   }
 }

@@ -11,6 +11,7 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Purpose;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message entry's body, in the layout of docs/encryption.md. Each has a key of its own, derived
  * from the epoch's, so that one message can be disclosed without any other. The body commits to
- * that key, because AES-GCM alone lets a sender make one box that opens two ways under two keys.
+ * that key and the ciphertext together, so that it reads one way for members and auditors alike.
+ * The cipher is ChaCha20, for which a new key costs nothing.
  *
  * <p>Bodies of the first format, sealed directly under the epoch key, are read and never written.
  */
@@ -32,10 +34,13 @@ public final class MessageBody {
   /** Where the first format has a random nonce, so that no key is needed to tell them apart. */
   private static final byte[] MARKER = "CMBODY\0\2".getBytes(StandardCharsets.US_ASCII);
 
-  // send id, marker, nonce, commitment, ciphertext and tag
+  // send id, marker, nonce, commitment, ciphertext
   private static final int NONCE_AT = SendId.BYTES + MARKER.length;
   private static final int COMMITMENT_AT = NONCE_AT + Aead.NONCE_BYTES;
   private static final int CIPHERTEXT_AT = COMMITMENT_AT + Hash.BYTES;
+
+  private static final int DERIVATION_BYTES =
+      EpochKey.BYTES + ConversationId.BYTES + Hash.BYTES + SendId.BYTES + Aead.NONCE_BYTES;
 
   private MessageBody() {}
 
@@ -48,34 +53,30 @@ public final class MessageBody {
       RandomGenerator random) {
     byte[] nonce = new byte[Aead.NONCE_BYTES];
     random.nextBytes(nonce);
-    byte[] context = context(conversation, device, letter.id());
-    byte[] key = derive(epoch, context, nonce);
-    return Bytes.concat(
-        letter.id().bytes(),
-        MARKER,
-        nonce,
-        Purpose.MESSAGE_KEY.hash(key).bytes(),
-        Aead.encrypt(key, nonce, context, plaintextOf(letter)));
+    byte[] key = derive(epoch, conversation, device, letter.id(), nonce);
+    byte[] ciphertext = Primitives.chaCha20Encrypt(key, nonce, plaintextOf(letter));
+    return Bytes.concat(letter.id().bytes(), MARKER, nonce, commit(key, ciphertext), ciphertext);
   }
 
   /** Empty if the entry's sender did not seal a letter in this epoch. */
   public static Optional<Letter> open(EpochKey epoch, Entry entry) {
-    return Box.of(entry).flatMap(box -> box.open(box.keyIn(epoch)));
+    Box box = Box.of(entry);
+    return box == null ? Optional.empty() : box.open(box.keyIn(epoch));
   }
 
   /** Empty unless the disclosure is of a kind that this body allows, and opens it. */
   public static Optional<Letter> open(Disclosure disclosure, Entry entry) {
-    return Box.of(entry).flatMap(box -> open(disclosure, box, entry.header().epoch()));
-  }
-
-  private static Optional<Letter> open(Disclosure disclosure, Box box, Hash epoch) {
+    Box box = Box.of(entry);
+    if (box == null) {
+      return Optional.empty();
+    }
     byte[] bytes = disclosure.bytes();
     boolean isKey = bytes.length == Aead.KEY_BYTES;
     return switch (disclosure.kind()) {
       case NOTHING -> Optional.empty();
       case MESSAGE_KEY -> isKey && box.hasOwnKey() ? box.open(bytes) : Optional.empty();
       case EPOCH_KEY ->
-          isKey && new EpochKey(bytes).commitment().equals(epoch)
+          isKey && new EpochKey(bytes).commitment().equals(entry.header().epoch())
               ? box.open(box.keyIn(new EpochKey(bytes)))
               : Optional.empty();
       case PLAINTEXT -> box.hasOwnKey() ? Optional.empty() : parse(box.id(), bytes);
@@ -89,7 +90,7 @@ public final class MessageBody {
    *     first format be proved, since that takes the epoch's key.
    */
   public static Disclosure disclose(EpochKey epoch, boolean closed, Entry entry) {
-    Box box = Box.of(entry).orElse(null);
+    Box box = Box.of(entry);
     if (box == null) {
       return Disclosure.NOTHING;
     }
@@ -114,16 +115,10 @@ public final class MessageBody {
   }
 
   /** A body that is there, and all that binds it to its entry. */
-  private record Box(SendId id, byte[] context, byte[] body) {
-    static Optional<Box> of(Entry entry) {
-      return Optional.ofNullable(sendId(entry))
-          .map(
-              id ->
-                  new Box(
-                      id,
-                      MessageBody.context(
-                          entry.header().conversation(), entry.header().device(), id),
-                      entry.body()));
+  private record Box(SendId id, Header header, byte[] body) {
+    static @Nullable Box of(Entry entry) {
+      SendId id = sendId(entry);
+      return id == null ? null : new Box(id, entry.header(), entry.body());
     }
 
     boolean hasOwnKey() {
@@ -132,20 +127,21 @@ public final class MessageBody {
     }
 
     byte[] keyIn(EpochKey epoch) {
-      return hasOwnKey() ? derive(epoch, context, nonce()) : epoch.secret();
+      return hasOwnKey()
+          ? derive(epoch, header.conversation(), header.device(), id, nonce())
+          : epoch.secret();
     }
 
     Optional<Letter> open(byte[] key) {
-      return decrypt(key).flatMap(plain -> parse(id, plain));
-    }
-
-    private Optional<byte[]> decrypt(byte[] key) {
       if (!hasOwnKey()) {
-        return Aead.open(key, context, body, SendId.BYTES);
+        Encoder context = header.conversation().write(new Encoder().raw(MESSAGE));
+        return Aead.open(key, id.write(context.hash(header.device())).toBytes(), body, SendId.BYTES)
+            .flatMap(plain -> parse(id, plain));
       }
-      Hash commitment = Hash.of(Arrays.copyOfRange(body, COMMITMENT_AT, CIPHERTEXT_AT));
-      return commitment.equals(Purpose.MESSAGE_KEY.hash(key))
-          ? Aead.decrypt(key, nonce(), context, body, CIPHERTEXT_AT)
+      byte[] ciphertext = Arrays.copyOfRange(body, CIPHERTEXT_AT, body.length);
+      byte[] claimed = Arrays.copyOfRange(body, COMMITMENT_AT, CIPHERTEXT_AT);
+      return Arrays.equals(claimed, commit(key, ciphertext))
+          ? parse(id, Primitives.chaCha20Decrypt(key, nonce(), ciphertext))
           : Optional.empty();
     }
 
@@ -154,13 +150,16 @@ public final class MessageBody {
     }
   }
 
-  private static byte[] context(ConversationId conversation, Hash device, SendId id) {
-    Encoder out = new Encoder(MESSAGE.length + ConversationId.BYTES + Hash.BYTES + SendId.BYTES);
-    return id.write(conversation.write(out.raw(MESSAGE)).hash(device)).toBytes();
+  /** Every part has a fixed length, so no input extends another. */
+  private static byte[] derive(
+      EpochKey epoch, ConversationId conversation, Hash device, SendId id, byte[] nonce) {
+    Encoder out = conversation.write(epoch.write(new Encoder(DERIVATION_BYTES))).hash(device);
+    return Purpose.MESSAGE_KEY.digest(id.write(out).raw(nonce).toBytes());
   }
 
-  private static byte[] derive(EpochKey epoch, byte[] context, byte[] nonce) {
-    return Primitives.hmacSha256(epoch.secret(), Bytes.concat(context, nonce));
+  private static byte[] commit(byte[] key, byte[] ciphertext) {
+    Encoder out = new Encoder(key.length + Integer.BYTES + ciphertext.length);
+    return Purpose.MESSAGE_BODY.digest(out.raw(key).blob(ciphertext).toBytes());
   }
 
   private static byte[] plaintextOf(Letter letter) {

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
+import javax.crypto.spec.ChaCha20ParameterSpec;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.math.ec.rfc7748.X25519;
@@ -28,12 +29,15 @@ public final class Primitives {
   private static final int KEY_BYTES = 32;
   private static final int TAG_BYTES = 16;
   private static final String HMAC = "HmacSHA256";
+  private static final String CHACHA20 = "ChaCha20";
   private static final String HPKE_SUITE = "DHKEM_X25519_HKDF_SHA256/HKDF_SHA256/AES_256_GCM";
   private static final Supplier<Provider> CONSCRYPT = Suppliers.memoize(Conscrypt::newProvider);
   private static final ThreadLocal<Mac> MACS =
       ThreadLocal.withInitial(() -> surely(() -> Mac.getInstance(HMAC)));
   private static final ThreadLocal<Cipher> CIPHERS =
       ThreadLocal.withInitial(() -> surely(() -> Cipher.getInstance("AES/GCM/NoPadding")));
+  private static final ThreadLocal<Cipher> STREAMS =
+      ThreadLocal.withInitial(() -> surely(() -> Cipher.getInstance(CHACHA20)));
 
   private Primitives() {}
 
@@ -65,6 +69,15 @@ public final class Primitives {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** RFC 8439, from block 0. It authenticates nothing, and the key must serve only once. */
+  public static byte[] chaCha20Encrypt(byte[] key, byte[] nonce, byte[] plain) {
+    return chaCha20(Cipher.ENCRYPT_MODE, key, nonce, plain);
+  }
+
+  public static byte[] chaCha20Decrypt(byte[] key, byte[] nonce, byte[] ciphertext) {
+    return chaCha20(Cipher.DECRYPT_MODE, key, nonce, ciphertext);
   }
 
   public static byte[] x25519PublicKey(byte[] secret) {
@@ -112,6 +125,15 @@ public final class Primitives {
     cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(8 * TAG_BYTES, nonce));
     cipher.updateAAD(context);
     return cipher;
+  }
+
+  private static byte[] chaCha20(int mode, byte[] key, byte[] nonce, byte[] bytes) {
+    return surely(
+        () -> {
+          Cipher cipher = STREAMS.get();
+          cipher.init(mode, new SecretKeySpec(key, CHACHA20), new ChaCha20ParameterSpec(nonce, 0));
+          return cipher.doFinal(bytes);
+        });
   }
 
   private interface Call<T> {

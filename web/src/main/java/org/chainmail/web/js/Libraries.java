@@ -34,6 +34,10 @@ public final class Libraries implements JSObject {
 
   @JSTopLevel
   @JSModule("#libraries")
+  public static native Int8Array chaCha20(Int8Array key, Int8Array nonce, Int8Array bytes);
+
+  @JSTopLevel
+  @JSModule("#libraries")
   public static native Int8Array aesGcmEncrypt(
       Int8Array key, Int8Array nonce, Int8Array context, Int8Array plain);
 

@@ -8,7 +8,7 @@ import org.chainmail.web.js.Hpke;
 import org.chainmail.web.js.Libraries;
 import org.teavm.jso.typedarrays.Int8Array;
 
-/** libsodium's HMAC and X25519, and noble's AES-GCM. */
+/** libsodium's HMAC, ChaCha20 and X25519, and noble's AES-GCM. */
 public final class Primitives {
   private Primitives() {}
 
@@ -30,6 +30,15 @@ public final class Primitives {
         Libraries.aesGcmDecrypt(
             fromJavaArray(key), fromJavaArray(nonce), fromJavaArray(context), fromJavaArray(box));
     return plain == null ? Optional.empty() : Optional.of(plain.toJavaArray());
+  }
+
+  public static byte[] chaCha20Encrypt(byte[] key, byte[] nonce, byte[] plain) {
+    return Libraries.chaCha20(fromJavaArray(key), fromJavaArray(nonce), fromJavaArray(plain))
+        .toJavaArray();
+  }
+
+  public static byte[] chaCha20Decrypt(byte[] key, byte[] nonce, byte[] ciphertext) {
+    return chaCha20Encrypt(key, nonce, ciphertext);
   }
 
   public static byte[] x25519PublicKey(byte[] secret) {

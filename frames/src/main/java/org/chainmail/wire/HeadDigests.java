@@ -27,9 +27,19 @@ public final class HeadDigests {
     return Math.clamp(Math.ceilDiv(heads, HEADS_PER_RANGE), 1, MOST_RANGES);
   }
 
-  public void add(ConversationId conversation, long index) {
+  /** What one head adds to a digest. */
+  public static long of(ConversationId conversation, long index) {
     byte[] head = conversation.write(new Encoder(ConversationId.BYTES + 8)).u64(index).toBytes();
-    digests[rangeOf(conversation)] ^= Hash.digest(head).a();
+    return Hash.digest(head).a();
+  }
+
+  /** The digest of all the ranges together. */
+  public static long whole(List<Long> digests) {
+    return digests.stream().reduce(0L, (a, b) -> a ^ b);
+  }
+
+  public void add(ConversationId conversation, long index) {
+    digests[rangeOf(conversation)] ^= of(conversation, index);
   }
 
   /** Whether another description, of as many ranges, agrees on the range of a conversation. */

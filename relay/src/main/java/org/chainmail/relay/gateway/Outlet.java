@@ -44,9 +44,9 @@ final class Outlet {
     var _ = loop.scheduleWithFixedDelay(tick, 1, 1, TimeUnit.SECONDS);
   }
 
-  void reply(Session session, ByteString frame) {
+  void reply(Session session, List<ByteString> frames) {
     synchronized (this) {
-      waiting.add(session, frame, false);
+      frames.forEach(frame -> waiting.add(session, frame, false));
     }
     wake();
   }

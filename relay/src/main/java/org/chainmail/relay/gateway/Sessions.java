@@ -137,7 +137,7 @@ final class Sessions {
     if (reply.hasOffer()) {
       session.outlet().execute(() -> session.offers().add(reply.getOffer()));
     }
-    session.outlet().reply(session, reply.getFrame());
+    session.outlet().reply(session, reply.getFramesList());
   }
 
   /** It waits behind the loop's deliveries, so a loop that falls behind takes on less. */

@@ -1,5 +1,7 @@
 package org.chainmail.relay.shard;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.Supplier;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.protocol.Certificate;
@@ -39,11 +41,18 @@ record Caller(
 
   void answer(RelayFrame frame) {
     RelayFrame numbered = frame.toBuilder().setRequest(request).build();
-    Reply.Builder reply = Reply.newBuilder().setSession(session).setFrame(numbered.toByteString());
+    Reply.Builder reply = Reply.newBuilder().setSession(session).addFrames(numbered.toByteString());
     if (frame.hasOffer()) {
       cluster.sendNow(gateway, encode(reply.setOffer(frame.getOffer())));
     } else {
       cluster.send(gateway, encode(reply));
+    }
+  }
+
+  /** Sends frames that were pushed before, to this connection alone. */
+  void replay(List<ByteString> frames) {
+    if (!frames.isEmpty()) {
+      cluster.send(gateway, encode(Reply.newBuilder().setSession(session).addAllFrames(frames)));
     }
   }
 

@@ -8,7 +8,6 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Push;
 import org.chainmail.relay.peer.Pushes;
-import org.chainmail.wire.relay.RelayFrame;
 
 /** Sorts pushes by the gateways of their recipients, so that each gateway gets one message. */
 final class Dispatch {
@@ -19,15 +18,14 @@ final class Dispatch {
     this.whereabouts = whereabouts;
   }
 
-  void add(RelayFrame frame, Iterable<UserId> recipients) {
+  void add(ByteString frame, Iterable<UserId> recipients) {
     Map<String, Push.Builder> pushes = new HashMap<>();
     for (UserId user : recipients) {
       for (Whereabouts.Place at = whereabouts.of(user); at != null; at = at.next()) {
         pushes.computeIfAbsent(at.gateway(), _ -> Push.newBuilder()).addUsers(at.number());
       }
     }
-    ByteString encoded = frame.toByteString();
-    pushes.forEach((gateway, push) -> pushesFor(gateway).addPushes(push.setFrame(encoded)));
+    pushes.forEach((gateway, push) -> pushesFor(gateway).addPushes(push.setFrame(frame)));
   }
 
   Set<String> gateways() {

@@ -2,6 +2,7 @@ package org.chainmail.relay.shard;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -21,6 +22,7 @@ import org.chainmail.relay.peer.NotLeading;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.Landed;
+import org.chainmail.relay.store.Transaction;
 import org.chainmail.wire.relay.RelayFrame;
 
 /**
@@ -28,8 +30,8 @@ import org.chainmail.wire.relay.RelayFrame;
  * it applied lately, so that as a new leader it can replay what died with the old one. Thread-safe.
  */
 final class Feed {
-  /** A few seconds of a busy shard. A gateway that is further behind has its devices sync. */
-  private static final int REMEMBERED_CHANGES = 16_384;
+  /** Five seconds of a shard in a surge. A gateway that is further behind has its devices sync. */
+  private static final int REMEMBERED_CHANGES = 65_536;
 
   /** How stale the cursor of a gateway may get when nothing is meant for it. */
   private static final long CURSOR_NANOS = 200_000_000;
@@ -44,13 +46,15 @@ final class Feed {
   private final int shard;
   private final ShardServices services;
   private final Whereabouts whereabouts;
+  private final Trails trails;
   private final Set<String> followers = new HashSet<>();
   private final Deque<Change> recent = new ArrayDeque<>();
   private long forgottenThrough;
   private long position;
   private long cursorsSentNanos;
 
-  Feed(int shard, ShardServices services, Whereabouts whereabouts) {
+  Feed(int shard, ShardServices services, Whereabouts whereabouts, PushMemory memory) {
+    trails = new Trails(memory, whereabouts);
     this.whereabouts = whereabouts;
     cursorsSentNanos = services.scheduler().nanoTime();
     this.shard = shard;
@@ -60,11 +64,18 @@ final class Feed {
   /** The replica's state is now that of a position, and it knows nothing of how it got there. */
   synchronized void restartAt(long position) {
     recent.clear();
+    trails.forgetAll();
     forgottenThrough = position;
     this.position = position;
   }
 
-  synchronized void publish(long position, List<Landed> landed) {
+  Trails trails() {
+    return trails;
+  }
+
+  synchronized void publish(long position, Transaction.Outcome outcome) {
+    List<Landed> landed = outcome.landed();
+    long before = this.position;
     this.position = position;
     for (Landed each : landed) {
       ChainState state = each.state();
@@ -73,18 +84,29 @@ final class Feed {
     while (recent.size() > REMEMBERED_CHANGES) {
       forgottenThrough = recent.remove().position;
     }
-    if (followers.isEmpty() || landed.isEmpty()) {
+    if (followers.isEmpty()) {
+      trails.forgetAll();
       return;
     }
+    if (!landed.isEmpty()) {
+      push(landed, before);
+    }
+    trails.forget(outcome.unsettled());
+  }
+
+  private void push(List<Landed> landed, long afterPosition) {
     List<Receipt> receipts =
         Receipt.signAll(Lists.transform(landed, l -> l.state().statement()), services.signer());
     Dispatch dispatch = new Dispatch(whereabouts);
     for (int i = 0; i < landed.size(); i++) {
       Landed each = landed.get(i);
       Receipt receipt = receipts.get(i);
-      dispatch.add(
-          Reads.delivery(each.previous(), each.entries(), receipt, receipt.head().index()),
-          recipients(each.state(), each.removed()));
+      ByteString frame =
+          Reads.delivery(each.previous(), each.entries(), receipt, receipt.head().index())
+              .toByteString();
+      Iterable<UserId> recipients = recipients(each.state(), each.removed());
+      dispatch.add(frame, recipients);
+      trails.add(each, frame, recipients, afterPosition);
     }
     long now = services.scheduler().nanoTime();
     boolean toAll = now - cursorsSentNanos > CURSOR_NANOS;
@@ -101,7 +123,7 @@ final class Feed {
   /** Pushes something that is not on a chain, and that its recipient will ask for if it is lost. */
   void notify(RelayFrame frame, Collection<UserId> users) {
     Dispatch dispatch = new Dispatch(whereabouts);
-    dispatch.add(frame, users);
+    dispatch.add(frame.toByteString(), users);
     for (String gateway : dispatch.gateways()) {
       services.cluster().send(gateway, dispatch.messageFor(gateway, shard, 0));
     }
@@ -134,7 +156,7 @@ final class Feed {
         Iterable<UserId> recipients = recipients(state, change.removed);
         if (Iterables.any(recipients, user -> whereabouts.isOn(user, gateway))) {
           RelayFrame delivery = reads.delivery(state, change.index, 1, change.index);
-          dispatch.add(delivery, recipients);
+          dispatch.add(delivery.toByteString(), recipients);
           bytes += delivery.getSerializedSize();
         }
       }

@@ -1,7 +1,11 @@
 package org.chainmail.relay.shard;
 
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
@@ -11,48 +15,87 @@ import org.chainmail.wire.HeadDigests;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.ConversationHead;
 import org.chainmail.wire.relay.Heads;
-import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Sync;
 
-/** Answers a sync: the heads of a user's conversations, less those that the device has. */
+/**
+ * Answers a sync: with the pushes that the device missed if they are at hand, and otherwise with
+ * the heads of the user's conversations, less those that the device has. Thread-safe.
+ */
 final class HeadList {
   private static final int PAGE_HEADS = 16_384;
 
+  /** The frames go first. */
+  record Answer(List<ByteString> missed, Heads heads) {}
+
   private record Row(ConversationId conversation, long index, boolean keysWanted) {}
 
-  private HeadList() {}
+  private final int shard;
+  private final ChainStore store;
+  private final Trails trails;
+  private final Counter fromMemory;
+  private final Counter afterScan;
+  private final Counter listed;
+
+  HeadList(int shard, ChainStore store, Trails trails, MeterRegistry meters) {
+    this.shard = shard;
+    this.store = store;
+    this.trails = trails;
+    fromMemory = meters.counter("chainmail.syncs", "answer", "replayed");
+    afterScan = meters.counter("chainmail.syncs", "answer", "scanned");
+    listed = meters.counter("chainmail.syncs", "answer", "listed");
+  }
 
   /** The request holds the digests of this shard at most. */
-  static RelayFrame page(ChainStore store, UserId user, int shard, Sync request) {
+  Answer answer(UserId user, Sync request) {
     List<Long> held = request.getHeldCount() == 0 ? List.of() : request.getHeld(0).getDigestsList();
+    boolean resumes = !held.isEmpty() && request.getFrom().isEmpty();
+    Heads.Builder page = Heads.newBuilder().setShard(shard);
+    Optional<List<ByteString>> missed =
+        resumes ? trails.missed(user, HeadDigests.whole(held)) : Optional.empty();
+    if (missed.isPresent()) {
+      fromMemory.increment();
+      return new Answer(missed.get(), page.build());
+    }
+
     int mostListed =
         request.getLimit() == 0
             ? Integer.MAX_VALUE - 1
             : Math.clamp(request.getLimit(), 1, PAGE_HEADS);
-    int mostRead = held.isEmpty() ? mostListed : Math.max(mostListed, PAGE_HEADS);
-    Hash from = request.getFrom().isEmpty() ? Hash.ZERO : Protos.hash(request.getFrom());
-    List<ChainStore.Membership> memberships = store.conversationsOf(user, from, mostRead + 1);
+    Trails.Scan scan = trails.beginScan(user);
+    List<Row> rows =
+        rows(
+            user,
+            request.getFrom(),
+            held.isEmpty() ? mostListed : Math.max(mostListed, PAGE_HEADS),
+            page);
+    HeadDigests own = new HeadDigests(Math.max(1, held.size()));
+    rows.forEach(row -> own.add(row.conversation, row.index));
+    if (request.getFrom().isEmpty()
+        && page.getNext().isEmpty()
+        && rows.stream().noneMatch(Row::keysWanted)) {
+      long present = HeadDigests.whole(own.digests());
+      scan.found(present, store.appliedPosition());
+      missed = resumes ? trails.between(user, HeadDigests.whole(held), present) : missed;
+    }
+    if (missed.isPresent()) {
+      afterScan.increment();
+      return new Answer(missed.get(), page.build());
+    }
 
-    Heads.Builder page = Heads.newBuilder().setShard(shard);
-    if (memberships.size() > mostRead) {
-      page.setNext(Protos.bytes(memberships.removeLast().conversation().founding()));
-    }
-    for (Row row : news(rows(store, memberships), held)) {
-      if (page.getHeadsCount() == mostListed) {
-        page.setNext(Protos.bytes(row.conversation.founding()));
-        break;
-      }
-      page.addHeads(
-          ConversationHead.newBuilder()
-              .setConversation(Protos.bytes(row.conversation))
-              .setIndex(row.index)
-              .setKeysWanted(row.keysWanted)
-              .setAge(held.isEmpty() ? store.age(row.conversation, row.index) : 0));
-    }
-    return RelayFrame.newBuilder().setHeads(page).build();
+    listed.increment();
+    // A range that a page cuts in two agrees only if the device has just this part of it.
+    rows.removeIf(
+        row -> !held.isEmpty() && !row.keysWanted && own.agreesOn(row.conversation, held));
+    return new Answer(List.of(), list(rows, mostListed, held.isEmpty(), page));
   }
 
-  private static List<Row> rows(ChainStore store, List<ChainStore.Membership> memberships) {
+  /** If there are more, the page is told where they begin. */
+  private List<Row> rows(UserId user, ByteString from, int most, Heads.Builder page) {
+    List<ChainStore.Membership> memberships =
+        store.conversationsOf(user, from.isEmpty() ? Hash.ZERO : Protos.hash(from), most + 1);
+    if (memberships.size() > most) {
+      page.setNext(Protos.bytes(memberships.removeLast().conversation().founding()));
+    }
     List<Row> rows = new ArrayList<>(memberships.size());
     for (ChainStore.Membership membership : memberships) {
       ChainSummary summary = store.summary(membership.conversation());
@@ -68,15 +111,19 @@ final class HeadList {
     return rows;
   }
 
-  /** A range that a page cuts in two agrees only if the device has just this part of it. */
-  private static List<Row> news(List<Row> rows, List<Long> held) {
-    if (held.isEmpty()) {
-      return rows;
+  private Heads list(List<Row> rows, int most, boolean withAges, Heads.Builder page) {
+    for (Row row : rows) {
+      if (page.getHeadsCount() == most) {
+        page.setNext(Protos.bytes(row.conversation.founding()));
+        break;
+      }
+      page.addHeads(
+          ConversationHead.newBuilder()
+              .setConversation(Protos.bytes(row.conversation))
+              .setIndex(row.index)
+              .setKeysWanted(row.keysWanted)
+              .setAge(withAges ? store.age(row.conversation, row.index) : 0));
     }
-    HeadDigests own = new HeadDigests(held.size());
-    rows.forEach(row -> own.add(row.conversation, row.index));
-    return rows.stream()
-        .filter(row -> row.keysWanted || !own.agreesOn(row.conversation, held))
-        .toList();
+    return page.build();
   }
 }

@@ -1,6 +1,7 @@
 package org.chainmail.relay.shard;
 
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -48,6 +49,7 @@ import org.chainmail.wire.relay.Read;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Retry;
 import org.chainmail.wire.relay.ShowReceipt;
+import org.chainmail.wire.relay.Sync;
 import org.chainmail.wire.relay.WantKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +71,9 @@ final class Leadership {
   private final SpaceCheck space;
   private final Consumer<Throwable> onFailure;
   private final Reads reads;
+  private final HeadList heads;
+  private final Counter repeats;
+  private final Counter entryReads;
   private final FairShare fairShare = new FairShare();
 
   Leadership(
@@ -89,6 +94,9 @@ final class Leadership {
     this.space = space;
     this.onFailure = onFailure;
     reads = new Reads(store, services.signer());
+    heads = new HeadList(shard, store, feed.trails(), services.meters());
+    repeats = services.meters().counter("chainmail.repeats");
+    entryReads = services.meters().counter("chainmail.reads");
   }
 
   Sequencer sequencer() {
@@ -105,7 +113,7 @@ final class Leadership {
                 ? run -> ProposedRun.isAuthentic(run.previous(), run.entries(), services.trust())
                 : ProposedRun.CHECKED,
             caller::answer,
-            first -> repeat(caller, frame, first));
+            first -> repeat(caller, first));
       } else {
         var _ =
             fairShare
@@ -133,8 +141,8 @@ final class Leadership {
   private CompletableFuture<RelayFrame> answer(Caller caller, DeviceFrame frame) {
     UserId user = caller.user();
     return switch (frame.getKindCase()) {
-      case READ -> fresh(caller.ifRoom(() -> reads.read(user, frame.getRead())));
-      case SYNC -> fresh(() -> HeadList.page(store, user, shard, frame.getSync()));
+      case READ -> fresh(caller.ifRoom(() -> read(user, frame.getRead())));
+      case SYNC -> fresh(caller.ifRoom(() -> sync(caller, frame.getSync())));
       case FETCH_KEYS ->
           stored(caller.ifRoom(() -> reads.keys(caller.device(), frame.getFetchKeys())));
       case FETCH_CHECKPOINT ->
@@ -160,14 +168,31 @@ final class Leadership {
     };
   }
 
+  private RelayFrame read(UserId user, Read request) {
+    entryReads.increment();
+    return reads.read(user, request);
+  }
+
+  private RelayFrame sync(Caller caller, Sync request) {
+    HeadList.Answer answer = heads.answer(caller.user(), request);
+    caller.replay(answer.missed());
+    return RelayFrame.newBuilder().setHeads(answer.heads()).build();
+  }
+
   /** A landed entry lies after its base, so the sender finds it there, however late it asks. */
-  private void repeat(Caller caller, DeviceFrame frame, Header first) {
-    Read read =
+  private void repeat(Caller caller, Header first) {
+    repeats.increment();
+    long base = first.kind() == Kind.FOUND ? -1 : first.base().index();
+    Optional<ByteString> pushed = feed.trails().allAfter(caller.user(), first.conversation(), base);
+    if (pushed.isPresent()) {
+      caller.replay(List.of(pushed.get()));
+      return;
+    }
+    Read.Builder read =
         Read.newBuilder()
-            .setConversation(frame.getAppend().getConversation())
-            .setIndex(first.kind() == Kind.FOUND ? 0 : first.base().index() + 1)
-            .setLimit(Limits.BASE_REACH)
-            .build();
+            .setConversation(Protos.bytes(first.conversation()))
+            .setIndex(base + 1)
+            .setLimit(Limits.BASE_REACH);
     serve(caller, DeviceFrame.newBuilder().setRead(read).build());
   }
 

@@ -57,6 +57,7 @@ final class Shard implements ShardMachine {
       Replica replica,
       ShardServices services,
       Whereabouts whereabouts,
+      PushMemory pushes,
       Consumer<Shard> onClose)
       throws IOException {
     this.number = number;
@@ -66,7 +67,7 @@ final class Shard implements ShardMachine {
     this.whereabouts = whereabouts;
     scheduler = services.scheduler();
     this.onClose = onClose;
-    feed = new Feed(number, services, whereabouts);
+    feed = new Feed(number, services, whereabouts, pushes);
     upkeep = new Upkeep(number, scheduler::nanoTime);
     rewriter = new Rewriter(number, services.disk()::spareBytes, scheduler::nanoTime);
     onDiskSpace(services.cluster().self(), services.disk().measure());
@@ -196,7 +197,7 @@ final class Shard implements ShardMachine {
         .written()
         .forEach(
             (account, bytes) -> services.budgets().charge(account, bytes, now, scheduler.random()));
-    feed.publish(position, outcome.landed());
+    feed.publish(position, outcome);
     Leadership current = leadership;
     if (current != null) {
       outcome.landed().forEach(landed -> entries.increment(landed.entries().size()));

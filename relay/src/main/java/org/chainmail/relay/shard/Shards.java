@@ -25,6 +25,7 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
 
   private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
   private final Whereabouts whereabouts = new Whereabouts();
+  private final PushMemory pushes = new PushMemory(Runtime.getRuntime().maxMemory() / 32);
   private final ShardServices services;
   private final List<Scheduler.Worker> upkeep;
 
@@ -56,7 +57,8 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
   @Override
   public ShardMachine open(int number, Path folder, Replica replica) throws IOException {
     Shard shard =
-        new Shard(number, folder, replica, services, whereabouts, s -> shards.remove(number, s));
+        new Shard(
+            number, folder, replica, services, whereabouts, pushes, s -> shards.remove(number, s));
     shards.put(number, shard);
     return shard;
   }

@@ -37,7 +37,7 @@ final class ChainEdit {
   private final List<Hash> newHashes = new ArrayList<>();
   private final List<ByteString> unpushed = new ArrayList<>();
   private final Set<ByteString> newWraps = new HashSet<>();
-  private final List<Landed> landed;
+  private final Transaction.Outcome outcome;
   private final Predicate<Hash> isRevoked;
   private final Successions successions;
   private ChainState state;
@@ -45,13 +45,14 @@ final class ChainEdit {
   private Head pushedThrough;
   private long unpushedBytes;
   private boolean frozen;
+  private boolean unsettling;
   private @Nullable Set<Hash> wishers;
 
   ChainEdit(
       ChainStore store,
       ConversationId conversation,
       Changes changes,
-      List<Landed> landed,
+      Transaction.Outcome outcome,
       Predicate<Hash> isRevoked,
       Successions successions) {
     this.successions = successions;
@@ -59,7 +60,7 @@ final class ChainEdit {
     this.store = store;
     this.changes = changes;
     this.conversation = conversation;
-    this.landed = landed;
+    this.outcome = outcome;
     before = store.chain(conversation);
     state = before.state();
     latest = before.latest();
@@ -106,6 +107,7 @@ final class ChainEdit {
         || (state.isEmpty() && !successions.claim(fits.steps().getFirst().state(), changes))) {
       return List.of();
     }
+    unsettling |= !push;
     for (int i = 0; i < entries.size(); i++) {
       Verdict.Extends step = fits.steps().get(i);
       List<UserId> removed = record(entries.get(i), run.getEntries(i), step);
@@ -145,6 +147,7 @@ final class ChainEdit {
     if (entry.header().kind() == Kind.MESSAGE) {
       return List.of();
     }
+    unsettling |= index > 0;
     if (entry.header().isLinked()) {
       byte[] roster = earlier.isLinked() ? Changes.NOTHING : earlier.encodeRoster();
       changes.put(Table.ROSTER_LINK, Table.ROSTER_LINK.key(conversation, index), roster);
@@ -155,6 +158,7 @@ final class ChainEdit {
         List<UserId> removed =
             change.removed().stream().filter(earlier::isMember).distinct().toList();
         removed.forEach(user -> setReadable(user, index));
+        outcome.unsettled().addAll(removed);
         seat(change.added(), index);
         return removed;
       }
@@ -179,7 +183,7 @@ final class ChainEdit {
 
   private void endDelivery(List<UserId> removed) {
     if (!unpushed.isEmpty()) {
-      landed.add(new Landed(pushedThrough, List.copyOf(unpushed), state, removed));
+      outcome.landed().add(new Landed(pushedThrough, List.copyOf(unpushed), state, removed));
       unpushed.clear();
       unpushedBytes = 0;
     }
@@ -201,6 +205,7 @@ final class ChainEdit {
 
   void wish(Hash device, KeysWanted wish) {
     wishers().add(device);
+    unsettling = true;
     changes.put(Table.WISH, wishKey(device), wish.toByteArray());
   }
 
@@ -240,6 +245,9 @@ final class ChainEdit {
   /** Gives the conversation as it will be committed. */
   CommittedChain finish() {
     endDelivery(List.of());
+    if (unsettling) {
+      outcome.unsettled().addAll(state.access().members().keySet());
+    }
     boolean keysWanted = wishers == null ? before.keysWanted() : !wishers.isEmpty();
     CommittedChain after = new CommittedChain(state, frozen, keysWanted, latest);
     if (!after.isSmall() && (before.isSmall() || period(before.state()) != period(state))) {

@@ -29,9 +29,13 @@ public final class Transaction {
    *
    * @param missed conversations in which a run did not land
    * @param written the bytes that users stored
+   * @param unsettled users for whom more changed than that messages or foundings were pushed
    */
   public record Outcome(
-      List<Landed> landed, Set<ConversationId> missed, Map<Account, Long> written) {}
+      List<Landed> landed,
+      Set<ConversationId> missed,
+      Map<Account, Long> written,
+      Set<UserId> unsettled) {}
 
   private final ChainStore store;
   private final Predicate<Hash> isRevoked;
@@ -39,7 +43,8 @@ public final class Transaction {
   private final Successions successions;
   private final Changes changes = new Changes();
   private final Map<ConversationId, ChainEdit> edits = new LinkedHashMap<>();
-  private final Outcome outcome = new Outcome(new ArrayList<>(), new HashSet<>(), new HashMap<>());
+  private final Outcome outcome =
+      new Outcome(new ArrayList<>(), new HashSet<>(), new HashMap<>(), new HashSet<>());
 
   private Transaction(ChainStore store, Predicate<Hash> isRevoked) {
     this.isRevoked = isRevoked;
@@ -130,6 +135,6 @@ public final class Transaction {
   private ChainEdit edit(ByteString conversation) {
     return edits.computeIfAbsent(
         Protos.conversation(conversation),
-        id -> new ChainEdit(store, id, changes, outcome.landed, isRevoked, successions));
+        id -> new ChainEdit(store, id, changes, outcome, isRevoked, successions));
   }
 }

@@ -3,26 +3,33 @@ package org.chainmail.relay.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.store.ChainStore;
+import org.chainmail.relay.store.Landed;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.wire.HeadDigests;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Heads;
 import org.chainmail.wire.relay.HeldHeads;
+import org.chainmail.wire.relay.KeysWanted;
 import org.chainmail.wire.relay.Sync;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,9 +37,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HeadListTest {
+  private static final UserId BOB = new UserId("bob");
+
+  private final Trails trails = new Trails(new PushMemory(64 << 10), new Whereabouts());
+  private final List<ByteString> pushed = new ArrayList<>();
   private final Staff staff = new Staff();
   private final Map<ConversationId, Long> held = new HashMap<>();
   private ChainStore store;
+  private HeadList heads;
 
   @BeforeEach
   void giveBobManyConversations(@TempDir Path folder) throws IOException {
@@ -40,6 +52,8 @@ class HeadListTest {
     for (int i = 0; i < 400; i++) {
       held.put(found(), 0L);
     }
+    pushed.clear();
+    heads = new HeadList(0, store, trails, new SimpleMeterRegistry());
   }
 
   @AfterEach
@@ -55,8 +69,7 @@ class HeadListTest {
   @Test
   void whatIsNewIsListedWithLittleElseOnPagesOfAnySize() {
     ConversationId active = held.keySet().iterator().next();
-    var state = store.chain(active).state();
-    append(state.head(), staff.message("alice", state, "stop dose"));
+    post(active);
     ConversationId unknown = found();
 
     for (int limit : List.of(1, 3, 2048)) {
@@ -72,18 +85,86 @@ class HeadListTest {
     assertThat(sync(2048)).containsEntry(ahead, 0L);
   }
 
-  private Map<ConversationId, Long> sync(int limit) {
+  @Test
+  void aDeviceThatComesBackIsSentThePushesThatItMissedWithoutAScan() {
+    sync(2048);
+    List<ConversationId> active = List.copyOf(held.keySet()).subList(0, 3);
+    post(active.get(0));
+    held.put(active.get(0), 1L);
+    pushed.clear();
+    post(active.get(1));
+    post(active.get(0));
+    found();
+    post(active.get(1));
+    sync(2048);
+    store.close();
+
+    HeadList.Answer answer = heads.answer(BOB, request(2048).build());
+    assertThat(answer.missed()).hasSize(4).isEqualTo(pushed);
+    assertThat(answer.heads().getHeadsList()).isEmpty();
+  }
+
+  @Test
+  void aDeviceThatLacksAnOlderPushIsGivenAList() {
+    sync(2048);
+    List<ConversationId> active = List.copyOf(held.keySet()).subList(0, 2);
+    post(active.get(0));
+    post(active.get(1));
+    held.put(active.get(1), 1L);
+    assertThat(sync(2048)).containsEntry(active.get(0), 1L);
+  }
+
+  @Test
+  void pushesThatNoLongerFitAreListed() {
+    sync(2048);
+    ConversationId first = held.keySet().iterator().next();
+    List.copyOf(held.keySet()).forEach(this::post);
+    assertThat(sync(2048)).containsEntry(first, 1L);
+  }
+
+  @Test
+  void whatIsNotPushedIsListed() {
+    List<ConversationId> active = List.copyOf(held.keySet()).subList(0, 2);
+    sync(2048);
+    ChainState state = store.chain(active.get(0)).state();
+    Append.Builder loaded = staff.run(state.head(), staff.message("alice", state, "stop dose"));
+    apply(Operation.newBuilder().setQuietAppend(loaded));
+    assertThat(sync(2048)).containsEntry(active.get(0), 1L);
+
+    held.put(active.get(0), 1L);
+    assertThat(sync(2048)).isEmpty();
+    apply(
+        Operation.newBuilder()
+            .setDevice(Protos.bytes(Hash.ZERO))
+            .setWish(KeysWanted.newBuilder().setConversation(Protos.bytes(active.get(1)))));
+    assertThat(sync(2048)).containsOnlyKeys(active.get(1));
+    assertThat(sync(2048)).containsOnlyKeys(active.get(1));
+  }
+
+  @Test
+  void aScanThatSawAnEntryBeforeItsPushIsNotBuiltOn() {
+    ConversationId active = held.keySet().iterator().next();
+    ChainState state = store.chain(active).state();
+    Append.Builder run = staff.run(state.head(), staff.message("alice", state, "stop dose"));
+    Transaction.Outcome stored = write(Operation.newBuilder().setAppend(run));
+    sync(2048);
+    publish(stored);
+    assertThat(heads.answer(BOB, request(2048).build()).missed()).hasSize(1).isEqualTo(pushed);
+  }
+
+  private Sync.Builder request(int limit) {
     HeadDigests digests = new HeadDigests(HeadDigests.rangesFor(held.size()));
     held.forEach(digests::add);
-    Sync.Builder request =
-        Sync.newBuilder()
-            .setLimit(limit)
-            .addHeld(HeldHeads.newBuilder().addAllDigests(digests.digests()));
+    return Sync.newBuilder()
+        .setLimit(limit)
+        .addHeld(HeldHeads.newBuilder().addAllDigests(digests.digests()));
+  }
+
+  private Map<ConversationId, Long> sync(int limit) {
     Map<ConversationId, Long> listed = new HashMap<>();
     ByteString next = ByteString.EMPTY;
     do {
-      Heads page =
-          HeadList.page(store, new UserId("bob"), 0, request.setFrom(next).build()).getHeads();
+      Heads page = heads.answer(BOB, request(limit).setFrom(next).build()).heads();
       page.getHeadsList()
           .forEach(
               head -> listed.put(Protos.conversation(head.getConversation()), head.getIndex()));
@@ -94,14 +175,31 @@ class HeadListTest {
 
   private ConversationId found() {
     Entry founding = staff.founding(List.of("alice", "bob"));
-    append(Head.NONE, founding);
+    apply(Operation.newBuilder().setAppend(staff.run(Head.NONE, founding)));
     return founding.header().conversation();
   }
 
-  private void append(Head previous, Entry entry) {
-    Operation.Builder append = Operation.newBuilder().setAppend(staff.run(previous, entry));
-    Command command = Command.newBuilder().addOperations(append).build();
-    Transaction.apply(
+  private void post(ConversationId conversation) {
+    ChainState state = store.chain(conversation).state();
+    Entry message = staff.message("alice", state, "stop dose");
+    apply(Operation.newBuilder().setAppend(staff.run(state.head(), message)));
+  }
+
+  private void apply(Operation.Builder operation) {
+    publish(write(operation));
+  }
+
+  private Transaction.Outcome write(Operation.Builder operation) {
+    Command command = Command.newBuilder().addOperations(operation).build();
+    return Transaction.apply(
         store, store.appliedPosition() + 1, List.of(ParsedCommand.unjudged(command)), _ -> false);
+  }
+
+  private void publish(Transaction.Outcome outcome) {
+    for (Landed landed : outcome.landed()) {
+      pushed.add(landed.entries().getFirst());
+      trails.add(landed, pushed.getLast(), List.of(BOB), store.appliedPosition() - 1);
+    }
+    trails.forget(outcome.unsettled());
   }
 }

@@ -197,7 +197,7 @@ class OverloadTest {
     }
 
     RelayFrame nextAnswer() throws InterruptedException, IOException {
-      return RelayFrame.parseFrom(next().getReply().getFrame());
+      return RelayFrame.parseFrom(next().getReply().getFrames(0));
     }
 
     @Override

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class RandomTurn {
   private static final long SEALING_MILLIS = 40;
 
+  /** A distant device's rivals are mostly near, and if it has none its wait is all loss. */
+  private static final long LONGEST_LANDING_MILLIS = 80;
+
   private final ConversationState state;
   private final Task task;
   private final Steps steps;
@@ -34,7 +37,7 @@ final class RandomTurn {
       double rivals = state.view().access().members().size() / 2.0;
       double doublings =
           Math.log1p(steps.chance().nextDouble() * Math.max(0, rivals - 1)) / Math.log(2);
-      long interval = 2 * relay.roundTripMillis() + SEALING_MILLIS;
+      long interval = Math.min(2 * relay.roundTripMillis(), LONGEST_LANDING_MILLIS) + SEALING_MILLIS;
       atMillis = steps.nowMillis() + (long) (doublings * interval);
     }
     if (steps.nowMillis() < atMillis) {

@@ -120,7 +120,7 @@ public final class Plan implements Contention {
     for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && hasRoom(tail); left--) {
       admit(tail, waiting.pollFirstEntry().getValue());
     }
-    for (ProposedRun run : slowTurns.start(clockNanos)) {
+    for (ProposedRun run : slowTurns.start(patienceNanos(tail), clockNanos)) {
       dropLoosePlaces();
       if (!places.containsKey(run.device()) && place(tail, run, Hold.SLOW_TURN)) {
         waiting.remove(run.device());
@@ -185,7 +185,7 @@ public final class Plan implements Contention {
       return false;
     }
     Racer racer = punctuality.of(run);
-    long patience = punctuality.patienceNanos() + graceNanos(tail);
+    long patience = patienceNanos(tail);
     long deadline =
         clockNanos
             + switch (hold) {
@@ -289,6 +289,10 @@ public final class Plan implements Contention {
     if (dropped.isSigned()) {
       waiting.putFirst(dropped.run.device(), dropped.run);
     }
+  }
+
+  private long patienceNanos(Tail tail) {
+    return punctuality.patienceNanos() + graceNanos(tail);
   }
 
   /**

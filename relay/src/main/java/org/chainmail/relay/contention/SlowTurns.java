@@ -18,11 +18,11 @@ final class SlowTurns {
   /** The longest that a conversation stands still as a matter of course. */
   static final long USUAL_LIMIT_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Longer turns take one part in this many, well under the hundredth that would move a p99. */
+  /**
+   * What turns take beyond that is one part in this many of the time, under the hundredth that would
+   * move a p99. The longest still comes round before a send expires, at two minutes.
+   */
   static final int RARE_SHARE = 150;
-
-  /** The longest rare turn that still comes round before a send expires, at two minutes. */
-  private static final long RARE_LIMIT_NANOS = MILLISECONDS.toNanos(700);
 
   private static final long GONE_NANOS = 2 * Racer.LONGEST_ANSWER_NANOS;
 
@@ -39,9 +39,7 @@ final class SlowTurns {
 
   /** Takes the newest run of a device that others will not wait for. */
   void await(ProposedRun run, Racer racer) {
-    if (racer.expectedNanos() > RARE_LIMIT_NANOS) {
-      leave(run);
-    } else if (racer.deservesTurn() || waiters.containsKey(run.device())) {
+    if (racer.deservesTurn() || waiters.containsKey(run.device())) {
       waiters.put(run.device(), new Waiter(run, racer));
     }
   }
@@ -59,7 +57,7 @@ final class SlowTurns {
   }
 
   /** The runs of the turn that starts now, if one does. */
-  List<ProposedRun> start(long nowNanos) {
+  List<ProposedRun> start(long patienceNanos, long nowNanos) {
     if (waiters.isEmpty() || isUnderWay() || nowNanos < nextTurnNanos) {
       return List.of();
     }
@@ -74,7 +72,7 @@ final class SlowTurns {
       startedNanos = OptionalLong.of(nowNanos);
       leave(waiter.run); // It is back if it answers, and that proves that it is still there.
       if (waiter.isRare()) {
-        long rest = RARE_SHARE * waiter.racer.expectedNanos();
+        long rest = RARE_SHARE * (allowNanos(waiter.racer, patienceNanos) - USUAL_LIMIT_NANOS);
         nextRareTurnNanos = Math.max(nextRareTurnNanos, nowNanos + rest);
       }
     }
@@ -83,14 +81,15 @@ final class SlowTurns {
 
   /** Nobody holds a place from the turn any longer. */
   void onEnded(long nowNanos) {
-    nextTurnNanos = nowNanos + (nowNanos - startedNanos.orElseThrow()) * 3 / 2;
+    long tookNanos = nowNanos - startedNanos.orElseThrow();
+    nextTurnNanos = nowNanos + Math.min(tookNanos, USUAL_LIMIT_NANOS) * 3 / 2;
     startedNanos = OptionalLong.empty();
   }
 
   /** How long a turn waits for a device, given the conversation's patience with anybody. */
   static long allowNanos(Racer racer, long patienceNanos) {
     long expected = racer.expectedNanos();
-    long limit = expected > USUAL_LIMIT_NANOS ? RARE_LIMIT_NANOS : USUAL_LIMIT_NANOS;
+    long limit = expected > USUAL_LIMIT_NANOS ? Racer.LONGEST_ANSWER_NANOS : USUAL_LIMIT_NANOS;
     return Math.min(expected + patienceNanos, limit + Punctuality.SLACK_NANOS);
   }
 }

@@ -147,7 +147,9 @@ class ContentionTest {
     List<Member> honest = ward.members.subList(5, 400);
     ward.chatter(honest, 5, 10);
     ward.runFor(12);
-    assertThat(quantileMs(honest, 1)).isLessThan(100);
+    // Those who sign earn one rare turn, in which a handful of messages are sent.
+    assertThat(honest.stream().flatMap(member -> member.waitsMs.stream()).filter(ms -> ms >= 100))
+        .hasSizeLessThanOrEqualTo(signs ? 8 : 0);
   }
 
   @Test
@@ -170,7 +172,7 @@ class ContentionTest {
     "500, 5, 20, false",
     "20, 5, 38, true",
     "500, 5, 38, true",
-    "20, 5, 1100, true"
+    "20, 5, 1100, false"
   })
   void hostileMembersWhoGetNoTurnRaiseTheOthersWaitByLessThanHalf(
       double perSecond, int hostile, double roundTripMs, boolean signs) {
@@ -189,6 +191,7 @@ class ContentionTest {
     "20, 5, 150",
     "100, 5, 490",
     "100, 5, 690",
+    "20, 5, 1100",
     "100, 30, 1100"
   })
   void membersWhoFeignDistanceCostTheOthersOneTurnAndMostOfThemNothing(
@@ -212,6 +215,24 @@ class ContentionTest {
     assertThat(slow).allMatch(member -> member.entry == null && !member.waitsMs.isEmpty());
     assertThat(quantileMs(slow, 1)).isLessThan(limitMs);
     assertThat(quantileMs(ward.members.subList(8, 400), 1)).isLessThan(600);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600, 30", "800, 60", "1150, 110"})
+  void aDeviceBehindASatelliteIsSavedAgainAndAgainBeforeItsSendsExpire(
+      double roundTripMs, double limitSeconds) {
+    var ward = new SimulatedWard(15);
+    List<Member> others = ward.members.subList(1, 400);
+    ward.chatter(others, 40, 1 + 2 * limitSeconds);
+    ward.runFor(1);
+    Member distant = ward.members.getFirst();
+    distant.habits = new Habits(roundTripMs, 0, true);
+    for (int sent = 1; sent <= 3; sent++) {
+      distant.send();
+      ward.runFor(sent == 1 ? 5 : limitSeconds - 3);
+      assertThat(distant.waitsMs).hasSize(sent);
+    }
+    assertThat(quantileMs(others, 0.99)).isLessThan(600);
   }
 
   @ParameterizedTest

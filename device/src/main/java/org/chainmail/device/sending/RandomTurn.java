@@ -37,7 +37,8 @@ final class RandomTurn {
       double rivals = state.view().access().members().size() / 2.0;
       double doublings =
           Math.log1p(steps.chance().nextDouble() * Math.max(0, rivals - 1)) / Math.log(2);
-      long interval = Math.min(2 * relay.roundTripMillis(), LONGEST_LANDING_MILLIS) + SEALING_MILLIS;
+      long interval =
+          Math.min(2 * relay.roundTripMillis(), LONGEST_LANDING_MILLIS) + SEALING_MILLIS;
       atMillis = steps.nowMillis() + (long) (doublings * interval);
     }
     if (steps.nowMillis() < atMillis) {

@@ -19,8 +19,8 @@ final class SlowTurns {
   static final long USUAL_LIMIT_NANOS = MILLISECONDS.toNanos(500);
 
   /**
-   * What turns take beyond that is one part in this many of the time, under the hundredth that would
-   * move a p99. The longest still comes round before a send expires, at two minutes.
+   * What turns take beyond that is one part in this many of the time, under the hundredth that
+   * would move a p99. The longest still comes round before a send expires, at two minutes.
    */
   static final int RARE_SHARE = 150;
 

@@ -127,6 +127,7 @@ final class Performance {
     stage.stop();
     fleet.collectSightings();
     tally.addAllStragglers(new Stragglers(stage, fleet).describe());
+    tally.addAllStragglers(replacements.describeUnsaved());
     fleet.suspend();
     fleet.collectSightings();
     Outcomes.Builder outcomes = Outcomes.newBuilder();

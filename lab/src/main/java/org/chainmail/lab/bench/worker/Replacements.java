@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,6 +85,19 @@ final class Replacements {
       }
     }
     fates.addAllLandings(stage.landings.known()).addAllEpochs(stage.epochs.all());
+  }
+
+  /** Says what became of each change that is owed and was not saved. */
+  List<String> describeUnsaved() {
+    List<String> lines = new ArrayList<>();
+    for (Event.Replace change : own) {
+      Result result = results.get(change);
+      Outcome outcome = result == null ? Outcome.PENDING : result.outcome;
+      if (!(outcome instanceof Outcome.Saved) && !isExcused(change, result)) {
+        lines.add(change + " is " + outcome);
+      }
+    }
+    return lines;
   }
 
   private boolean isExcused(Event.Replace change, @Nullable Result result) {

@@ -8,7 +8,6 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.client.host.CoreThread;
-import org.chainmail.client.host.LocalDevice;
 import org.chainmail.page.Fields;
 import org.chainmail.page.PageService;
 import org.chainmail.page.Reply;
@@ -39,7 +38,7 @@ public final class AppServer implements AutoCloseable {
   }
 
   private static PageService serve(Device device, Path home) {
-    CoreThread thread = LocalDevice.threadOf(device);
+    CoreThread thread = device.thread();
     return new PageService(thread.core(), new ProcessHost(thread, home));
   }
 

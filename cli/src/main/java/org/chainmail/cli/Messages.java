@@ -13,7 +13,6 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.content.Remarks;
 
 /** What commands and programs do with a message that they name by its index. */
 final class Messages {
@@ -36,7 +35,7 @@ final class Messages {
         || message.author().equals(device.user())) {
       throw new CommandFailure("#" + message.index() + " is not someone else's urgent message.");
     }
-    return Remarks.acknowledge(device, message);
+    return device.acknowledge(message);
   }
 
   /** The path is the caller's: a sender's name for a file is never used as one. */

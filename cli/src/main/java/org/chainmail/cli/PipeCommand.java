@@ -29,7 +29,6 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
-import org.chainmail.client.content.Remarks;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 import org.jspecify.annotations.Nullable;
@@ -118,10 +117,10 @@ final class PipeCommand extends DeviceAction {
     Conversation conversation =
         device.conversation(ConversationId.parse(required(request.conversation, "conversation")));
     switch (required(request.op, "op")) {
-      case "send" -> answerOnceSettled(device, request, send(device, conversation, request));
+      case "send" -> answerOnceSettled(request, send(device, conversation, request));
       case "acknowledge" ->
           answerOnceSettled(
-              device, request, Messages.acknowledge(device, messageIn(conversation, request)));
+              request, Messages.acknowledge(device, messageIn(conversation, request)));
       case "save" -> {
         Messages.saveFile(
             conversation,
@@ -165,15 +164,14 @@ final class PipeCommand extends DeviceAction {
     return Messages.at(this, conversation, required(request.index, "index"));
   }
 
-  private void answerOnceSettled(Device device, Request request, Send send)
-      throws InterruptedException {
+  private void answerOnceSettled(Request request, Send send) throws InterruptedException {
     window.acquire();
     var _ =
         send.settled()
             .thenAcceptAsync(
                 outcome -> {
                   JsonObject answer = Wording.json(send.conversation().id(), send.id(), outcome);
-                  for (Overruled went : Remarks.explainOverruled(device, send.conversation())) {
+                  for (Overruled went : send.conversation().explainOverruled().join()) {
                     if (went.id().equals(send.id())) {
                       answer.put("despite", Wording.name(went.stop()));
                     }

@@ -11,7 +11,6 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.Spans;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
-import org.chainmail.client.content.Remarks;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.device.content.ConversationReading;
 
@@ -42,7 +41,7 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
 
   /** Of messages that went against the user's will, once, and of a clock that is wrong. */
   void tellAuthor() {
-    List<Overruled> overruled = Remarks.explainOverruled(device, conversation);
+    List<Overruled> overruled = conversation.explainOverruled().join();
     for (Overruled message : overruled) {
       action.tell(
           "#%d WAS SENT: it had already left when %s. Readers are told so. To withdraw it, send with --correct %d."

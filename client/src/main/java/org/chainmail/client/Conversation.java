@@ -6,55 +6,97 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.host.CoreThread;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.ConversationCore;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.chain.Seats;
+import org.chainmail.device.content.Chunks;
+import org.chainmail.device.content.SealedMarks;
+import org.chainmail.device.host.Callback;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A handle on one conversation. It holds no state, so it costs nothing to keep or to drop. No call
  * blocks. Sends and changes land in the order in which they were made.
  */
-public interface Conversation
-    extends Carrier<Send, CompletableFuture<Attachment>, CompletableFuture<byte[]>> {
-  ConversationId id();
+public final class Conversation
+    implements Carrier<Send, CompletableFuture<Attachment>, CompletableFuture<byte[]>> {
+  private final CoreThread thread;
+  private final ConversationId id;
 
-  default Send send(String text) {
+  Conversation(CoreThread thread, ConversationId id) {
+    this.thread = thread;
+    this.id = id;
+  }
+
+  public ConversationId id() {
+    return id;
+  }
+
+  public Send send(String text) {
     return send(Payload.ofText(text), SendOptions.DEFAULT);
   }
 
-  default Send send(String text, SendOptions options) {
+  public Send send(String text, SendOptions options) {
     return send(Payload.ofText(text), options);
   }
 
   @Override
-  Send send(Payload payload, SendOptions options);
+  public Send send(Payload payload, SendOptions options) {
+    Payload copy = new Payload(payload.type(), payload.bytes().clone());
+    return issue(
+        options.id().orElseGet(SendId::random),
+        (core, send, watcher) -> core.send(copy, options.withId(send), watcher));
+  }
 
   /** Stops trying a pending send. The chain decides, so it may still turn out saved. */
-  void cancel(SendId send);
+  public void cancel(SendId send) {
+    thread.tell(core -> core.conversation(id).cancel(send));
+  }
 
   /** This device's pending and refused messages, oldest first. They survive a restart. */
-  CompletableFuture<List<Unsent>> unsent();
+  public CompletableFuture<List<Unsent>> unsent() {
+    return call(ConversationCore::unsent);
+  }
 
   /**
    * This device's messages that landed although they were cancelled or had expired, until they are
-   * dismissed. Tell their author, and their readers with {@code Remarks.explainOverruled}.
+   * dismissed. Tell their author, and their readers with {@link #explainOverruled}.
    */
-  CompletableFuture<List<Overruled>> overruled();
+  public CompletableFuture<List<Overruled>> overruled() {
+    return call(ConversationCore::overruled);
+  }
+
+  /** Tells readers of each message that is {@link #overruled}, once, and gives those. */
+  public CompletableFuture<List<Overruled>> explainOverruled() {
+    return call(ConversationCore::explainOverruled);
+  }
 
   /** Forgets a refused send, or that a send was overruled. */
-  void dismiss(SendId send);
+  public void dismiss(SendId send) {
+    thread.tell(core -> core.conversation(id).dismiss(send));
+  }
 
-  default Send add(UserId user) {
+  public Send add(UserId user) {
     return changeMembers(List.of(), List.of(new Control.Seat(user, false)));
   }
 
   /** They cannot decrypt anything that lands after this. */
-  default Send remove(UserId user) {
+  public Send remove(UserId user) {
     return changeMembers(List.of(user), List.of());
   }
 
@@ -62,49 +104,81 @@ public interface Conversation
    * Removes, then seats, in one entry. Seating someone whom this device holds to be a member is as
    * {@link #changeRights}.
    */
-  Send changeMembers(List<UserId> removed, List<Control.Seat> added);
+  public Send changeMembers(List<UserId> removed, List<Control.Seat> added) {
+    Control.Members change = new Control.Members(List.copyOf(removed), List.copyOf(added));
+    Seats.requireValid(change);
+    return issue(
+        SendId.random(),
+        (core, send, watcher) ->
+            core.changeMembers(change.removed(), change.added(), send, watcher));
+  }
 
   /** Sets whether members are admins, and confirms them. Refused if any has been removed. */
-  Send changeRights(List<Control.Seat> seats);
+  public Send changeRights(List<Control.Seat> seats) {
+    List<UserId> users = seats.stream().map(Control.Seat::user).toList();
+    return change(new Control.Members(List.of(), List.copyOf(seats), users));
+  }
 
-  Send leave();
+  public Send leave() {
+    return remove(thread.core().signer().certificate().subject());
+  }
 
   /** For an admin. Nobody who was removed before it can read the new title. */
-  Send rename(String title);
+  public Send rename(String title) {
+    return issue(SendId.random(), (core, send, watcher) -> core.rename(title, send, watcher));
+  }
 
   /** For the records keeper: places or lifts a legal hold, under which nothing can be erased. */
-  Send hold(boolean held);
+  public Send hold(boolean held) {
+    return change(new Control.Hold(held));
+  }
 
   /**
    * Writes the messages of some dates, with their files, as an extract that {@link Device#audit}
    * checks. It blocks, so never call it from a listener.
    */
-  Extracted extract(Instant from, Instant until, OutputStream out) throws IOException;
+  public Extracted extract(Instant from, Instant until, OutputStream out) throws IOException {
+    return thread
+        .write(
+            core -> core.conversation(id).extract(from.toEpochMilli(), until.toEpochMilli()), out)
+        .contents();
+  }
 
   /** An admin's order that the relay may erase the bodies of the messages before an index. */
-  Send eraseBefore(long index);
+  public Send eraseBefore(long index) {
+    return change(new Control.Erase(Protos.index(index)));
+  }
 
   /**
    * Founds a conversation with the same title and members, citing this one and any evidence.
    * Whoever was removed on another branch of a fork is left out.
    */
-  CompletableFuture<Send> continueInSuccessor();
+  public CompletableFuture<Send> continueInSuccessor() {
+    return Send.whenQueued(
+        thread, (core, send, watcher) -> core.conversation(id).continueInSuccessor(send, watcher));
+  }
 
   /** From the device's disk. Fails if the device has not heard of this conversation. */
-  CompletableFuture<Summary> summary();
+  public CompletableFuture<Summary> summary() {
+    return ask((core, result) -> core.summary(result));
+  }
 
   /**
    * Completes once the device has verified all that the relay says it has, and has asked for any
    * key that it lacks; or when an alarm stops that. It waits for as long as the device is offline,
    * and fails if the relay knows no such conversation of this user.
    */
-  CompletableFuture<Summary> catchUp();
+  public CompletableFuture<Summary> catchUp() {
+    return ask(ConversationCore::catchUp);
+  }
 
   /** When this device first had it, by the hospital's time, if it still knows. */
-  CompletableFuture<Optional<Long>> metAtMillis();
+  public CompletableFuture<Optional<Long>> metAtMillis() {
+    return call(core -> core.history().metAtMillis());
+  }
 
   /** The newest {@code count} messages, oldest first. */
-  default CompletableFuture<List<Message>> last(int count) {
+  public CompletableFuture<List<Message>> last(int count) {
     return before(Long.MAX_VALUE, count).thenApply(Item::messagesIn);
   }
 
@@ -113,51 +187,134 @@ public interface Conversation
    * What the device lacks is fetched and verified, so this is also how to scroll back. If the relay
    * does not supply that, the answer holds what the device has, or fails if that is nothing.
    */
-  CompletableFuture<List<Item>> before(long index, int count);
+  public CompletableFuture<List<Item>> before(long index, int count) {
+    return ask((core, result) -> core.history().before(index, count, result));
+  }
 
   /** As {@link #before}, but the {@code count} messages from an index on. */
-  CompletableFuture<List<Item>> from(long index, int count);
+  public CompletableFuture<List<Item>> from(long index, int count) {
+    return ask((core, result) -> core.history().from(index, count, result));
+  }
 
   /** Gives every message from an index on, stored ones first, as {@link DeviceListener} would. */
-  Subscription follow(long index, Consumer<Message> reader);
+  public Subscription follow(long index, Consumer<Message> reader) {
+    AtomicBoolean open = new AtomicBoolean(true);
+    thread.tell(core -> core.conversation(id).history().follow(index, reader, open::get));
+    return () -> {
+      open.set(false);
+      thread.tell(core -> core.conversation(id).history().review());
+    };
+  }
 
   /**
    * The indexes of others' messages before this one that its author had not seen, as far as the
    * device holds them, and from the last 4,096 entries of those.
    */
-  CompletableFuture<List<Long>> crossedBy(Message message);
+  public CompletableFuture<List<Long>> crossedBy(Message message) {
+    return call(core -> core.history().crossedBy(message, Limits.BASE_REACH));
+  }
 
   /** Ends the broken-link state once the chain has been mended. The alarms stay on record. */
-  CompletableFuture<Void> acknowledgeAlarms();
+  public CompletableFuture<Void> acknowledgeAlarms() {
+    return thread.perform(core -> core.conversation(id).acknowledgeAlarms());
+  }
 
   /** Up to {@code limit} entries of every kind as they were signed, for an export. */
-  CompletableFuture<List<StoredEntry>> entries(long index, int limit);
+  public CompletableFuture<List<StoredEntry>> entries(long index, int limit) {
+    return ask((core, result) -> core.history().entries(index, limit, result));
+  }
 
   /** The keys that this device holds, for an export. They open the whole conversation. */
-  CompletableFuture<List<EpochKey>> keys();
+  public CompletableFuture<List<EpochKey>> keys() {
+    return call(core -> core.history().keys());
+  }
 
   /**
    * Saves up to 256 KiB, which the caller has encrypted, on the relay. Gives its SHA-256. Cite it
    * with {@link SendOptions#withChunks}: a shard takes only 4,096 uncited chunks from one user.
    */
-  CompletableFuture<Hash> putChunk(byte[] data);
+  public CompletableFuture<Hash> putChunk(byte[] data) {
+    return putChunk(data.clone(), /* draft= */ false);
+  }
 
   /**
    * Like {@link #putChunk}, but the relay discards the chunk unless a message cites it within 30
    * days. It saves no message that cites it after that.
    */
-  default CompletableFuture<Hash> putDraftChunk(byte[] data) {
-    return putChunk(data);
+  public CompletableFuture<Hash> putDraftChunk(byte[] data) {
+    return putChunk(data.clone(), /* draft= */ true);
   }
 
   /** Fails unless the relay supplies bytes with this digest. */
-  CompletableFuture<byte[]> getChunk(Hash digest);
+  public CompletableFuture<byte[]> getChunk(Hash digest) {
+    return ask((core, result) -> core.chunks().get(digest, result));
+  }
 
   /** Replaces this user's read mark: up to 256 bytes, signed and encrypted, kept off the chain. */
-  CompletableFuture<Void> putMark(byte[] mark);
+  public CompletableFuture<Void> putMark(byte[] mark) {
+    byte[] copy = mark.clone();
+    SealedMarks.requireValid(copy);
+    return thread.await((core, done) -> marks(core).put(copy, done));
+  }
 
-  CompletableFuture<List<Mark>> marks();
+  public CompletableFuture<List<Mark>> marks() {
+    return thread.ask((core, result) -> marks(core).getAll(result));
+  }
 
   /** This user's alone, from whichever of their devices put it last. */
-  CompletableFuture<Optional<Mark>> ownMark();
+  public CompletableFuture<Optional<Mark>> ownMark() {
+    return thread.ask((core, result) -> marks(core).getOwn(result));
+  }
+
+  private Send change(Control control) {
+    Seats.requireValid(control);
+    return issue(SendId.random(), (core, send, watcher) -> core.change(control, send, watcher));
+  }
+
+  private Send issue(SendId send, Send.Command<ConversationCore> command) {
+    return new Send(
+        thread, send, id, (core, _, watcher) -> command.run(core.conversation(id), send, watcher));
+  }
+
+  @Override
+  public CompletableFuture<Attachment> upload(OutgoingFile file) {
+    return ask((core, result) -> core.chunks().upload(file, result));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> download(Attachment file) {
+    return ask((core, result) -> core.chunks().download(file, result));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> piece(Attachment file, int number) {
+    return ask((core, result) -> core.chunks().piece(file, number, result));
+  }
+
+  private CompletableFuture<Hash> putChunk(byte[] data, boolean draft) {
+    Chunks.requireValid(data);
+    return ask((core, result) -> core.chunks().put(data, draft, result));
+  }
+
+  private <T> CompletableFuture<T> call(Function<ConversationCore, T> query) {
+    return thread.call(core -> query.apply(core.conversation(id)));
+  }
+
+  private <T> CompletableFuture<T> ask(BiConsumer<ConversationCore, Callback<T>> command) {
+    return thread.ask((core, result) -> command.accept(core.conversation(id), result));
+  }
+
+  private SealedMarks marks(DeviceCore core) {
+    return core.conversation(id).readMarks().relay();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Conversation that && id.equals(that.id) && thread.equals(that.thread);
+  }
+
+  @Override
+  public int hashCode() {
+    return id.hashCode();
+  }
 }

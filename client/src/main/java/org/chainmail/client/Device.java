@@ -1,16 +1,26 @@
 package org.chainmail.client;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.heads.Heads;
+import org.chainmail.client.host.CoreThread;
+import org.chainmail.client.host.NettyHost;
 import org.chainmail.client.people.Colleagues;
 import org.chainmail.client.people.OnCall;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.sending.Founding;
 import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -30,59 +40,94 @@ import org.chainmail.protocol.evidence.Audit;
  * }
  * }
  */
-public interface Device extends AutoCloseable {
+public final class Device implements AutoCloseable {
+  /** How long closing waits for keys that others need, and for the witness to take new heads. */
+  private static final Duration FAREWELL = Duration.ofSeconds(2);
+
+  private final CoreThread thread;
+  private final Runnable release;
+  private final AtomicBoolean closing = new AtomicBoolean();
+  private boolean suspended = true;
+
+  /** {@code release} frees what was made for this device alone, once it has closed. */
+  Device(CoreThread thread, Runnable release) {
+    this.thread = thread;
+    this.release = release;
+    thread.tell(DeviceCore::start);
+  }
+
   /** Opens an enrolled device's folder. Several processes may have one folder open at once. */
-  static Device open(Path home) {
+  public static Device open(Path home) {
     return at(home).open();
   }
 
   /** As {@link #open}, with options. */
-  static DeviceBuilder at(Path home) {
+  public static DeviceBuilder at(Path home) {
     return new DeviceBuilder(home);
   }
 
   /** A device without a folder. */
-  static DeviceBuilder with(Credentials credentials, DeviceStore store) {
+  public static DeviceBuilder with(Credentials credentials, DeviceStore store) {
     return new DeviceBuilder(credentials, store);
   }
 
-  Certificate certificate();
+  public Certificate certificate() {
+    return thread.core().signer().certificate();
+  }
 
-  default UserId user() {
+  public UserId user() {
     return certificate().subject();
   }
 
-  boolean isOnline();
+  public boolean isOnline() {
+    return connectionProblem().isEmpty();
+  }
 
   /** Empty while the device is online. */
-  Optional<Trouble> trouble();
+  public Optional<Trouble> trouble() {
+    return thread.core().trouble();
+  }
 
   /** While the device is offline, why its last connection or attempt ended. */
-  Optional<String> connectionProblem();
+  public Optional<String> connectionProblem() {
+    return thread.core().connectionProblem();
+  }
 
-  CompletableFuture<DeviceTime> time();
+  public CompletableFuture<DeviceTime> time() {
+    return thread.call(DeviceCore::time);
+  }
 
-  Conversation conversation(ConversationId id);
+  public Conversation conversation(ConversationId id) {
+    return new Conversation(thread, id);
+  }
 
   /** All that this device has heard of, from its disk. */
-  CompletableFuture<List<Summary>> conversations();
+  public CompletableFuture<List<Summary>> conversations() {
+    return thread.call(DeviceCore::conversations);
+  }
 
   /**
    * Those most recently changed come first. Quick however many there are, but some may be empty.
    */
-  CompletableFuture<List<ConversationId>> conversationIds();
+  public CompletableFuture<List<ConversationId>> conversationIds() {
+    return thread.call(DeviceCore::conversationIds);
+  }
 
   /**
    * Those that have this title or whose ids start with these 8 or more digits, and with them every
    * conversation that continues another or is continued. Quick however many there are.
    */
-  CompletableFuture<List<Summary>> conversationsNamed(String name);
+  public CompletableFuture<List<Summary>> conversationsNamed(String name) {
+    return thread.call(core -> core.conversationsNamed(name));
+  }
 
   /** Completes once the device is connected and has verified all that the relay lists. */
-  CompletableFuture<Void> catchUp();
+  public CompletableFuture<Void> catchUp() {
+    return thread.await(DeviceCore::catchUp);
+  }
 
   /** Completes once the conversation is saved, and fails if it is refused. */
-  default CompletableFuture<Conversation> create(String title, Collection<UserId> members) {
+  public CompletableFuture<Conversation> create(String title, Collection<UserId> members) {
     return found(NewConversation.of(title, members))
         .thenCompose(
             send ->
@@ -98,79 +143,174 @@ public interface Device extends AutoCloseable {
   }
 
   /** The user's one chat with a colleague, which is started if there is none. */
-  CompletableFuture<Conversation> chatWith(UserId colleague);
+  public CompletableFuture<Conversation> chatWith(UserId colleague) {
+    return thread.ask((core, result) -> core.chatWith(colleague, result.from(this::conversation)));
+  }
 
   /**
    * Completes as soon as the founding is queued, which needs one connection in the device's life.
    * Messages to the send's conversation then travel with it. Fails if every shard is closed.
    */
-  CompletableFuture<Send> found(NewConversation conversation);
+  public CompletableFuture<Send> found(NewConversation conversation) {
+    Founding founding = Founding.of(conversation, certificate(), Entropy.SOURCE);
+    return Send.whenQueued(thread, (core, send, watcher) -> core.found(founding, send, watcher));
+  }
+
+  /**
+   * Says that the user has read an urgent message. It is sent once, however often it is asked for.
+   */
+  public Send acknowledge(Message urgent) {
+    SendId remark = Citation.of(Citation.Kind.ACKNOWLEDGEMENT, urgent).remarkId();
+    ConversationId id = urgent.conversation();
+    return new Send(
+        thread,
+        remark,
+        id,
+        (core, _, watcher) -> core.conversation(id).acknowledge(urgent, watcher));
+  }
 
   /** Where a send stands, even one from before a restart. Empty if it was never queued here. */
-  CompletableFuture<Optional<Outcome>> outcome(SendId send);
+  public CompletableFuture<Optional<Outcome>> outcome(SendId send) {
+    return thread.call(core -> core.outcome(send));
+  }
 
-  Subscription listen(DeviceListener listener);
+  public Subscription listen(DeviceListener listener) {
+    return thread.core().listen(listener);
+  }
 
   /** The head exchange: checks with the witness, and codes for comparing with a colleague. */
-  Heads heads();
+  public Heads heads() {
+    return new Heads(thread);
+  }
 
   /** Checks evidence and exports offline, by this device's authority and known revocations. */
-  CompletableFuture<Audit> audit();
+  public CompletableFuture<Audit> audit() {
+    return thread.call(DeviceCore::audit);
+  }
 
   /** Names, and who can be reached. */
-  Colleagues colleagues();
+  public Colleagues colleagues() {
+    return new Colleagues(thread);
+  }
 
-  OnCall onCall();
+  public OnCall onCall() {
+    return new OnCall(this);
+  }
 
   /**
    * For the records keeper: the conversations that have had a title with all these words and, if
    * one is given, this person as a member. It goes through all that the device has.
    */
-  CompletableFuture<List<Summary>> findRecords(String titleWords, Optional<UserId> person);
+  public CompletableFuture<List<Summary>> findRecords(String titleWords, Optional<UserId> person) {
+    return thread.ask((core, result) -> core.findRecords(titleWords, person, result));
+  }
 
   /** What the user has yet to be told, oldest first. */
-  CompletableFuture<List<Notice>> notices();
+  public CompletableFuture<List<Notice>> notices() {
+    return thread.call(DeviceCore::notices);
+  }
 
-  CompletableFuture<Void> dismissNotice(String id);
+  public CompletableFuture<Void> dismissNotice(String id) {
+    return thread.perform(core -> core.dismissNotice(id));
+  }
 
   /**
    * This user's devices, oldest first. It asks the authority, which the relay cannot answer for.
    */
-  CompletableFuture<List<OwnDevice>> ownDevices();
+  public CompletableFuture<List<OwnDevice>> ownDevices() {
+    return thread.ask(DeviceCore::ownDevices);
+  }
 
   /** Has the authority revoke one of this user's devices, for good. */
-  CompletableFuture<Void> revoke(Hash device);
+  public CompletableFuture<Void> revoke(Hash device) {
+    return thread.await((core, done) -> core.revoke(device, done));
+  }
 
   /**
    * Adds a spare key, through which a new device or a shared PC reads this user's history.
    *
    * @param invitation from a sign-in or an operator. Empty will do in the device's first hour.
    */
-  CompletableFuture<SpareKeys.Added> addSpareKey(SpareKey key, String label, String invitation);
+  public CompletableFuture<SpareKeys.Added> addSpareKey(
+      SpareKey key, String label, String invitation) {
+    return thread.ask((core, result) -> core.spareKeys().add(key, label, invitation, result));
+  }
 
   /** Takes the keys that this device lacks from a spare key, with no colleague online. */
-  CompletableFuture<Void> recover(SpareKey key);
+  public CompletableFuture<Void> recover(SpareKey key) {
+    return thread.await((core, done) -> core.spareKeys().recover(key, done));
+  }
 
   /** Where urgent messages wake this device: a Web Push endpoint, or empty for nowhere. */
-  CompletableFuture<Void> wakeThrough(String endpoint);
+  public CompletableFuture<Void> wakeThrough(String endpoint) {
+    return thread.await((core, done) -> core.wakeThrough(endpoint, done));
+  }
 
   /** One certificate for each of up to {@code limit} users whose name holds the text. */
-  CompletableFuture<List<Certificate>> searchUsers(String text, int limit);
+  public CompletableFuture<List<Certificate>> searchUsers(String text, int limit) {
+    return thread.ask((core, result) -> core.colleagues().searchUsers(text, limit, result));
+  }
 
   /** The users' unrevoked devices. */
-  CompletableFuture<List<Certificate>> devicesOf(Collection<UserId> users);
+  public CompletableFuture<List<Certificate>> devicesOf(Collection<UserId> users) {
+    Set<UserId> asked = Set.copyOf(users);
+    return thread.ask((core, result) -> core.colleagues().devicesOf(asked, result));
+  }
 
   /** A small value that an application keeps with the device's history, under the same lock. */
-  CompletableFuture<Optional<byte[]>> note(String name);
+  public CompletableFuture<Optional<byte[]>> note(String name) {
+    return thread.call(core -> core.note(name));
+  }
 
-  CompletableFuture<Void> putNote(String name, byte[] value);
+  public CompletableFuture<Void> putNote(String name, byte[] value) {
+    byte[] copy = value.clone();
+    return thread.perform(core -> core.putNote(name, copy));
+  }
 
   /** Drops the connection and dials no more until {@link #resume}. Sends are queued meanwhile. */
-  void suspend();
+  public synchronized void suspend() {
+    if (!suspended) {
+      suspended = true;
+      thread.tell(DeviceCore::suspend);
+    }
+  }
 
-  void resume();
+  public synchronized void resume() {
+    if (suspended) {
+      suspended = false;
+      thread.tell(DeviceCore::resume);
+    }
+  }
 
-  /** Pending sends stay in the store, and go on when the device is next opened. */
+  /**
+   * Pending sends stay in the store, and go on when the device is next opened. On the device's own
+   * thread it cannot wait, and closes just after it returns.
+   */
   @Override
-  void close();
+  public void close() {
+    if (closing.getAndSet(true)) {
+      return;
+    }
+    NettyHost host = thread.host();
+    // The wait also lets everything that was submitted before it reach the disk.
+    CompletableFuture<Void> closed =
+        thread
+            .await(DeviceCore::whenReadyToClose)
+            .completeOnTimeout(null, FAREWELL.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionally(_ -> null)
+            .thenRunAsync(() -> host.step(thread.core()::close), host.loop())
+            .handle(
+                (_, _) -> {
+                  release.run();
+                  return null;
+                });
+    if (!host.loop().inEventLoop()) {
+      closed.join();
+    }
+  }
+
+  /** For code that is written against {@link DeviceCore}, as the page's logic is. */
+  public CoreThread thread() {
+    return thread;
+  }
 }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.chainmail.client.host.CoreThread;
-import org.chainmail.client.host.LocalDevice;
 import org.chainmail.client.host.NettyHost;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.Setup;
@@ -126,7 +125,7 @@ public final class DeviceBuilder {
     if (listener != null) {
       core.core().listen(listener);
     }
-    Device device = new LocalDevice(core, release);
+    Device device = new Device(core, release);
     if (!heads.isEmpty()) {
       core.tell(it -> it.startFrom(heads));
     }

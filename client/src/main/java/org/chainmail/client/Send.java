@@ -6,24 +6,81 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.chainmail.client.host.CoreThread;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** A message or a change on its way. It lands exactly once or is refused. Thread-safe. */
-public interface Send {
-  SendId id();
+public final class Send {
+  /** Queues a send in a core. */
+  interface Command<C> {
+    void run(C core, SendId id, SendWatcher watcher);
+  }
 
-  Conversation conversation();
+  private final CoreThread thread;
+  private final SendId id;
+  private final CompletableFuture<Void> queued;
+  private final CompletableFuture<Outcome> settled;
+  private final AtomicInteger signatures = new AtomicInteger();
+  private volatile @Nullable ConversationId conversation;
+
+  Send(
+      CoreThread thread,
+      SendId id,
+      @Nullable ConversationId conversation,
+      Command<DeviceCore> command) {
+    this.thread = thread;
+    this.id = id;
+    this.conversation = conversation;
+    queued = thread.promise();
+    settled = thread.promise();
+    Watcher watcher = new Watcher();
+    thread.tell(
+        core -> {
+          try {
+            command.run(core, id, watcher);
+          } catch (MalformedException e) {
+            core.afterCommit(
+                () -> watcher.onFailed(new ChainmailException(String.valueOf(e.getMessage()), e)));
+          }
+        });
+  }
+
+  /** For a founding, whose conversation has no id until it is queued. */
+  static CompletableFuture<Send> whenQueued(CoreThread thread, Command<DeviceCore> command) {
+    Send send = new Send(thread, SendId.random(), null, command);
+    return send.queued.thenApply(_ -> send);
+  }
+
+  public SendId id() {
+    return id;
+  }
+
+  public Conversation conversation() {
+    return new Conversation(thread, Objects.requireNonNull(conversation));
+  }
 
   /** Completes once the send is on the device's disk, where it outlives the process. */
-  CompletableFuture<Void> queued();
+  public CompletableFuture<Void> queued() {
+    return queued;
+  }
 
   /** Completes with saved or refused. It fails if the device closes while the send is pending. */
-  CompletableFuture<Outcome> settled();
+  public CompletableFuture<Outcome> settled() {
+    return settled;
+  }
 
   /** How many positions this process has signed it for. */
-  int signatures();
+  public int signatures() {
+    return signatures.get();
+  }
 
   /** Waits until the send is on disk, then up to {@code patience} for it to settle. */
-  default Outcome await(Duration patience) throws InterruptedException {
+  public Outcome await(Duration patience) throws InterruptedException {
     try {
       queued().get();
       return settled().get(patience.toNanos(), TimeUnit.NANOSECONDS);
@@ -39,7 +96,31 @@ public interface Send {
   }
 
   /** Stops trying. The chain decides, so the outcome may still be saved. */
-  default void cancel() {
+  public void cancel() {
     conversation().cancel(id());
+  }
+
+  private final class Watcher implements SendWatcher {
+    @Override
+    public void onQueued(ConversationId in) {
+      conversation = in;
+      thread.complete(queued, null);
+    }
+
+    @Override
+    public void onSigned() {
+      signatures.incrementAndGet();
+    }
+
+    @Override
+    public void onSettled(Outcome outcome) {
+      thread.complete(settled, outcome);
+    }
+
+    @Override
+    public void onFailed(ChainmailException why) {
+      thread.fail(queued, why);
+      thread.fail(settled, why);
+    }
   }
 }

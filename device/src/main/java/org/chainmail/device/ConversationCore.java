@@ -1,18 +1,11 @@
 package org.chainmail.device;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
-import org.chainmail.client.Arrival;
-import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Item;
-import org.chainmail.client.Mark;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -24,39 +17,24 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
-import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.content.OutgoingFile;
-import org.chainmail.client.content.ReadMark;
-import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.store.Outgoing;
-import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
-import org.chainmail.device.chain.Chain;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.content.Chunks;
-import org.chainmail.device.content.ConversationReading;
-import org.chainmail.device.content.ExportParts;
-import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.content.ReadMarkKeeper;
 import org.chainmail.device.content.RecentMessages;
-import org.chainmail.device.content.SealedMarks;
-import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.Succession;
 import org.chainmail.device.host.Callback;
-import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.device.receiving.ArrivalTimes;
-import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.wards.Extraction;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
@@ -78,6 +56,14 @@ public final class ConversationCore {
 
   public ConversationId id() {
     return id;
+  }
+
+  public ConversationHistory history() {
+    return new ConversationHistory(id, parts);
+  }
+
+  public ReadMarkKeeper readMarks() {
+    return parts.readMarks(id);
   }
 
   public SendId send(Payload payload, SendOptions options, SendWatcher watcher) {
@@ -269,72 +255,26 @@ public final class ConversationCore {
   }
 
   public void summary(Callback<Summary> result) {
-    active().summarize(steps.deferred(result));
+    active().summarize(result);
   }
 
   /**
    * Once the device has verified all that the relay has, and has asked for any key that it lacks.
    */
   public void catchUp(Callback<Summary> result) {
-    Callback<Summary> caller = steps.deferred(result);
+
     active()
         .whenCaughtUp(
-            caller.after(
+            result.after(
                 summary -> {
                   if (summary.restore().isPresent() && summary.successor().isEmpty()) {
                     // Its successor, if it has one, is known only from the relay's list.
                     parts.readiness.whenCaughtUp(
-                        () -> steps.task(() -> active().summarize(caller)).in(0));
+                        () -> steps.task(() -> active().summarize(result)).in(0));
                   } else {
-                    caller.accept(summary);
+                    result.accept(summary);
                   }
                 }));
-  }
-
-  public Optional<Long> metAtMillis() {
-    return new ArrivalTimes(active().state).of(0).map(Arrival::atMillis);
-  }
-
-  public void before(long index, int count, Callback<List<Item>> result) {
-    active().timeline().before(Math.max(0, index), count, steps.deferred(result));
-  }
-
-  public void from(long index, int count, Callback<List<Item>> result) {
-    active().timeline().from(bounded(index), count, steps.deferred(result));
-  }
-
-  public void entries(long index, int limit, Callback<List<StoredEntry>> result) {
-    active().timeline().entries(bounded(index), limit, steps.deferred(result));
-  }
-
-  /**
-   * Gives every message from an index on, for as long as it is {@code open}. Call {@link #review}
-   * once it is not.
-   */
-  public void follow(long index, Consumer<Message> reader, BooleanSupplier open) {
-    boolean[] ledOn = {false};
-    Runnable leadOn =
-        () ->
-            parts
-                .services
-                .summaries()
-                .sequels()
-                .successorOf(id)
-                .filter(_ -> !ledOn[0])
-                .ifPresent(
-                    next -> {
-                      ledOn[0] = true;
-                      new ConversationCore(next, parts).follow(0, reader, open);
-                    });
-    active().timeline().follow(bounded(index), reader, open, leadOn);
-  }
-
-  public void review() {
-    line().forEach(parts.conversations::review);
-  }
-
-  public List<Long> crossedBy(Message message, int reach) {
-    return new Crossings(active().state).missedBy(message, reach);
   }
 
   /** Ends the broken-link state once the chain has been mended. The alarms stay on record. */
@@ -352,114 +292,18 @@ public final class ConversationCore {
     }
   }
 
-  public List<EpochKey> keys() {
-    return List.copyOf(active().state.view().keyring().keys().values());
-  }
-
-  /** {@code time} words a Unix time. */
-  public TranscriptParts transcript(LongFunction<String> time) {
-    return new TranscriptParts(
-        steps,
-        summary().orElseThrow(() -> new MalformedException("there is no conversation " + id)),
-        this::fromWithinAMinute,
-        new ConversationReading(parts.user(), source()),
-        parts.loadedColleagues(),
-        parts.relay.isOnline(),
-        time);
-  }
-
-  private void fromWithinAMinute(long index, int count, Callback<List<Item>> result) {
-    Callback<List<Item>> caller = steps.deferred(result);
-    Consumer<Runnable> first =
-        steps.within(
-            Duration.ofMinutes(1),
-            () -> caller.fail("the relay has not supplied entry " + index),
-            Runnable::run);
-    active()
-        .timeline()
-        .from(
-            index,
-            count,
-            Callback.of(
-                items -> first.accept(() -> caller.accept(items)),
-                why -> first.accept(() -> caller.fail(why))));
-  }
-
-  public ExportParts export(boolean discloseKeys) {
-    return new ExportParts(new ExportSource(), parts.setup.signer(), discloseKeys);
-  }
-
-  public void upload(OutgoingFile file, Callback<Attachment> result) {
-    chunks()
-        .upload(
-            new Attachment.Upload(file, steps.secrets()),
-            result::isCancelled,
-            steps.deferred(result));
-  }
-
-  public void download(Attachment file, Callback<byte[]> result) {
-    chunks().download(file, steps.deferred(result));
-  }
-
-  public void piece(Attachment file, int number, Callback<byte[]> result) {
-    chunks().piece(file, number, steps.deferred(result));
-  }
-
-  public void putChunk(byte[] data, boolean draft, Callback<Hash> result) {
-    Chunks.requireValid(data);
-    chunks().put(data, draft, steps.deferred(result));
-  }
-
-  public void getChunk(Hash digest, Callback<byte[]> result) {
-    chunks().get(digest, steps.deferred(result));
-  }
-
-  public void putMark(byte[] mark, Callback<Done> result) {
-    SealedMarks.requireValid(mark);
-    sealedMarks().put(id, mark, steps.deferred(result));
-  }
-
-  public void marks(Callback<List<Mark>> result) {
-    sealedMarks().getAll(id, steps.deferred(result));
-  }
-
-  public void ownMark(Callback<Optional<Mark>> result) {
-    sealedMarks().getOwn(id, steps.deferred(result));
-  }
-
-  public ReadMarkKeeper readMarks() {
-    return new ReadMarkKeeper(id, steps, parts.store, sealedMarks());
-  }
-
-  /**
-   * For {@code ConversationReading} and {@code MessageSearch}. It never waits, and starts to fetch
-   * what it lacks.
-   */
-  public MessageSource source() {
-    return new StoredSource();
-  }
-
   private List<UserId> leavers() {
     return parts.revocations.departuresIn(active().state.view().access()).stream()
         .map(Revocation::subject)
         .toList();
   }
 
-  private Chunks chunks() {
+  public Chunks chunks() {
     return new Chunks(id, predecessor(id), steps, parts.callerRequests);
   }
 
-  private SealedMarks sealedMarks() {
-    return new SealedMarks(
-        parts.setup.signer(),
-        steps,
-        parts.services.verifier(),
-        parts.callerRequests,
-        each -> parts.conversations.get(each).state);
-  }
-
   private List<ConversationId> line() {
-    return parts.services.summaries().sequels().line(id);
+    return parts.sequels.line(id);
   }
 
   private Optional<ConversationId> predecessor(ConversationId of) {
@@ -475,100 +319,11 @@ public final class ConversationCore {
         known != null
             && !known.conversation().equals(id)
             && (line().contains(known.conversation())
-                || parts.services.summaries().sequels().line(known.conversation()).contains(id));
+                || parts.sequels.line(known.conversation()).contains(id));
     return known != null && related ? parts.conversations.get(known.conversation()) : active();
   }
 
   private ActiveConversation active() {
     return parts.conversations.get(id);
-  }
-
-  private static long bounded(long index) {
-    return Math.clamp(index, 0, Long.MAX_VALUE / 2);
-  }
-
-  private final class ExportSource implements ExportParts.Source {
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
-
-    @Override
-    public void isLevel(Callback<Boolean> result) {
-      Consumer<Boolean> first = steps.within(PATIENCE, false, steps.deferred(result)::accept);
-      if (parts.relay.isOnline()) {
-        active()
-            .whenCaughtUp(
-                Callback.of(
-                    it -> first.accept(it.status().missing().isEmpty() && !it.status().isStopped()),
-                    _ -> first.accept(false)));
-      } else {
-        first.accept(false);
-      }
-    }
-
-    @Override
-    public Chain chain() {
-      return parts.findings.heads().chain(id);
-    }
-
-    @Override
-    public void entries(long index, int limit, Callback<List<StoredEntry>> result) {
-      ConversationCore.this.entries(index, limit, result);
-    }
-
-    @Override
-    public List<EpochKey> keys() {
-      return ConversationCore.this.keys();
-    }
-  }
-
-  private final class StoredSource implements MessageSource {
-    private boolean fetching;
-
-    @Override
-    public MessageSource of(ConversationId other) {
-      return new ConversationCore(other, parts).source();
-    }
-
-    @Override
-    public Summary summary() {
-      return active().summary();
-    }
-
-    @Override
-    public long nowMillis() {
-      return parts.clock.now().hospitalMillis();
-    }
-
-    @Override
-    public List<Item> between(long from, long through) {
-      return tryBetween(from, through)
-          .orElseThrow(() -> new ChainmailException("this device has yet to fetch entry " + from));
-    }
-
-    @Override
-    public Optional<List<Item>> tryBetween(long from, long through) {
-      Optional<List<Item>> stored = active().timeline().stored(from, through);
-      if (stored.isEmpty()) {
-        prefetch(from);
-      }
-      return stored;
-    }
-
-    @Override
-    public void prefetch(long index) {
-      if (!fetching && parts.relay.isOnline()) {
-        fetching = true;
-        from(index, 1, Callback.of(_ -> fetching = false, _ -> fetching = false));
-      }
-    }
-
-    @Override
-    public ReadMark readMark() {
-      return readMarks().own();
-    }
-
-    @Override
-    public boolean addToReadMark(ReadMark more) {
-      return readMarks().add(more);
-    }
   }
 }

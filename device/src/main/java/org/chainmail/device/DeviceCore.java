@@ -51,9 +51,9 @@ import org.chainmail.wire.authority.Revoke;
  * frames, timers and notices come out. Every other call, but for those that say so, belongs inside
  * a step.
  *
- * <p>A result that needs only the store is returned, and must not be shown before the step has
- * committed. A callback comes after that by itself. Bad input throws a {@code MalformedException}
- * before anything has changed.
+ * <p>A result is returned if it needs only the store, and else goes to a {@link Callback}. Neither
+ * must be shown before its step has committed: see {@link #afterCommit}. Bad input throws a {@code
+ * MalformedException} before anything has changed.
  */
 public final class DeviceCore {
   private static final long SHARED_STORE_POLL_MILLIS = 1000;
@@ -217,7 +217,7 @@ public final class DeviceCore {
 
   /** Once the device is connected and has verified all that the relay lists. */
   public void catchUp(Callback<Done> result) {
-    parts.readiness.whenCaughtUp(() -> parts.steps.deferred(result).accept(Done.DONE));
+    parts.readiness.whenCaughtUp(() -> result.accept(Done.DONE));
   }
 
   public SendId newSendId() {
@@ -241,12 +241,12 @@ public final class DeviceCore {
     Optional<Summary> chat = Chats.current(self, colleague, conversations());
     SendWatcher saved = SendWatcher.untilSaved("no chat was opened", result);
     if (colleague.equals(self)) {
-      parts.steps.deferred(result).fail("a chat needs a colleague");
+      result.fail("a chat needs a colleague");
     } else if (chat.isEmpty()) {
       // In a chat of two, neither is in charge of the other.
       found(NewConversation.ofAdmins("", List.of(colleague)), newSendId(), saved);
     } else if (chat.get().members().containsKey(colleague)) {
-      parts.steps.deferred(result).accept(chat.get().id());
+      result.accept(chat.get().id());
     } else {
       conversation(chat.get().id())
           .changeMembers(List.of(), List.of(new Control.Seat(colleague, true)), newSendId(), saved);
@@ -286,7 +286,7 @@ public final class DeviceCore {
         parts.setup.trust(),
         parts.steps,
         parts.conversations,
-        parts.services.summaries().sequels(),
+        parts.sequels,
         parts.founder(),
         parts.decrees,
         parts.directory,
@@ -297,9 +297,7 @@ public final class DeviceCore {
   /** For the records keeper. Each conversation that matches, in no order. */
   public void findRecords(
       String titleWords, Optional<UserId> person, Callback<List<Summary>> result) {
-    new RecordSearch(
-            parts.conversations, parts.steps, titleWords, person, parts.steps.deferred(result))
-        .advance();
+    new RecordSearch(parts.conversations, parts.steps, titleWords, person, result).advance();
   }
 
   public List<Notice> notices() {

@@ -7,6 +7,8 @@ import org.chainmail.client.DeviceListener;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.content.ReadMarkKeeper;
+import org.chainmail.device.content.SealedMarks;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.DeviceServices;
 import org.chainmail.device.conversation.FirstFetch;
@@ -42,6 +44,7 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.device.syncing.ShardSync;
 import org.chainmail.device.wards.WarrantSweep;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.wire.authority.AuthorityReply;
@@ -73,6 +76,7 @@ final class DeviceParts {
   final SpareKeys spareKeys;
   final CallerRequests callerRequests;
   final Errands errands;
+  final Sequels sequels;
   private final Host host;
   private @Nullable AuthorityConnection authority;
 
@@ -99,6 +103,7 @@ final class DeviceParts {
     decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, this::onDecrees);
     directory =
         new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);
+    sequels = new Sequels(decrees, store);
     Warrants warrants = new Warrants(revocations, decrees, clock, nodes);
     errands = new Errands(this, new WarrantSweep(warrants, conversations, steps));
     revocations.onLearned(errands::sweep);
@@ -177,14 +182,7 @@ final class DeviceParts {
             shared,
             sending,
             new Summaries(
-                steps,
-                relay,
-                nodes,
-                revocationWatch,
-                findings.heads(),
-                decrees,
-                new Sequels(decrees, store),
-                warrants),
+                steps, relay, nodes, revocationWatch, findings.heads(), decrees, sequels, warrants),
             errands);
     colleagues =
         Suppliers.memoize(
@@ -205,6 +203,13 @@ final class DeviceParts {
   ColleagueLookups loadedColleagues() {
     colleagues.get().load();
     return colleagues.get();
+  }
+
+  ReadMarkKeeper readMarks(ConversationId id) {
+    Supplier<ConversationState> state = () -> conversations.get(id).state;
+    return new ReadMarkKeeper(
+        store,
+        new SealedMarks(id, state, setup.signer(), steps, services.verifier(), callerRequests));
   }
 
   private DeviceServices services() {

@@ -108,8 +108,10 @@ class ReceivingTest {
     say("after");
 
     assertThat(doctor.texts).containsExactly("after");
-    assertThat(doctor.<List<EpochKey>>call(core -> core.conversation(id).keys())).hasSize(2);
-    assertThat(nurse.<List<EpochKey>>call(core -> core.conversation(id).keys())).hasSize(1);
+    assertThat(doctor.<List<EpochKey>>call(core -> core.conversation(id).history().keys()))
+        .hasSize(2);
+    assertThat(nurse.<List<EpochKey>>call(core -> core.conversation(id).history().keys()))
+        .hasSize(1);
   }
 
   @Test
@@ -119,7 +121,7 @@ class ReceivingTest {
     Unread unread =
         nurse.call(
             core -> {
-              MessageSource source = core.conversation(id).source();
+              MessageSource source = core.conversation(id).history();
               ConversationReading reading = new ConversationReading(nurse.user(), source);
               reading.saw(Spans.of(1, 1));
               return reading.overview(source.summary()).unread();

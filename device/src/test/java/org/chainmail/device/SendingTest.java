@@ -70,7 +70,7 @@ class SendingTest {
     assertThat(doctor.texts).containsExactly("stop dose", "give dose").isEqualTo(nurse.texts);
     assertThat(
             doctor
-                .call(core -> core.conversation(id).source().messageAt(2))
+                .call(core -> core.conversation(id).history().messageAt(2))
                 .orElseThrow()
                 .crossed())
         .isTrue();
@@ -203,7 +203,8 @@ class SendingTest {
   void aMessageWaitsBehindOneChunkOfTheLargestFileAtMost() {
     List<Attachment> saved = new ArrayList<>();
     OutgoingFile scan = new OutgoingFile("scan", "", new byte[Attachment.MAX_BYTES]);
-    doctor.step(() -> doctor.core.conversation(id).upload(scan, Callback.of(saved::add, _ -> {})));
+    doctor.step(
+        () -> doctor.core.conversation(id).chunks().upload(scan, Callback.of(saved::add, _ -> {})));
     while (saved.isEmpty()) {
       doctor.send(id, "meanwhile");
       List<DeviceFrame> frames = doctor.connection.written.stream().map(TestWard::parse).toList();

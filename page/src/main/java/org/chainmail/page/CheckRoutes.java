@@ -78,11 +78,11 @@ record CheckRoutes(Session session, Updates updates, People people) {
   }
 
   private void transcript(ConversationCore conversation, Call call) {
-    stream(conversation.transcript(session.host()::localTime), call);
+    stream(conversation.history().transcript(session.host()::localTime), call);
   }
 
   private void record(ConversationCore conversation, Call call) {
-    stream(conversation.export(Boolean.parseBoolean(call.request().text("keys"))), call);
+    stream(conversation.history().export(Boolean.parseBoolean(call.request().text("keys"))), call);
   }
 
   static void stream(Parts file, Call call) {

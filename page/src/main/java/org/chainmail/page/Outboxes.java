@@ -31,7 +31,7 @@ record Outboxes(Uploads uploads) {
     for (Overruled overruled : conversation.explainOverruled()) {
       Content content =
           conversation
-              .source()
+              .history()
               .tryBetween(overruled.index(), overruled.index())
               .flatMap(items -> Item.messagesIn(items).stream().findFirst())
               .flatMap(Message::content)

@@ -87,7 +87,7 @@ final class Presenter {
             .last()
             .map(Message::atMillis)
             .filter(at -> at > 0)
-            .orElseGet(() -> conversation.metAtMillis().orElse(0L)),
+            .orElseGet(() -> conversation.history().metAtMillis().orElse(0L)),
         overview.last().map(excerpts::of).orElse(null),
         newest(annotations.owedBy(session.user())).stream().map(excerpts::of).toList(),
         newest(annotations.awaitedBy(session.user())).stream()
@@ -142,10 +142,10 @@ final class Presenter {
                 () -> call.answer(page(conversation, from, askedThrough)));
     if (from <= through && from < summary.oldest()) {
       session.requireOnline();
-      conversation.from(from, (int) (through - from + 1), call.then(_ -> answer.run()));
+      conversation.history().from(from, (int) (through - from + 1), call.then(_ -> answer.run()));
     } else if (from <= through && summary.status().waitingFor().contains(Status.Wait.KEY)) {
       // The key may be on its way, and locked rows should not flash by.
-      conversation.from(from, (int) (through - from + 1), call.then(_ -> answer.run()));
+      conversation.history().from(from, (int) (through - from + 1), call.then(_ -> answer.run()));
     } else {
       answer.run();
     }
@@ -156,12 +156,12 @@ final class Presenter {
     Summary summary = Routes.summaryOf(conversation);
     long through = Math.min(askedThrough, summary.shown());
     Excerpts excerpts = excerpts(summary, Math.min(from, summary.shown() + 1));
-    List<Item> items = conversation.source().between(from, through);
+    List<Item> items = conversation.history().between(from, through);
     // What is quoted must be checked for corrections, which takes reading all that follows it.
     long oldestQuoted = Math.max(summary.oldest(), from - DeviceListener.LOOK_BACK);
     Rows.Source source =
         new Rows.Source(
-            conversation.source(),
+            conversation.history(),
             oldestQuoted,
             index -> excerpts(summary, index),
             this::crossedBy);
@@ -179,7 +179,7 @@ final class Presenter {
       return null;
     }
     String earlier = summary.predecessor().get().conversation().toString();
-    return conversation.source().between(0, 0).stream()
+    return conversation.history().between(0, 0).stream()
         .map(founding -> new Shown.Succession(earlier, founding.sender().subject().name()))
         .findFirst()
         .orElse(null);
@@ -194,7 +194,11 @@ final class Presenter {
   private List<Long> crossedBy(Message message) {
     return crossings.computeIfAbsent(
         message.hash(),
-        _ -> device.conversation(message.conversation()).crossedBy(message, Rows.CROSSED_REACH));
+        _ ->
+            device
+                .conversation(message.conversation())
+                .history()
+                .crossedBy(message, Rows.CROSSED_REACH));
   }
 
   private Shown.Detail detail(Summary summary, List<Shown.Outgoing> unsent, long revision) {
@@ -231,7 +235,8 @@ final class Presenter {
               Excerpts excerpts = excerpts(old, from);
               return new Shown.Earlier(
                   old.id().toString(),
-                  Item.messagesIn(device.conversation(old.id()).source().between(from, old.shown()))
+                  Item.messagesIn(
+                          device.conversation(old.id()).history().between(from, old.shown()))
                       .stream()
                       .filter(message -> message.payload().filter(Content::isRemark).isEmpty())
                       .map(excerpts::of)

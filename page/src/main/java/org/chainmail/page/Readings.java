@@ -59,7 +59,7 @@ final class Readings {
     long nowMillis = session.host().nowMillis();
     Kept found = kept.get(id);
     if (found == null || nowMillis - found.sinceMillis > STARTED_AFRESH.toMillis()) {
-      MessageSource source = session.device().conversation(id).source();
+      MessageSource source = session.device().conversation(id).history();
       found = new Kept(new ConversationReading(session.user(), source), nowMillis);
       kept.put(id, found);
     }

@@ -54,7 +54,7 @@ final class SearchRoutes {
   private MessageSearch start(String text) {
     Map<ConversationId, MessageSource> sources = new HashMap<>();
     return new MessageSearch(
-        id -> sources.computeIfAbsent(id, _ -> device.conversation(id).source()),
+        id -> sources.computeIfAbsent(id, _ -> device.conversation(id).history()),
         device.conversations(),
         text);
   }

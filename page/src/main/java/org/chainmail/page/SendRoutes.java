@@ -166,26 +166,32 @@ record SendRoutes(Session session, Readings readings, MarkTraffic marks, Uploads
     if (next == file.pieces()) {
       call.answerFile(new byte[0]);
     } else {
-      conversation.piece(
-          file,
-          next,
-          call.patiently(
-              piece -> call.part(piece, () -> download(conversation, file, next + 1, call))));
+      conversation
+          .chunks()
+          .piece(
+              file,
+              next,
+              call.patiently(
+                  piece -> call.part(piece, () -> download(conversation, file, next + 1, call))));
     }
   }
 
   private static void withMessage(
       ConversationCore conversation, long index, Call call, Consumer<Message> next) {
-    conversation.from(
-        index,
-        1,
-        call.then(
-            items ->
-                next.accept(
-                    Item.messagesIn(items).stream()
-                        .filter(message -> message.index() == index)
-                        .findAny()
-                        .orElseThrow(
-                            () -> Problem.notFound("There is no message #" + index + " here.")))));
+    conversation
+        .history()
+        .from(
+            index,
+            1,
+            call.then(
+                items ->
+                    next.accept(
+                        Item.messagesIn(items).stream()
+                            .filter(message -> message.index() == index)
+                            .findAny()
+                            .orElseThrow(
+                                () ->
+                                    Problem.notFound(
+                                        "There is no message #" + index + " here.")))));
   }
 }

@@ -154,7 +154,11 @@ final class Uploads {
     Attempt attempt = Objects.requireNonNull(attempts.get(id));
     if (session.isOnline()) {
       running.add(id);
-      session.device().conversation(conversation).upload(attempt.file, outcomeOf(id, attempt));
+      session
+          .device()
+          .conversation(conversation)
+          .chunks()
+          .upload(attempt.file, outcomeOf(id, attempt));
     } else {
       finish(id, attempt, () -> put(id, attempt.failed(NO_CONNECTION)));
     }

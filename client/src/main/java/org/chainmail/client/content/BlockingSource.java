@@ -8,7 +8,6 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Summary;
-import org.chainmail.client.host.LocalDevice;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.protocol.ConversationId;
 
@@ -61,13 +60,12 @@ final class BlockingSource implements MessageSource {
 
   @Override
   public ReadMark readMark() {
-    return new ReadMarks(LocalDevice.threadOf(device), conversation.id()).own();
+    return new ReadMarks(device.thread(), conversation.id()).own();
   }
 
   @Override
   public boolean addToReadMark(ReadMark more) {
     return Pages.await(
-        LocalDevice.threadOf(device)
-            .call(core -> core.conversation(conversation.id()).readMarks().add(more)));
+        device.thread().call(core -> core.conversation(conversation.id()).readMarks().add(more)));
   }
 }

@@ -2,7 +2,6 @@ package org.chainmail.client.content;
 
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
-import org.chainmail.client.host.LocalDevice;
 import org.chainmail.device.content.ConversationReading;
 
 /**
@@ -14,7 +13,7 @@ public final class Reading extends ConversationReading {
 
   public Reading(Device device, Conversation conversation) {
     super(device.user(), new BlockingSource(device, conversation));
-    marks = new ReadMarks(LocalDevice.threadOf(device), conversation.id());
+    marks = new ReadMarks(device.thread(), conversation.id());
   }
 
   public ReadMarks marks() {

@@ -9,7 +9,6 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import org.chainmail.client.Device;
-import org.chainmail.client.host.PartsWriter;
 import org.chainmail.protocol.ConversationId;
 
 /** A whole conversation as plain text, for people to read. It proves nothing by itself. */
@@ -35,7 +34,9 @@ public final class Transcript {
             out.write(new String(part, offset, length, StandardCharsets.UTF_8));
           }
         };
-    PartsWriter.write(device, core -> core.conversation(id).transcript(at -> time(at, zone)), text);
+    device
+        .thread()
+        .write(core -> core.conversation(id).history().transcript(at -> time(at, zone)), text);
   }
 
   /** Such as "2026-03-01 07:02:00 +01:00". */

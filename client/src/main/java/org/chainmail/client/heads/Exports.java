@@ -3,7 +3,6 @@ package org.chainmail.client.heads;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.chainmail.client.Device;
-import org.chainmail.client.host.PartsWriter;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.evidence.SignedHead;
 
@@ -22,7 +21,9 @@ public final class Exports {
    */
   public static SignedHead write(
       Device device, ConversationId id, boolean discloseKeys, OutputStream out) throws IOException {
-    return PartsWriter.write(device, core -> core.conversation(id).export(discloseKeys), out)
+    return device
+        .thread()
+        .write(core -> core.conversation(id).history().export(discloseKeys), out)
         .head();
   }
 }

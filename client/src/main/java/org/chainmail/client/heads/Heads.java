@@ -47,11 +47,7 @@ public final class Heads {
    * among entries that the relay has lost. Empty if no witness answers.
    */
   public CompletableFuture<Optional<List<RosterChange>>> removals(ConversationId conversation) {
-    return thread.ask(
-        (core, result) ->
-            core.heads()
-                .removals(
-                    conversation, removals -> core.afterCommit(() -> result.accept(removals))));
+    return thread.ask((core, result) -> core.heads().removals(conversation, result::accept));
   }
 
   /** As {@link #check}, for every conversation in which the witness has said that it is ahead. */

@@ -1,5 +1,7 @@
 package org.chainmail.client.host;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -12,12 +14,15 @@ import java.util.function.Function;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
+import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/** Carries calls from any thread to a core, and its results back as futures. */
+/**
+ * Carries calls from any thread to a core, and its results back as futures once they are on disk.
+ */
 @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
 public final class CoreThread implements NettyHost.Stepped {
   private final NettyHost host;
@@ -38,7 +43,7 @@ public final class CoreThread implements NettyHost.Stepped {
     return core;
   }
 
-  NettyHost host() {
+  public NettyHost host() {
     return host;
   }
 
@@ -46,13 +51,9 @@ public final class CoreThread implements NettyHost.Stepped {
     host.submit(() -> command.accept(core));
   }
 
-  /** For a result that is at hand. The future completes once its step has committed. */
+  /** For a result that is at hand. */
   public <T> CompletableFuture<T> call(Function<DeviceCore, T> query) {
-    return ask(
-        (_, result) -> {
-          T value = query.apply(core);
-          core.afterCommit(() -> result.accept(value));
-        });
+    return ask((_, result) -> result.accept(query.apply(core)));
   }
 
   public CompletableFuture<Void> perform(Consumer<DeviceCore> command) {
@@ -67,6 +68,17 @@ public final class CoreThread implements NettyHost.Stepped {
     return ask((_, result) -> command.accept(core, result.from(_ -> null)));
   }
 
+  /** Makes a file on the device's thread and writes it on the caller's, which it blocks. */
+  public <P extends Parts> P write(Function<DeviceCore, P> start, OutputStream out)
+      throws IOException {
+    P file = call(start).join();
+    while (!file.isWhole()) {
+      out.write(this.<byte[]>ask((_, part) -> file.next(part)).join());
+    }
+    out.flush();
+    return file;
+  }
+
   /** For a command that takes a callback. */
   public <T> CompletableFuture<T> ask(BiConsumer<DeviceCore, Callback<T>> command) {
     CompletableFuture<T> future = promise();
@@ -74,12 +86,12 @@ public final class CoreThread implements NettyHost.Stepped {
         new Callback<>() {
           @Override
           public void accept(T value) {
-            complete(future, value);
+            core.afterCommit(() -> complete(future, value));
           }
 
           @Override
           public void fail(ChainmailException why) {
-            CoreThread.this.fail(future, why);
+            core.afterCommit(() -> CoreThread.this.fail(future, why));
           }
 
           @Override
@@ -101,7 +113,7 @@ public final class CoreThread implements NettyHost.Stepped {
   /**
    * A future for {@link #complete} or {@link #fail}. Something must be submitted after it is made.
    */
-  <T> CompletableFuture<T> promise() {
+  public <T> CompletableFuture<T> promise() {
     CompletableFuture<T> future = new CompletableFuture<>();
     synchronized (promised) {
       promised.add(future);
@@ -110,12 +122,12 @@ public final class CoreThread implements NettyHost.Stepped {
     return future;
   }
 
-  <T> void complete(CompletableFuture<T> future, @Nullable T value) {
+  public <T> void complete(CompletableFuture<T> future, @Nullable T value) {
     forget(future);
     future.complete(value);
   }
 
-  void fail(CompletableFuture<?> future, RuntimeException why) {
+  public void fail(CompletableFuture<?> future, RuntimeException why) {
     forget(future);
     future.completeExceptionally(why);
   }

@@ -72,7 +72,7 @@ public final class NettyHost implements Host {
     this.stepped = stepped;
   }
 
-  static long nowMillis() {
+  public static long nowMillis() {
     return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
   }
 
@@ -87,7 +87,7 @@ public final class NettyHost implements Host {
     stepped.step(nowMillis(), clock.millis(), events);
   }
 
-  EventLoop loop() {
+  public EventLoop loop() {
     return loop;
   }
 

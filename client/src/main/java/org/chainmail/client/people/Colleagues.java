@@ -5,33 +5,63 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Summary;
+import org.chainmail.client.host.CoreThread;
+import org.chainmail.client.host.NettyHost;
+import org.chainmail.device.directory.AddressBook;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.UserId;
 
 /** Who is who, by what the authority signed. Thread-safe, and no call blocks. */
-public interface Colleagues {
+public final class Colleagues {
+  private final CoreThread thread;
+
+  public Colleagues(CoreThread thread) {
+    this.thread = thread;
+  }
+
   /**
    * As this device knows them, offline too. Those whom it does not know, or has not checked lately,
    * are looked up, and {@link DeviceListener#onPeopleChanged} says if that changes anything.
    */
-  List<Person> of(Collection<UserId> users);
+  public List<Person> of(Collection<UserId> users) {
+    AddressBook book = refreshed(List.copyOf(users));
+    return users.stream().map(user -> book.of(user, "")).toList();
+  }
 
-  default Person of(UserId user) {
+  public Person of(UserId user) {
     return of(List.of(user)).getFirst();
   }
 
   /** The user of a device that signed something. */
-  Person of(Certificate device);
+  public Person of(Certificate device) {
+    return refreshed(List.of(device.subject())).of(device.subject(), device.claims().displayName());
+  }
 
   /** Asks the relay first. */
-  CompletableFuture<List<Person>> lookUp(Collection<UserId> users);
+  public CompletableFuture<List<Person>> lookUp(Collection<UserId> users) {
+    List<UserId> asked = List.copyOf(users);
+    return thread.ask((core, result) -> core.colleagues().lookUp(asked, result));
+  }
 
   /**
    * The best matches for words of a login, name or department, in any order. Leavers and this
    * device's own user are never found.
    */
-  CompletableFuture<List<Person>> search(String text, int limit, Collection<UserId> except);
+  public CompletableFuture<List<Person>> search(String text, int limit, Collection<UserId> except) {
+    List<UserId> others = List.copyOf(except);
+    return thread.ask((core, result) -> core.colleagues().search(text, limit, others, result));
+  }
 
   /** Asks the relay who in a conversation would not get a message. */
-  CompletableFuture<Audience> audience(Summary conversation);
+  public CompletableFuture<Audience> audience(Summary conversation) {
+    return thread.ask((core, result) -> core.colleagues().audience(conversation, result));
+  }
+
+  private AddressBook refreshed(List<UserId> users) {
+    AddressBook book = thread.core().addressBook();
+    if (book.isAnyDue(users, NettyHost.nowMillis())) {
+      thread.tell(core -> core.colleagues().refresh(users));
+    }
+    return book;
+  }
 }

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.host.CoreThread;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.UserId;
@@ -12,26 +14,45 @@ import org.chainmail.protocol.UserId;
  * The hospital's on-call roles. A role is named by {@link Duty#role}. Thread-safe, and no call
  * blocks.
  */
-public interface OnCall {
+public final class OnCall {
+  private final Device device;
+  private final CoreThread thread;
+
+  public OnCall(Device device) {
+    this.device = device;
+    thread = device.thread();
+  }
+
   /** The roles whose names hold every word, and who holds each. */
-  CompletableFuture<List<Duty>> search(String text, int limit);
+  public CompletableFuture<List<Duty>> search(String text, int limit) {
+    return thread.ask((core, result) -> core.roles().search(text, limit, result));
+  }
 
   /**
    * Those whose rotas list this user. {@code DeviceListener.onRolesChanged} says when to ask again.
    */
-  CompletableFuture<List<Duty>> own();
+  public CompletableFuture<List<Duty>> own() {
+    return thread.call(core -> core.roles().own());
+  }
 
   /**
    * The user's one conversation with a role, which is started if there is none. All on its rota can
    * read it, and its messages call whoever holds the role.
    */
-  CompletableFuture<Conversation> writeTo(UserId role);
+  public CompletableFuture<Conversation> writeTo(UserId role) {
+    return thread.ask(
+        (core, result) -> core.roles().writeTo(role, result.from(device::conversation)));
+  }
 
   /** Anyone on the rota may. It needs the authority, and fails if another handover comes first. */
-  CompletableFuture<Duty> handOver(UserId role, UserId holder, Optional<UserId> backup);
+  public CompletableFuture<Duty> handOver(UserId role, UserId holder, Optional<UserId> backup) {
+    return thread.ask((core, result) -> core.roles().handOver(role, holder, backup, result));
+  }
 
   /**
    * Up to 1,000 handovers before a number, newest first. Their signatures and links are checked.
    */
-  CompletableFuture<List<Handover>> record(UserId role, long before);
+  public CompletableFuture<List<Handover>> record(UserId role, long before) {
+    return thread.ask((core, result) -> core.roles().record(role, before, result));
+  }
 }

@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.step.Steps;
@@ -79,12 +79,15 @@ public record Chunks(
         result);
   }
 
-  public void upload(
-      Attachment.Upload upload, BooleanSupplier isCancelled, Callback<Attachment> result) {
+  public void upload(OutgoingFile file, Callback<Attachment> result) {
+    upload(new Attachment.Upload(file, steps.secrets()), result);
+  }
+
+  private void upload(Attachment.Upload upload, Callback<Attachment> result) {
     Optional<Attachment> whole = upload.result();
     if (whole.isPresent()) {
       result.accept(whole.get());
-    } else if (isCancelled.getAsBoolean()) {
+    } else if (result.isCancelled()) {
       result.fail("the upload was cancelled");
     } else {
       put(
@@ -93,7 +96,7 @@ public record Chunks(
           result.after(
               digest -> {
                 upload.onSaved(digest);
-                upload(upload, isCancelled, result);
+                upload(upload, result);
               }));
     }
   }

@@ -8,15 +8,13 @@ import org.chainmail.client.Mark;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.host.Callback;
-import org.chainmail.device.step.Steps;
-import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 
 /**
  * The {@linkplain ReadMark read marks} of one conversation. The user's own is kept on the device,
  * and shared through the relay, which holds one for each member and never pushes it.
  */
-public record ReadMarkKeeper(ConversationId id, Steps steps, DeviceStore store, SealedMarks relay) {
+public record ReadMarkKeeper(DeviceStore store, SealedMarks relay) {
   /** Where the app and the command line of release 0.1.0 kept theirs. */
   private static final List<String> EARLIER_NOTES = List.of("app/app/read/", "app/cli.read.");
 
@@ -36,19 +34,19 @@ public record ReadMarkKeeper(ConversationId id, Steps steps, DeviceStore store, 
     ReadMark before = own();
     ReadMark after = before.plus(more);
     if (!after.equals(before)) {
-      store.putNote(NOTE + id, after.encode());
+      store.putNote(NOTE + relay.id(), after.encode());
     }
     return !after.equals(before);
   }
 
   /** Takes in what the user read on other devices, and gives whether that was news. */
   public void takeIn(Callback<Boolean> news) {
-    fetchOwn(steps.deferred(news).from(this::add));
+    fetchOwn(relay.steps().deferred(news).from(this::add));
   }
 
   /** As {@link #takeIn}, and then tells those devices and the other members. */
   public void share(Callback<Boolean> news) {
-    Callback<Boolean> caller = steps.deferred(news);
+    Callback<Boolean> caller = relay.steps().deferred(news);
     fetchOwn(
         caller.after(
             shared -> {
@@ -57,7 +55,7 @@ public record ReadMarkKeeper(ConversationId id, Steps steps, DeviceStore store, 
               if (own.equals(shared)) {
                 caller.accept(added);
               } else {
-                relay.put(id, own.encode(), caller.from(_ -> added));
+                relay.put(own.encode(), caller.from(_ -> added));
               }
             }));
   }
@@ -65,8 +63,8 @@ public record ReadMarkKeeper(ConversationId id, Steps steps, DeviceStore store, 
   /** Every member's, as the relay has them. */
   public void fetchAll(Callback<Map<UserId, ReadMark>> all) {
     relay.getAll(
-        id,
-        steps
+        relay
+            .steps()
             .deferred(all)
             .from(
                 marks ->
@@ -78,11 +76,10 @@ public record ReadMarkKeeper(ConversationId id, Steps steps, DeviceStore store, 
 
   private void fetchOwn(Callback<ReadMark> result) {
     relay.getOwn(
-        id,
         result.from(own -> own.map(mark -> ReadMark.decode(mark.bytes())).orElse(ReadMark.NONE)));
   }
 
   private Optional<ReadMark> stored(String name) {
-    return Optional.ofNullable(store.note(name + id)).map(ReadMark::decode);
+    return Optional.ofNullable(store.note(name + relay.id())).map(ReadMark::decode);
   }
 }

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.chainmail.client.Mark;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.device.chain.ConversationState;
@@ -34,19 +34,20 @@ import org.chainmail.wire.relay.RelayFrame;
 
 /** Read marks: signed by their device, encrypted for the members, and kept off the chain. */
 public record SealedMarks(
+    ConversationId id,
+    Supplier<ConversationState> state,
     Signer signer,
     Steps steps,
     Verifier verifier,
-    CallerRequests requests,
-    Function<ConversationId, ConversationState> states) {
+    CallerRequests requests) {
   private static final int MOST_BYTES = 256;
 
   public static void requireValid(byte[] mark) {
     MalformedException.requireAtMost(mark.length, MOST_BYTES, "a read mark's size in bytes");
   }
 
-  public void put(ConversationId id, byte[] mark, Callback<Done> result) {
-    Optional<byte[]> box = seal(states.apply(id), mark);
+  public void put(byte[] mark, Callback<Done> result) {
+    Optional<byte[]> box = seal(state.get(), mark);
     if (box.isEmpty()) {
       result.fail("this device has no key to use yet");
       return;
@@ -61,25 +62,24 @@ public record SealedMarks(
         result);
   }
 
-  public void getAll(ConversationId id, Callback<List<Mark>> result) {
-    get(id, /* own= */ false, result);
+  public void getAll(Callback<List<Mark>> result) {
+    get(/* own= */ false, result);
   }
 
-  public void getOwn(ConversationId id, Callback<Optional<Mark>> result) {
+  public void getOwn(Callback<Optional<Mark>> result) {
     UserId self = signer.certificate().subject();
     get(
-        id,
         /* own= */ true,
         result.from(marks -> marks.stream().filter(it -> it.user().equals(self)).findAny()));
   }
 
-  private void get(ConversationId id, boolean own, Callback<List<Mark>> result) {
+  private void get(boolean own, Callback<List<Mark>> result) {
     GetMarks.Builder get = GetMarks.newBuilder().setConversation(Protos.bytes(id)).setOwn(own);
     requests.ask(
         id.shard(),
         DeviceFrame.newBuilder().setGetMarks(get),
         RelayFrame.KindCase.MARKS,
-        reply -> Optional.of(open(states.apply(id), reply.getMarks().getMarksList())),
+        reply -> Optional.of(open(state.get(), reply.getMarks().getMarksList())),
         result);
   }
 

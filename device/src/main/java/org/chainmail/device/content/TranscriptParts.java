@@ -2,12 +2,15 @@ package org.chainmail.device.content;
 
 import com.google.common.base.Joiner;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
@@ -25,10 +28,6 @@ import org.chainmail.protocol.UserId;
 
 /** A whole conversation as plain text, for people to read. It proves nothing by itself. */
 public final class TranscriptParts implements Parts {
-  /** Reads a conversation by position. The callback comes after a commit. */
-  public interface History {
-    void from(long index, int count, Callback<List<Item>> result);
-  }
 
   private static final int BATCH = 500;
 
@@ -42,7 +41,7 @@ public final class TranscriptParts implements Parts {
 
   private final Steps steps;
   private final Summary summary;
-  private final History history;
+  private final Supplier<Timeline> timeline;
   private final ConversationReading reading;
   private final ColleagueLookups colleagues;
   private final boolean online;
@@ -54,14 +53,14 @@ public final class TranscriptParts implements Parts {
   public TranscriptParts(
       Steps steps,
       Summary summary,
-      History history,
+      Supplier<Timeline> timeline,
       ConversationReading reading,
       ColleagueLookups colleagues,
       boolean online,
       LongFunction<String> time) {
     this.steps = steps;
     this.summary = summary;
-    this.history = history;
+    this.timeline = timeline;
     this.reading = reading;
     this.colleagues = colleagues;
     this.online = online;
@@ -80,10 +79,7 @@ public final class TranscriptParts implements Parts {
     switch (stage) {
       case FETCH -> {
         stage = online ? Stage.LOOK_UP : Stage.ANNOTATE;
-        history.from(
-            0,
-            BATCH,
-            text.from(_ -> "")); // Fetches all the rest, faster than reading back to it would.
+        read(0, text.from(_ -> "")); // Fetches all the rest, faster than reading back to it would.
       }
       case LOOK_UP -> {
         stage = Stage.ANNOTATE;
@@ -98,10 +94,24 @@ public final class TranscriptParts implements Parts {
       }
       case WRITE -> {
         Annotations annotations = reading.annotationsSince(0, summary);
-        history.from(next, BATCH, text.from(items -> entries(items, annotations)));
+        read(next, text.from(items -> entries(items, annotations)));
       }
       case WHOLE -> throw new IllegalStateException("the transcript is whole");
     }
+  }
+
+  private void read(long index, Callback<List<Item>> result) {
+    Callback<List<Item>> caller = steps.deferred(result);
+    Runnable giveUp = () -> caller.fail("the relay has not supplied entry " + index);
+    Consumer<Runnable> first = steps.within(Duration.ofMinutes(1), giveUp, Runnable::run);
+    timeline
+        .get()
+        .from(
+            index,
+            BATCH,
+            Callback.of(
+                items -> first.accept(() -> caller.accept(items)),
+                why -> first.accept(() -> caller.fail(why))));
   }
 
   private String heading() {

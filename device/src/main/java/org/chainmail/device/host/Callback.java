@@ -4,7 +4,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.chainmail.client.ChainmailException;
 
-/** Takes the result of a command, once. Neither method is called if the device ends first. */
+/**
+ * Takes the result of a command, once. It may be called in mid-step, so it must only pass the
+ * result on. Neither method is called if the device ends first.
+ */
 public interface Callback<T> {
   void accept(T value);
 

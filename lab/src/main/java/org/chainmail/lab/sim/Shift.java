@@ -205,12 +205,16 @@ final class Shift {
           inAnyConversation(
               device,
               (core, it) ->
-                  core.conversation(it.id()).putMark(own.bytes(8), Callback.of(_ -> {}, _ -> {})));
+                  core.conversation(it.id())
+                      .readMarks()
+                      .relay()
+                      .put(own.bytes(8), Callback.of(_ -> {}, _ -> {})));
       case LOOK -> inAnyConversation(device, (core, it) -> core.heads().watch(it.id()));
       case SCROLL ->
           inAnyConversation(
               device,
-              (core, it) -> core.conversation(it.id()).from(0, 20, Callback.of(_ -> {}, _ -> {})));
+              (core, it) ->
+                  core.conversation(it.id()).history().from(0, 20, Callback.of(_ -> {}, _ -> {})));
     }
   }
 

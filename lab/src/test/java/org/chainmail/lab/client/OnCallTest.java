@@ -21,7 +21,6 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
-import org.chainmail.client.content.Remarks;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.ListRole;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,7 +67,7 @@ class OnCallTest {
     Message urgent = messages(backup, thread).getFirst();
     assertThat(annotations(backup, thread).acknowledgementsOf(urgent).outstanding())
         .containsExactly(backup.user(), holder.user());
-    saved(Remarks.acknowledge(backup, urgent));
+    saved(backup.acknowledge(urgent));
 
     nurse.resume();
     assertThat(annotations(nurse, thread).isEscalated(urgent)).isTrue();
@@ -82,7 +81,7 @@ class OnCallTest {
     backup.suspend();
     offDuty.suspend();
     saved(Content.of("answered").asUrgent().sendTo(thread, SendOptions.DEFAULT));
-    saved(Remarks.acknowledge(holder, messages(holder, thread).getFirst()));
+    saved(holder.acknowledge(messages(holder, thread).getFirst()));
     saved(Content.of("unanswered").asUrgent().sendTo(thread, SendOptions.DEFAULT));
     backup.resume();
     eventually(() -> !annotations(backup, thread).owedBy(backup.user()).isEmpty());

@@ -28,7 +28,6 @@ import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
-import org.chainmail.client.content.Remarks;
 import org.chainmail.client.content.Search;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.content.ConversationReading;
@@ -184,8 +183,8 @@ class ReadingTest {
     cable.mend();
     saved(give);
 
-    Remarks.explainOverruled(doctor, ward);
-    assertThat(Remarks.explainOverruled(doctor, ward))
+    ward.explainOverruled().join();
+    assertThat(ward.explainOverruled().join())
         .singleElement()
         .returns(Refusal.CANCELLED, Overruled::stop);
     ward.dismiss(give.id());
@@ -208,8 +207,8 @@ class ReadingTest {
     saved(Content.of("bed 4").asUrgent().sendTo(ward, SendOptions.DEFAULT));
     Message urgent = messages(nurse, ward).getFirst();
 
-    Remarks.acknowledge(nurse, urgent);
-    saved(Remarks.acknowledge(nurse, urgent));
+    nurse.acknowledge(urgent);
+    saved(nurse.acknowledge(urgent));
     saved(ward.send("thanks", SendOptions.DEFAULT.withSeen(urgent.index())));
     Conversation hers = nurse.conversation(ward.id());
     get(hers.catchUp());

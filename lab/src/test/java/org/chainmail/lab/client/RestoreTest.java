@@ -39,7 +39,6 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
-import org.chainmail.client.content.Remarks;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.LocalCluster;
@@ -173,7 +172,7 @@ class RestoreTest {
       assertThat(followed).startsWith("[urgent] stop dose");
 
       Message urgent = messages(late, ward).getFirst();
-      saved(Remarks.acknowledge(late, urgent));
+      saved(late.acknowledge(urgent));
       admin.resume();
       saved(Content.of("halve dose").correcting(urgent).sendTo(ward, PATIENT));
       assertThat(texts(late, next).getLast()).isEqualTo("[urgent] [corrects #1] halve dose");

@@ -160,7 +160,8 @@ class FoundBySimulationTest {
 
   private List<Message> messagesOn(SimulatedDevice device) {
     List<Item> items = new ArrayList<>();
-    device.run(it -> it.conversation(ward).from(0, 100, Callback.of(items::addAll, _ -> {})));
+    device.run(
+        it -> it.conversation(ward).history().from(0, 100, Callback.of(items::addAll, _ -> {})));
     settle();
     return Item.messagesIn(items);
   }

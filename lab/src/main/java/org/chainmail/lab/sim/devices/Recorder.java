@@ -119,11 +119,16 @@ public final class Recorder implements DeviceListener {
   /** The first screen, which a joiner shows before it has any older entry. */
   public void readNewest(DeviceCore core, ConversationId id) {
     Callback<List<Item>> screen =
-        Callback.of(items -> Item.messagesIn(items).forEach(it -> show(it, false)), _ -> {});
+        Callback.of(
+            items -> core.afterCommit(() -> Item.messagesIn(items).forEach(it -> show(it, false))),
+            _ -> {});
     core.conversation(id)
         .catchUp(
             screen.after(
-                _ -> device.run(it -> it.conversation(id).before(Long.MAX_VALUE, SCREEN, screen))));
+                _ ->
+                    device.run(
+                        it ->
+                            it.conversation(id).history().before(Long.MAX_VALUE, SCREEN, screen))));
   }
 
   public void readHeads(DeviceCore core) {
@@ -159,11 +164,13 @@ public final class Recorder implements DeviceListener {
     long from = readBackThrough(id) + 1;
     long end = Math.min(shown + 1, from + PAGE);
     core.conversation(id)
+        .history()
         .from(
             from,
             PAGE,
             Callback.of(
-                items -> onPage(id, items, end), why -> world().trace(device.name() + ": " + why)));
+                items -> core.afterCommit(() -> onPage(id, items, end)),
+                why -> world().trace(device.name() + ": " + why)));
   }
 
   private void onPage(ConversationId id, List<Item> items, long end) {

@@ -1,9 +1,9 @@
-package org.chainmail.device.content;
+package org.chainmail.device.conversation;
 
-import com.google.common.collect.Maps;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -11,11 +11,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.Chain;
+import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
@@ -32,21 +35,12 @@ import org.jspecify.annotations.Nullable;
  * checks offline. Whatever the device lacks is fetched and verified.
  */
 public final class ExportParts implements Parts {
-  /** What it needs of a conversation's core. Callbacks come after a commit. */
-  public interface Source {
-    /** Whether the device has all that the relay has, and nothing is amiss. */
-    void isLevel(Callback<Boolean> result);
-
-    Chain chain();
-
-    void entries(long index, int limit, Callback<List<StoredEntry>> result);
-
-    List<EpochKey> keys();
-  }
 
   private static final int PAGE_ENTRIES = 1024;
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  private final Source source;
+  private final Supplier<ActiveConversation> conversation;
+  private final DeviceServices device;
   private final Signer signer;
   private final boolean discloseKeys;
   private final ByteArrayOutputStream written = new ByteArrayOutputStream();
@@ -58,9 +52,11 @@ public final class ExportParts implements Parts {
   private long next;
 
   /** {@code discloseKeys} includes what opens the messages in the file, and no others. */
-  public ExportParts(Source source, Signer signer, boolean discloseKeys) {
-    this.source = source;
-    this.signer = signer;
+  public ExportParts(
+      Supplier<ActiveConversation> conversation, DeviceServices device, boolean discloseKeys) {
+    this.conversation = conversation;
+    this.device = device;
+    signer = device.sending().signer();
     this.discloseKeys = discloseKeys;
     level = discloseKeys ? null : false;
   }
@@ -77,23 +73,44 @@ public final class ExportParts implements Parts {
 
   @Override
   public void next(Callback<byte[]> part) {
+    ActiveConversation active = conversation.get();
+    Callback<byte[]> caller = device.steps().deferred(part);
     if (level == null) {
-      source.isLevel(
-          part.from(
+      isLevel(
+          active,
+          caller.from(
               isLevel -> {
                 level = isLevel;
                 return new byte[0];
               }));
     } else if (chain == null) {
-      chain = source.chain();
+      chain = device.findings().heads().chain(active.state.id());
       // Older epochs' keys come with the entries that opened them.
-      source.entries(0, 1, part.from(_ -> new byte[0]));
+      active.timeline().entries(0, 1, caller.from(_ -> new byte[0]));
     } else {
       if (next == 0 && discloseKeys) {
-        keys = Maps.uniqueIndex(source.keys(), EpochKey::commitment);
+        keys = active.state.view().keyring().keys();
       }
       Chain through = chain;
-      source.entries(next, PAGE_ENTRIES, part.after(page -> write(page, through, part)));
+      active
+          .timeline()
+          .entries(
+              next,
+              PAGE_ENTRIES,
+              device.steps().deferred(part.after(page -> write(page, through, part))));
+    }
+  }
+
+  /** Whether the device has all that the relay has, and nothing is amiss. */
+  private void isLevel(ActiveConversation active, Callback<Boolean> result) {
+    Consumer<Boolean> first = device.steps().within(PATIENCE, false, result::accept);
+    if (device.relay().isOnline()) {
+      active.whenCaughtUp(
+          Callback.of(
+              it -> first.accept(it.status().missing().isEmpty() && !it.status().isStopped()),
+              _ -> first.accept(false)));
+    } else {
+      first.accept(false);
     }
   }
 

@@ -1,0 +1,163 @@
+package org.chainmail.device;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.chainmail.client.Arrival;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.ReadMark;
+import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.MessageSource;
+import org.chainmail.device.content.TranscriptParts;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.ExportParts;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.receiving.ArrivalTimes;
+import org.chainmail.device.receiving.Crossings;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.MalformedException;
+
+/**
+ * Reads one conversation, under the rules of {@link DeviceCore}. As a {@link MessageSource} it
+ * never waits, and starts to fetch what it lacks.
+ */
+public final class ConversationHistory implements MessageSource {
+  private final ConversationId id;
+  private final DeviceParts parts;
+  private boolean fetching;
+
+  ConversationHistory(ConversationId id, DeviceParts parts) {
+    this.id = id;
+    this.parts = parts;
+  }
+
+  public Optional<Long> metAtMillis() {
+    return new ArrivalTimes(active().state).of(0).map(Arrival::atMillis);
+  }
+
+  public void before(long index, int count, Callback<List<Item>> result) {
+    active().timeline().before(Math.max(0, index), count, result);
+  }
+
+  public void from(long index, int count, Callback<List<Item>> result) {
+    active().timeline().from(bounded(index), count, result);
+  }
+
+  public void entries(long index, int limit, Callback<List<StoredEntry>> result) {
+    active().timeline().entries(bounded(index), limit, result);
+  }
+
+  /**
+   * Gives every message from an index on, for as long as it is {@code open}. Call {@link #review}
+   * once it is not.
+   */
+  public void follow(long index, Consumer<Message> reader, BooleanSupplier open) {
+    boolean[] ledOn = {false};
+    Runnable leadOn =
+        () ->
+            parts
+                .sequels
+                .successorOf(id)
+                .filter(_ -> !ledOn[0])
+                .ifPresent(
+                    next -> {
+                      ledOn[0] = true;
+                      of(next).follow(0, reader, open);
+                    });
+    active().timeline().follow(bounded(index), reader, open, leadOn);
+  }
+
+  public void review() {
+    parts.sequels.line(id).forEach(parts.conversations::review);
+  }
+
+  public List<Long> crossedBy(Message message, int reach) {
+    return new Crossings(active().state).missedBy(message, reach);
+  }
+
+  public List<EpochKey> keys() {
+    return List.copyOf(active().state.view().keyring().keys().values());
+  }
+
+  /** {@code time} words a Unix time. */
+  public TranscriptParts transcript(LongFunction<String> time) {
+    if (!active().state.exists()) {
+      throw new MalformedException("there is no conversation " + id);
+    }
+    return new TranscriptParts(
+        parts.steps,
+        summary(),
+        () -> active().timeline(),
+        new ConversationReading(parts.user(), this),
+        parts.loadedColleagues(),
+        parts.relay.isOnline(),
+        time);
+  }
+
+  public ExportParts export(boolean discloseKeys) {
+    return new ExportParts(this::active, parts.services, discloseKeys);
+  }
+
+  @Override
+  public ConversationHistory of(ConversationId other) {
+    return new ConversationHistory(other, parts);
+  }
+
+  @Override
+  public Summary summary() {
+    return active().summary();
+  }
+
+  @Override
+  public long nowMillis() {
+    return parts.clock.now().hospitalMillis();
+  }
+
+  @Override
+  public List<Item> between(long from, long through) {
+    return tryBetween(from, through)
+        .orElseThrow(() -> new ChainmailException("this device has yet to fetch entry " + from));
+  }
+
+  @Override
+  public Optional<List<Item>> tryBetween(long from, long through) {
+    Optional<List<Item>> stored = active().timeline().stored(from, through);
+    if (stored.isEmpty()) {
+      prefetch(from);
+    }
+    return stored;
+  }
+
+  @Override
+  public void prefetch(long index) {
+    if (!fetching && parts.relay.isOnline()) {
+      fetching = true;
+      from(index, 1, Callback.of(_ -> fetching = false, _ -> fetching = false));
+    }
+  }
+
+  @Override
+  public ReadMark readMark() {
+    return parts.readMarks(id).own();
+  }
+
+  @Override
+  public boolean addToReadMark(ReadMark more) {
+    return parts.readMarks(id).add(more);
+  }
+
+  private ActiveConversation active() {
+    return parts.conversations.get(id);
+  }
+
+  private static long bounded(long index) {
+    return Math.clamp(index, 0, Long.MAX_VALUE / 2);
+  }
+}

@@ -1,6 +1,5 @@
 package org.chainmail.consensus;
 
-import org.chainmail.consensus.admin.ReplicaStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.chainmail.consensus.admin.Init;
+import org.chainmail.consensus.admin.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

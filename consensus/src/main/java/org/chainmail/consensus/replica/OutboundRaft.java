@@ -138,13 +138,14 @@ final class OutboundRaft implements RpcClient {
 
   /** A voter that has been unplugged is reported to serve for a while, but commits stop at once. */
   private boolean othersCanCommitWithout(String peer) {
-    return !node.isStalled() && context.placement().getVotersList().stream()
-            .filter(
-                voter ->
-                    !voter.equals(peer)
-                        && context.services().reports().serves(voter, context.group()))
-            .count()
-        >= Groups.majority(context.placement().getVotersCount());
+    return !node.isStalled()
+        && context.placement().getVotersList().stream()
+                .filter(
+                    voter ->
+                        !voter.equals(peer)
+                            && context.services().reports().serves(voter, context.group()))
+                .count()
+            >= Groups.majority(context.placement().getVotersCount());
   }
 
   /** Always true, so that JRaft never pings a dead peer while it holds the replica's lock. */

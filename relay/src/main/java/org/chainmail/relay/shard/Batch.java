@@ -9,11 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.Replica;
 import org.chainmail.relay.command.Command;
 import org.chainmail.relay.command.Operation;
-import org.chainmail.relay.contention.ProposedRun;
-import org.chainmail.relay.store.Extension;
+import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.JudgedRun;
 import org.chainmail.relay.store.ParsedCommand;
-import org.chainmail.wire.relay.Append;
 
 /** The operations that will be proposed as one command. */
 final class Batch {
@@ -23,7 +21,7 @@ final class Batch {
   private final Command.Builder command = Command.newBuilder();
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
   private final Map<PendingChain, Long> lastIndexes = new LinkedHashMap<>();
-  private final IdentityHashMap<Append, JudgedRun> judged = new IdentityHashMap<>();
+  private final IdentityHashMap<Operation, JudgedRun> judged = new IdentityHashMap<>();
   private long bytes;
   private boolean awaited;
   private boolean hurried;
@@ -33,9 +31,10 @@ final class Batch {
     bytes += operation.getSerializedSize();
   }
 
-  void add(PendingChain chain, ProposedRun run, Extension.Fits fits) {
-    add(Operation.newBuilder().setAppend(run.frame()).build());
-    judged.put(run.frame(), new JudgedRun(run.entries(), fits));
+  void add(PendingChain chain, JudgedRun run, ChainStore store) {
+    Operation operation = run.operation(store);
+    add(operation);
+    judged.put(operation, run);
     lastIndexes.put(chain, chain.state().head().index());
     hurried |= Urgency.isUrgent(chain);
   }

@@ -77,6 +77,12 @@ final class Feed {
     List<Landed> landed = outcome.landed();
     long before = this.position;
     this.position = position;
+    for (Transaction.Copied each : outcome.copied()) {
+      recent.add(new Change(position, each.conversation(), each.index(), List.of()));
+    }
+    if (!outcome.copied().isEmpty()) {
+      dismissFollowers(); // A leader forgets its verdicts as it is deposed. Its successor replays.
+    }
     for (Landed each : landed) {
       ChainState state = each.state();
       recent.add(new Change(position, state.conversation(), state.head().index(), each.removed()));

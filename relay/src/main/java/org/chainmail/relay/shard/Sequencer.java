@@ -36,6 +36,7 @@ import org.chainmail.relay.space.Account;
 import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.CommittedChain;
+import org.chainmail.relay.store.JudgedRun;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
@@ -336,7 +337,8 @@ final class Sequencer {
             id,
             committed,
             store,
-            (from, run, fits) -> batch.add(from, run, fits),
+            (from, run, fits) ->
+                batch.add(from, new JudgedRun(run.frame(), run.entries(), fits), store),
             contentions::get,
             pace);
     pending.put(committed.conversation(), chain);

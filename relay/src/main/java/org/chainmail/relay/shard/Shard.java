@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.chainmail.consensus.Replica;
 import org.chainmail.consensus.ShardMachine;
-import org.chainmail.relay.command.Command;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.PeerMessage;
@@ -123,6 +122,14 @@ final class Shard implements ShardMachine {
         });
   }
 
+  void warm() {
+    withStore(ChainStore::warm);
+  }
+
+  void sync() {
+    withStore(ChainStore::sync);
+  }
+
   /** May take hours, and is called every few seconds. */
   void rewriteFiles() {
     withStore(rewriter::step);
@@ -178,7 +185,7 @@ final class Shard implements ShardMachine {
     Leadership current = leadership;
     int bytes = command.remaining();
     ParsedCommand own = current == null ? null : current.sequencer().recall(command);
-    ParsedCommand parsed = own == null ? ParsedCommand.unjudged(Command.parseFrom(command)) : own;
+    ParsedCommand parsed = own == null ? ParsedCommand.parse(command) : own;
     unapplied.add(position, parsed, bytes, scheduler.nanoTime());
     if (current != null || unapplied.isDue(scheduler.nanoTime())) {
       onDisk(this::applyCommitted);

@@ -16,6 +16,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
+import org.chainmail.relay.command.Prepared;
 import org.chainmail.relay.space.Account;
 import org.chainmail.storage.Changes;
 import org.chainmail.wire.Protos;
@@ -27,15 +28,20 @@ public final class Transaction {
   /**
    * What the commands did.
    *
+   * @param copied the runs that landed as another leader had prepared them, with nothing to push
    * @param missed conversations in which a run did not land
    * @param written the bytes that users stored
    * @param unsettled users for whom more changed than that messages or foundings were pushed
    */
   public record Outcome(
       List<Landed> landed,
+      List<Copied> copied,
       Set<ConversationId> missed,
       Map<Account, Long> written,
       Set<UserId> unsettled) {}
+
+  /** The index is that of the run's last entry. */
+  public record Copied(ConversationId conversation, long index) {}
 
   private final ChainStore store;
   private final Predicate<Hash> isRevoked;
@@ -44,7 +50,8 @@ public final class Transaction {
   private final Changes changes = new Changes();
   private final Map<ConversationId, ChainEdit> edits = new LinkedHashMap<>();
   private final Outcome outcome =
-      new Outcome(new ArrayList<>(), new HashSet<>(), new HashMap<>(), new HashSet<>());
+      new Outcome(
+          new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashMap<>(), new HashSet<>());
 
   private Transaction(ChainStore store, Predicate<Hash> isRevoked) {
     this.isRevoked = isRevoked;
@@ -66,10 +73,10 @@ public final class Transaction {
     Transaction transaction = new Transaction(store, isRevoked);
     for (ParsedCommand parsed : commands) {
       for (Operation operation : parsed.command().getOperationsList()) {
-        transaction.perform(operation, parsed.judged().get(operation.getAppend()));
+        transaction.perform(operation, parsed.judged().get(operation));
       }
     }
-    List<CommittedChain> changed =
+    List<ChainEdit.Result> changed =
         transaction.edits.values().stream().map(ChainEdit::finish).toList();
     store.commit(position, transaction.changes, changed);
     return transaction.outcome;
@@ -78,6 +85,14 @@ public final class Transaction {
   private void perform(Operation operation, @Nullable JudgedRun judged) {
     long bytesBefore = changes.bytes();
     switch (operation.getKindCase()) {
+      case PREPARED -> {
+        Prepared run = operation.getPrepared();
+        if (edit(run.getConversation()).copy(run, judged)) {
+          charge(operation, Account::ordinary, bytesBefore);
+        } else {
+          outcome.missed.add(Protos.conversation(run.getConversation()));
+        }
+      }
       case APPEND -> {
         List<Entry> landed = append(operation.getAppend(), judged, true);
         if (!landed.isEmpty()) {

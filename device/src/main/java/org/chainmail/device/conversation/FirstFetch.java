@@ -1,5 +1,9 @@
 package org.chainmail.device.conversation;
 
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -32,10 +36,7 @@ public final class FirstFetch {
   /** Then the rest go at once, so that a relay cannot keep one waiting by listing others. */
   private static final long LONGEST_MILLIS = 120_000;
 
-  private static final class Waiting {
-    final List<Runnable> word = new ArrayList<>(2);
-    long age = Long.MAX_VALUE;
-  }
+  private record Waiting(ConversationId id, long age, long heardAs, List<Runnable> word) {}
 
   private final Steps steps;
   private final DeviceStore store;
@@ -44,12 +45,15 @@ public final class FirstFetch {
   private final ActiveConversations conversations;
   private final Task nextRound;
   private final Task finish;
-  private final Map<ConversationId, Waiting> waiting = new LinkedHashMap<>();
+  private final Map<ConversationId, Waiting> waiting = new HashMap<>();
+  private final Set<Waiting> youngestFirst =
+      new TreeSet<>(Comparator.comparingLong(Waiting::age).thenComparingLong(Waiting::heardAs));
   private final List<ConversationId> round = new ArrayList<>(0);
   private final List<ConversationId> newest = new ArrayList<>(0);
   private boolean underWay;
   private int width = FEWEST_PER_ROUND;
   private int roundSize;
+  private long heard;
   private long roundBeganMillis;
   private long endsAtMillis = Long.MAX_VALUE;
 
@@ -85,7 +89,10 @@ public final class FirstFetch {
   /** For word of a conversation that says nothing of its age. */
   public void inTurn(ConversationId id, Runnable word) {
     if (underWay && !conversations.isActive(id) && store.view(id) == null) {
-      waiting.computeIfAbsent(id, _ -> new Waiting()).word.add(word);
+      if (!isWaiting(id)) {
+        hold(new Waiting(id, Long.MAX_VALUE, heard++, new ArrayList<>(2)));
+      }
+      Objects.requireNonNull(waiting.get(id)).word.add(word);
       nextRound.in(PATIENCE_MILLIS);
     } else {
       word.run();
@@ -97,17 +104,24 @@ public final class FirstFetch {
     inTurn(id, word);
     Waiting listed = waiting.get(id);
     if (listed != null) {
-      listed.age = age;
+      youngestFirst.remove(listed);
+      hold(new Waiting(id, age, listed.heardAs, listed.word));
       if (newest.isEmpty()) {
         nextRound.in(roundMillis()); // A shard that is down must not hold up the others.
       }
     }
   }
 
+  private void hold(Waiting conversation) {
+    waiting.put(conversation.id, conversation);
+    youngestFirst.add(conversation);
+  }
+
   /** Before anything else is done with it, so that nothing acts on less than the device knows. */
   public void onTakenUp(ConversationId id) {
     Waiting taken = waiting.remove(id);
     if (taken != null) {
+      youngestFirst.remove(taken);
       if (newest.size() < KeptHeads.MOST) {
         newest.add(id);
       }
@@ -141,7 +155,7 @@ public final class FirstFetch {
     endsAtMillis = Math.min(endsAtMillis, steps.nowMillis() + LONGEST_MILLIS);
     if (steps.nowMillis() >= endsAtMillis) {
       underWay = false;
-      List.copyOf(waiting.keySet()).forEach(conversations::review);
+      youngestFirst.stream().map(Waiting::id).toList().forEach(conversations::review);
       return;
     }
     if (roundSize > 0) {
@@ -151,10 +165,7 @@ public final class FirstFetch {
           Math.clamp(quick || stalled ? width * 2L : width / 2, FEWEST_PER_ROUND, MOST_PER_ROUND);
     }
     round.clear();
-    waiting.entrySet().stream()
-        .sorted(Comparator.comparingLong(each -> each.getValue().age))
-        .limit(width)
-        .forEach(each -> round.add(each.getKey()));
+    youngestFirst.stream().limit(width).forEach(each -> round.add(each.id));
     round.forEach(conversations::review);
     roundSize = round.size();
     roundBeganMillis = steps.nowMillis();

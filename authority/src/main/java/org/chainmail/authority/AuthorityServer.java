@@ -123,7 +123,7 @@ public final class AuthorityServer implements AutoCloseable {
 
   private void refresh() {
     authority.signHead();
-    authority.devices().save();
+    authority.ledger().devices.save();
     Instant now = Instant.now();
     if (tls.isDueForRenewal(now)) {
       tls = authority.issuer().newTlsCredentials(ServerName.AUTHORITY, now);

@@ -72,7 +72,7 @@ final class Desk {
         refuseDuringRepair();
       }
       return request.hasRedeem()
-          ? enrolled(authority.redeem(request.getRedeem()))
+          ? enrolled(authority.certifier().redeem(request.getRedeem()))
           : devices.answerGuest(request);
     }
     refuseIfRevoked(peer);
@@ -81,7 +81,7 @@ final class Desk {
     }
     if (request.hasRedeem() && peer.role() == Role.DEVICE) {
       refuseDuringRepair();
-      return enrolled(authority.addSpareKey(request.getRedeem(), peer));
+      return enrolled(authority.certifier().addSpareKey(request.getRedeem(), peer));
     }
     if (!isAllowed(request, peer)) {
       throw new AuthorityRefusal("only an operator may ask that, and this is " + peer);
@@ -106,7 +106,7 @@ final class Desk {
       }
       case CERTIFY -> inForce(reply.setCertificates(encode(certify(request.getCertify(), peer))));
       case DECREES -> reply.setDecreed(authority.directory().decrees().all());
-      case HANDOVERS -> reply.setSigned(authority.handovers(request.getHandovers()));
+      case HANDOVERS -> reply.setSigned(authority.ledger().handovers(request.getHandovers()));
       case HAND_OVER -> inForce(reply.setSigned(handOver(request.getHandOver(), peer)));
       case NAME_KEEPER, LIST_ROLES, ANNOUNCE_RESTORE ->
           inForce(reply.setDecreed(decree(request, peer)));
@@ -148,7 +148,7 @@ final class Desk {
   /** Waits for the mirrors to hold what has just been changed. */
   private AuthorityReply.Builder inForce(AuthorityReply.Builder reply)
       throws AuthorityRefusal, InterruptedException {
-    followers.awaitAllReach(authority.directoryBytes());
+    followers.awaitAllReach(authority.ledger().bytes());
     // Only now, so that a node cannot prevent a revocation by claiming to be ahead.
     refuseIfBehind("this is stored but NOT IN FORCE everywhere, so repeat it after the repair: ");
     return reply;
@@ -181,14 +181,14 @@ final class Desk {
       throws IOException, InterruptedException {
     follow
         .getUsedList()
-        .forEach(device -> authority.devices().onUsed(Protos.hash(device), authority.nowMillis()));
-    if (authority.holdsAllOf(follow)) {
+        .forEach(device -> authority.ledger().devices.onUsed(Protos.hash(device), authority.nowMillis()));
+    if (authority.ledger().holdsAllOf(follow)) {
       ahead.remove(mirror.subject());
       followers.reached(connection, follow.getOffset());
     } else if (ahead.put(mirror.subject(), mirror) == null) {
       LOG.error("{} holds changes that this directory lacks, so nobody can be enrolled", mirror);
     }
-    return authority.feed(follow, FOLLOW_PATIENCE);
+    return authority.ledger().feed(follow, FOLLOW_PATIENCE);
   }
 
   private void refuseDuringRepair() throws AuthorityRefusal {
@@ -198,7 +198,7 @@ final class Desk {
   }
 
   private AuthorityReply.Builder enrolled(Certificate certificate) throws InterruptedException {
-    followers.awaitAllReach(authority.directoryBytes());
+    followers.awaitAllReach(authority.ledger().bytes());
     return AuthorityReply.newBuilder()
         .setEnrolled(devices.directions().setCertificate(Protos.bytes(certificate.encode())));
   }

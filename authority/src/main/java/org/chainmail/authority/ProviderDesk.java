@@ -76,7 +76,7 @@ final class ProviderDesk {
                 asked.getCode(),
                 Instant.ofEpochMilli(started));
     Invitation invitation =
-        authority.inviteSignedIn(
+        authority.certifier().inviteSignedIn(
             Ascii.toLowerCase(vouched.login()), vouched.account(), advertised.get());
     LOG.info("The provider vouched for {}", invitation.user());
     return invitation;

@@ -72,12 +72,11 @@ final class SharedPcDesk {
       throw new AuthorityRefusal("sign in with the hospital's sign-in service first");
     }
     Certificate spare =
-        authority
-            .spareKey(asked.getSpareKey())
+        authority.ledger().devices.spareKey(asked.getSpareKey())
             .orElseThrow(
                 () -> new AuthorityRefusal("that passkey or phrase is nobody's spare key here"));
     if (vouchedFor) {
-      authority.checkVouchesFor(asked.getInvitation(), spare);
+      authority.certifier().checkVouchesFor(asked.getInvitation(), spare);
     }
     if (authority.directory().isRevoked(spare.id())) {
       throw new AuthorityRefusal("that spare key has been revoked");

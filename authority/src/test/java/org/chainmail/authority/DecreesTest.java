@@ -62,7 +62,7 @@ class DecreesTest {
 
     hospital.restart();
     Signed record =
-        hospital.authority.handovers(
+        hospital.authority.ledger().handovers(
             Handovers.newBuilder().setRole(ROLE.name()).setBefore(99).build());
     assertThat(record.getRecordsList())
         .map(it -> Handover.decode(it.toByteArray()).head())

@@ -74,7 +74,7 @@ class EnrolmentTest {
   }
 
   private Certificate redeem(String code, Keys keys) throws IOException {
-    return hospital.authority.redeem(
+    return hospital.authority.certifier().redeem(
         new Enrolling(keys.signing(), keys.encryption(), "").redeem(code).getRedeem());
   }
 

@@ -50,7 +50,7 @@ class SharedPcTest {
   @Test
   void signInsHaveRisingNumbersAndLeaveNothingInTheDirectory() throws Exception {
     String vouched = hospital.invite("alice").toText();
-    long directoryBytes = hospital.authority.directoryBytes();
+    long directoryBytes = hospital.authority.ledger().bytes();
 
     Certificate first = signIn(null, vouched);
     Certificate second = signIn(null, vouched);
@@ -59,7 +59,7 @@ class SharedPcTest {
     assertThat(hospital.operatorIdentity.trust().certifies(first, Role.DEVICE)).isTrue();
     assertThat(second.signIn().orElseThrow().firstSeq())
         .isGreaterThan(first.signIn().orElseThrow().lastSeq());
-    assertThat(hospital.authority.directoryBytes()).isEqualTo(directoryBytes);
+    assertThat(hospital.authority.ledger().bytes()).isEqualTo(directoryBytes);
   }
 
   @Test

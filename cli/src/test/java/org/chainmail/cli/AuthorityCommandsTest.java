@@ -1,5 +1,9 @@
 package org.chainmail.cli;
 
+import io.netty.channel.EventLoopGroup;
+import org.chainmail.wire.directory.Enrolment;
+import org.chainmail.wire.transport.Transport;
+import org.chainmail.wire.transport.Route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -71,9 +75,7 @@ class AuthorityCommandsTest {
     String row = Files.readAllLines(root.resolve("sent.csv")).get(1);
     assertThat(row).startsWith("zoe,Zoë Ray,");
 
-    Invitation invitation = Invitation.parse(row.substring(row.lastIndexOf(',') + 1));
-    byte[] key = SigningKey.generate(Ed25519.portable()).publicKey();
-    Certificate phone = authority.redeem(invitation, key, key, "");
+    Certificate phone = enrol(row.substring(row.lastIndexOf(',') + 1));
     assertThat(operate(Exit.ERROR, "revoke", "zoey", "--leaver")).contains("Check the name");
     assertThat(operate(Exit.DONE, "revoke", "zoe", "--leaver")).contains("revoked " + phone.id());
     assertThat(operate(Exit.ERROR, "invite", "--csv", path("staff.csv")))
@@ -172,9 +174,16 @@ class AuthorityCommandsTest {
     assertThat(Identity.load(root.resolve("op2")).anchor()).isEqualTo(authority.anchor());
   }
 
-  private void enrol(String invitation) throws IOException {
+  private static Certificate enrol(String invitation) {
     byte[] key = SigningKey.generate(Ed25519.portable()).publicKey();
-    authority.redeem(Invitation.parse(invitation), key, key, "phone");
+    EventLoopGroup loop = Transport.newGroup("device", 1);
+    try {
+      return Enrolment.redeem(Invitation.parse(invitation), key, key, "phone", loop, Route.DIRECT)
+          .join()
+          .certificate();
+    } finally {
+      var _ = loop.shutdownGracefully();
+    }
   }
 
   private String staffList(String... lines) throws IOException {

@@ -1,0 +1,277 @@
+package org.chainmail.authority;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.Account;
+import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.Feed;
+import org.chainmail.wire.authority.Follow;
+import org.chainmail.wire.authority.Handovers;
+import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.NameKeeper;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.authority.Redeem;
+import org.chainmail.wire.authority.Signed;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.AuthorityRefusal;
+import org.chainmail.wire.directory.ChangeParts;
+import org.chainmail.wire.directory.DirectoryLog;
+import org.chainmail.wire.directory.Invitation;
+import org.chainmail.wire.directory.Roster;
+import org.chainmail.wire.directory.Staff;
+import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.identity.KeyCover;
+import org.chainmail.wire.identity.PrivateFiles;
+import org.chainmail.wire.identity.ServerName;
+import org.chainmail.wire.identity.TrustAnchor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Certifies keys: for an operator, an invitation, or a device that adds a spare key. Thread-safe. */
+final class Certifier {
+  static final int CERTIFICATES_PER_NAME = 100;
+
+  /** Each costs a wrap in every epoch of every conversation of its user. */
+  static final int SPARE_KEYS_PER_USER = 4;
+
+  private static final Duration NEW_DEVICE = Duration.ofHours(1);
+  private static final Duration SIGNED_IN = Duration.ofMinutes(10);
+  private static final Logger LOG = LoggerFactory.getLogger(Certifier.class);
+
+  private final Ledger ledger;
+  private final Roster roster;
+  private final Invitations invitations;
+  private final DeviceRecords devices;
+  private final Registrar registrar;
+  private final Issuer issuer;
+  private final InstantSource clock;
+
+  Certifier(Ledger ledger, Registrar registrar, Issuer issuer, InstantSource clock) {
+    this.ledger = ledger;
+    this.registrar = registrar;
+    this.issuer = issuer;
+    this.clock = clock;
+    roster = ledger.roster;
+    invitations = ledger.invitations;
+    devices = ledger.devices;
+  }
+
+  List<Certificate> certify(List<Certificate.Claims> claims) throws IOException {
+    List<Certificate> issued = new ArrayList<>(claims.size());
+    for (List<Certificate.Claims> batch :
+        Lists.partition(claims, AuthorityClient.APPLICANTS_PER_REQUEST)) {
+      List<Certificate> certificates = issue(batch);
+      list(certificates, DirectoryChange.newBuilder());
+      issued.addAll(certificates);
+    }
+    return issued;
+  }
+
+  /** Uses up an invitation's text or code. With the same keys again, it gives the same certificate. */
+  Certificate redeem(Redeem asked) throws IOException {
+    synchronized (ledger) {
+    return useUp(
+        genuine(asked.getInvitation()),
+        asked.getSigningKey().toByteArray(),
+        asked.getEncryptionKey().toByteArray(),
+        asked.getLabel());
+    }
+  }
+
+  /**
+   * A spare key outlives the device that made it, so a thief with a phone must not be able to add
+   * one. Only a device that has just been enrolled needs no invitation.
+   */
+  Certificate addSpareKey(Redeem asked, Certificate device) throws IOException {
+    synchronized (ledger) {
+    if (!Arrays.equals(asked.getSigningKey().toByteArray(), Certificate.noSigningKey())
+        || device.signIn().isPresent()) {
+      throw new AuthorityRefusal("a user's own device may add a spare key, and nothing else");
+    }
+    if (!asked.getInvitation().isEmpty()) {
+      if (!genuine(asked.getInvitation()).user().equals(device.subject())) {
+        throw new AuthorityRefusal("that sign-in or invitation is someone else's");
+      }
+      return redeem(asked);
+    }
+    if (clock.millis() - devices.of(device).getEnrolledMs() > NEW_DEVICE.toMillis()) {
+      throw new AuthorityRefusal(
+          "this device was enrolled over an hour ago, so a spare key needs a sign-in or an invitation");
+    }
+    Vetting.checkDisplayName(device.subject(), asked.getLabel());
+    Certificate.Claims claims =
+        new Certificate.Claims(
+            Role.DEVICE,
+            device.subject(),
+            device.claims().displayName(),
+            Certificate.noSigningKey(),
+            asked.getEncryptionKey().toByteArray());
+    Certificate spare = issue(List.of(claims)).getFirst();
+    list(List.of(spare), DirectoryChange.newBuilder().setLabel(asked.getLabel()));
+    LOG.info("{} added the spare key {}", device, spare);
+    return spare;
+    }
+  }
+
+  /** Passes if the invitation could enrol a device for that user, or has just enrolled that key. */
+  void checkVouchesFor(String text, Certificate spare) throws AuthorityRefusal {
+    synchronized (ledger) {
+    Invitation invitation = genuine(text);
+    if (!invitation.user().equals(spare.subject())) {
+      throw new AuthorityRefusal("that passkey or phrase is not " + invitation.user() + "'s");
+    }
+    if (!invitations.wasUsedFor(invitation, spare)
+        || clock.millis() - devices.of(spare).getEnrolledMs() > SIGNED_IN.toMillis()) {
+      invitations.checkUsable(invitation, clock.instant());
+    }
+    }
+  }
+
+  /** For someone whom the provider has vouched for. Only their first sign-in is recorded. */
+  Invitation inviteSignedIn(String login, Hash account, List<HostAndPort> addresses)
+      throws IOException {
+    synchronized (ledger) {
+    Staff.Member member =
+        roster
+            .staff()
+            .find(login)
+            .filter(it -> !it.left())
+            .orElseThrow(
+                () ->
+                    new AuthorityRefusal(
+                        "you signed in as '" + login + "', who is not on Chainmail's staff list"));
+    ByteString digest = Protos.bytes(account);
+    Optional<ByteString> known = invitations.accountOf(login);
+    if (known.isEmpty()) {
+      ledger.commit(
+          List.of(
+              DirectoryChange.newBuilder()
+                  .addAccounts(Account.newBuilder().setUser(login).setDigest(digest))));
+    } else if (!known.get().equals(digest)) {
+      throw new AuthorityRefusal(
+          "'"
+              + login
+              + "' has signed in before with another account. An operator must confirm that you are the same person");
+    }
+    return invitations.issue(
+        member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, ledger.bytes());
+    }
+  }
+
+  private Invitation genuine(String textOrCode) throws AuthorityRefusal {
+    Optional<Hash> secret = Invitation.secretOf(textOrCode);
+    if (secret.isPresent()) {
+      return invitations.withSecret(
+          secret.get(), user -> registrar.nameAfter(Order.newBuilder().setUser(user).build()));
+    }
+    Invitation invitation = Invitation.parse(textOrCode);
+    invitations.checkGenuine(invitation);
+    return invitation;
+  }
+
+  private Certificate useUp(
+      Invitation invitation, byte[] signingKey, byte[] encryptionKey, String label)
+      throws IOException {
+    Vetting.checkDisplayName(invitation.user(), label);
+    Certificate.Claims claims =
+        new Certificate.Claims(
+            Role.DEVICE,
+            invitation.user(),
+            invitation.terms().displayName(),
+            signingKey,
+            encryptionKey);
+    Certificate certificate = issue(List.of(claims)).getFirst();
+    if (invitations.wasUsedFor(invitation, certificate)) {
+      refuseIfRevoked(certificate);
+      return certificate;
+    }
+    invitations.checkUsable(invitation, clock.instant());
+    registrar.checkStillMeant(invitation);
+    if (roster.devices(invitation.user()).contains(certificate)) {
+      return certificate;
+    }
+    list(
+        List.of(certificate),
+        DirectoryChange.newBuilder().setRedeemed(Protos.bytes(invitation.id())).setLabel(label));
+    LOG.info("Enrolled {}", certificate);
+    return certificate;
+  }
+
+  private List<Certificate> issue(List<Certificate.Claims> claims) throws AuthorityRefusal {
+    Vetting.check(claims);
+    return claims.parallelStream().map(issuer::certify).toList();
+  }
+
+  private void list(List<Certificate> certificates, DirectoryChange.Builder change)
+      throws IOException {
+    synchronized (ledger) {
+    Map<UserId, Set<Certificate>> held = new HashMap<>();
+    for (Certificate certificate : certificates) {
+      refuseIfRevoked(certificate);
+      Set<Certificate> ofSubject =
+          held.computeIfAbsent(certificate.subject(), s -> new HashSet<>(roster.certificates(s)));
+      if (ofSubject.add(certificate)) {
+        change.addCertificates(Protos.bytes(certificate.encode()));
+      }
+      if (certificate.isSpareKey()) {
+        checkSpareKey(certificate, ofSubject);
+      }
+      if (ofSubject.size() > CERTIFICATES_PER_NAME) {
+        throw new AuthorityRefusal(
+            "%s would have over %d certificates: revoke some first"
+                .formatted(certificate.subject(), CERTIFICATES_PER_NAME));
+      }
+    }
+    if (change.getCertificatesCount() > 0) {
+      ledger.commit(List.of(change.setAtMs(clock.millis())));
+    }
+    }
+  }
+
+  /** A sign-in finds its user by the key, so nobody may claim one that has been seen. */
+  private void checkSpareKey(Certificate spare, Set<Certificate> ofSubject)
+      throws AuthorityRefusal {
+    if (devices.spareKey(Protos.bytes(spare.claims().encryptionKey()))
+        .filter(it -> !it.equals(spare))
+        .isPresent()) {
+      throw new AuthorityRefusal("that passkey or phrase has been used before: make a new one");
+    }
+    if (ofSubject.stream().filter(Certificate::isSpareKey).count() > SPARE_KEYS_PER_USER) {
+      throw new AuthorityRefusal(
+          "one person may have " + SPARE_KEYS_PER_USER + " spare keys: revoke one first");
+    }
+  }
+
+  private void refuseIfRevoked(Certificate certificate) throws AuthorityRefusal {
+    if (roster.isRevoked(certificate.id())) {
+      throw new AuthorityRefusal(certificate + " is revoked: enrol it again with new keys");
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package org.chainmail.authority;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.Account;
+import org.chainmail.wire.authority.Decreed;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.Feed;
+import org.chainmail.wire.authority.Follow;
+import org.chainmail.wire.authority.Handovers;
+import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.NameKeeper;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.PersonRecord;
+import org.chainmail.wire.authority.Redeem;
+import org.chainmail.wire.authority.Signed;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.AuthorityRefusal;
+import org.chainmail.wire.directory.ChangeParts;
+import org.chainmail.wire.directory.DirectoryLog;
+import org.chainmail.wire.directory.Invitation;
+import org.chainmail.wire.directory.Roster;
+import org.chainmail.wire.directory.Staff;
+import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.identity.KeyCover;
+import org.chainmail.wire.identity.PrivateFiles;
+import org.chainmail.wire.identity.ServerName;
+import org.chainmail.wire.identity.TrustAnchor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The authority's directory on disk, and all that is read from it. Thread-safe. Whoever judges a
+ * change holds this object's lock until it is committed.
+ */
+final class Ledger implements AutoCloseable {
+  private static final int FEED_BYTES = 1024 * 1024;
+
+  final Roster roster = new Roster();
+  final Invitations invitations;
+  final DeviceRecords devices;
+
+  private final Issuer issuer;
+  private final InstantSource clock;
+  private final HandoverIndex handovers = new HandoverIndex();
+  private final ChangeParts parts = new ChangeParts();
+  private final DirectoryLog log;
+  private boolean closed;
+
+  Ledger(Path folder, Issuer issuer, InstantSource clock) throws IOException {
+    this.issuer = issuer;
+    this.clock = clock;
+    invitations = new Invitations(issuer);
+    devices = new DeviceRecords(folder);
+    log =
+        DirectoryLog.open(
+            folder,
+            issuer.anchor(),
+            DirectoryLog.OnDamage.REFUSE,
+            (change, after) -> apply(DirectoryChange.parseFrom(change), after));
+    devices.load();
+  }
+
+  /** All or none, even through a crash. */
+  synchronized void commit(List<DirectoryChange.Builder> step) throws IOException {
+    List<DirectoryChange> records = ChangeParts.number(step);
+    log.append(records.stream().map(DirectoryChange::toByteArray).toList());
+    records.forEach(record -> apply(record, log.end()));
+    if (records.stream().anyMatch(record -> record.getRevocationsCount() > 0)) {
+      signHead();
+    }
+    notifyAll();
+  }
+
+  private void apply(DirectoryChange record, DirectoryLog.Position after) {
+    handovers.apply(record, after);
+    for (DirectoryChange change : parts.add(record)) {
+      roster.apply(change);
+      invitations.apply(change, after.offset());
+      devices.apply(change);
+    }
+  }
+
+  synchronized Signed handovers(Handovers request) throws IOException {
+    return handovers.page(request, log);
+  }
+
+  /** Dates the revocation list afresh. Devices accept each head for an hour. */
+  synchronized void signHead() {
+    roster.signHead(issuer.signingKey(), clock.millis());
+    notifyAll();
+  }
+
+  /** What a mirror lacks. If that is nothing, waits up to {@code patience} for a change. */
+  synchronized Feed feed(Follow mirror, Duration patience)
+      throws IOException, InterruptedException {
+    DirectoryLog.Position from = positionOf(mirror);
+    if (!holdsAllOf(mirror)) {
+      throw new AuthorityRefusal(
+          "this copy of the directory holds changes that the authority lacks, as after a restore:"
+              + " give the authority the longest copy");
+    }
+    if (!closed && from.equals(log.end()) && mirror.getRevocationHead().equals(encodedHead())) {
+      awaitChange(patience);
+    }
+    Feed.Builder feed = Feed.newBuilder();
+    DirectoryLog.Position reached =
+        log.read(from, FEED_BYTES, (change, _) -> feed.addChanges(Protos.bytes(change)));
+    return (reached.equals(log.end()) ? feed.setRevocationHead(encodedHead()) : feed).build();
+  }
+
+  synchronized boolean holdsAllOf(Follow mirror) throws IOException {
+    return log.passesThrough(positionOf(mirror));
+  }
+
+  private static DirectoryLog.Position positionOf(Follow mirror) {
+    return new DirectoryLog.Position(mirror.getOffset(), Protos.hash(mirror.getHash()));
+  }
+
+  /** It only grows, so it also serves as a serial number. */
+  long bytes() {
+    return log.end().offset();
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // Waking early only sends an empty feed.
+  private synchronized void awaitChange(Duration patience) throws InterruptedException {
+    wait(patience.toMillis());
+  }
+
+  private ByteString encodedHead() {
+    return Protos.bytes(roster.head().orElseThrow().encode());
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    notifyAll();
+    devices.save();
+    log.close();
+  }
+}

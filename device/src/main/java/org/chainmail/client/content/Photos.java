@@ -39,16 +39,22 @@ final class Photos {
   private static final int WEBP_HAS_EXIF = 0x08;
   private static final int WEBP_HAS_XMP = 0x04;
   private static final Set<String> HEIF_BRANDS =
-      Set.of("heic", "heix", "hevc", "mif1", "msf1", "avif", "avis");
+      Set.of(
+          "heic", "heix", "heim", "heis", "hevc", "hevx", "mif1", "mif2", "msf1", "avif", "avis");
+  private static final String CANON_RAW = "crx ";
 
   private Photos() {}
 
   /**
    * Any other file is given back as it is.
    *
-   * @throws MalformedException for a photo that cannot be cleaned
+   * @throws MalformedException for a photo or video that cannot be cleaned
    */
   static byte[] withoutMetadata(byte[] file) {
+    if (Films.hidesPosition(file)) {
+      throw new MalformedException(
+          "this video records where it was taken; export it without its location, and send that");
+    }
     try {
       if (holds(file, 0, "\u00ff\u00d8\u00ff")) {
         return jpeg(file);
@@ -59,9 +65,15 @@ final class Photos {
       if (holds(file, 0, "RIFF") && holds(file, 8, "WEBP")) {
         return webp(file);
       }
+      if (holds(file, 0, "GIF87a") || holds(file, 0, "GIF89a")) {
+        return Films.gif(file);
+      }
+      if (holds(file, 4, "ftyp") && !isHeif(file) && !holds(file, 8, CANON_RAW)) {
+        return Films.boxes(file);
+      }
     } catch (IOException | RuntimeException e) {
       throw new MalformedException(
-          "this photo is damaged, so its hidden details cannot be removed; save it again");
+          "this photo or video is damaged, so its hidden details cannot be removed; save it again");
     }
     if (mayHidePosition(file)) {
       throw new MalformedException(
@@ -72,11 +84,15 @@ final class Photos {
 
   /** For the kinds that cannot be rewritten here: HEIF, AVIF, TIFF and cameras' raw files. */
   private static boolean mayHidePosition(byte[] file) {
-    if (holds(file, 4, "ftyp") && HEIF_BRANDS.stream().anyMatch(brand -> holds(file, 8, brand))) {
-      return contains(file, "Exif") || contains(file, "application/rdf+xml");
+    if (holds(file, 4, "ftyp")) {
+      return !isHeif(file) || contains(file, "Exif") || contains(file, "application/rdf+xml");
     }
     return (holds(file, 0, "II*\0") || holds(file, 0, "MM\0*"))
         && (Exif.hasPosition(file) || contains(file, "GPSLatitude"));
+  }
+
+  private static boolean isHeif(byte[] file) {
+    return HEIF_BRANDS.stream().anyMatch(brand -> holds(file, 8, brand));
   }
 
   private static byte[] jpeg(byte[] file) throws IOException {
@@ -188,7 +204,7 @@ final class Photos {
     return clean;
   }
 
-  private static byte[] take(ByteBuffer in, int length) {
+  static byte[] take(ByteBuffer in, int length) {
     Objects.checkFromIndexSize(in.position(), length, in.limit()); // Before it is allocated.
     byte[] taken = new byte[length];
     in.get(taken);
@@ -200,7 +216,7 @@ final class Photos {
     return end <= bytes.length && Arrays.equals(bytes, offset, end, bytes(text), 0, text.length());
   }
 
-  private static boolean contains(byte[] bytes, String text) {
+  static boolean contains(byte[] bytes, String text) {
     return Bytes.indexOf(bytes, bytes(text)) >= 0;
   }
 

@@ -59,6 +59,42 @@ class PhotosTest {
   }
 
   @Test
+  void aGifLosesItsCommentsAndWhatFollowsItsEnd() throws IOException {
+    byte[] plain = picture("gif");
+    byte[] marked =
+        Bytes.concat(
+            Arrays.copyOf(plain, plain.length - 1),
+            bytes("!\u00fe\15" + SECRET + "\0!\u00ff\13XMP DataXMP\15" + SECRET + "\0;" + SECRET));
+
+    assertThat(pixels(marked)).isEqualTo(pixels(plain));
+    assertThat(Photos.withoutMetadata(marked)).isEqualTo(plain);
+  }
+
+  @Test
+  void aVideoLosesItsPositionAndItsPicturesStayWhereTheyWere() {
+    String film = film(box("udta", box("\u00a9xyz", SECRET)), "avc1");
+    String blank = box("free", "\0".repeat(8 + SECRET.length()));
+
+    assertThat(text(Photos.withoutMetadata(bytes(film)))).isEqualTo(film(blank, "avc1"));
+    assertThatThrownBy(() -> Photos.withoutMetadata(bytes(film("", "gpmd"))))
+        .hasMessageContaining("records where it was taken");
+    assertThatThrownBy(() -> Photos.withoutMetadata(bytes(film.substring(0, 60))))
+        .hasMessageContaining("damaged");
+  }
+
+  private static String film(String extra, String format) {
+    String track = box("mdia", box("stsd", "\0\0\0\0\0\0\0\1" + box(format, "")));
+    return box("ftyp", "isom")
+        + box("moov", box("trak", track + extra) + extra)
+        + extra
+        + box("mdat", "pictures");
+  }
+
+  private static String box(String type, String data) {
+    return text(Ints.toByteArray(8 + data.length())) + type + data;
+  }
+
+  @Test
   void aPhotoThatCannotBeCleanedIsRefusedAndOtherFilesAreLeftAlone() throws IOException {
     byte[] heic = bytes("\0\0\0\30ftypheic....infeExif");
     for (byte[] photo : new byte[][] {heic, exif(), Arrays.copyOf(picture("png"), 40)}) {

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Iterator
 
 from verifier import evidence, export, messages
-from verifier.encoding import Invalid, Reader, parse
+from verifier.encoding import Invalid, Reader, parse, u64
 from verifier.identity import read_anchor
 from verifier.receipts import Receipt, Trust
 
@@ -52,6 +52,18 @@ class ExportTest(unittest.TestCase):
         blobs[3], blobs[4] = blobs[4], blobs[3]
         with self.assertRaisesRegex(Invalid, "entry 2: BAD_SIGNATURE"):
             export.verify(export.MAGIC + b"".join(blobs), EXPORT_TRUST)
+
+    def test_a_post_is_described_and_a_remark_can_hide_no_words(self) -> None:
+        def post(kind: int) -> bytes:
+            citation = bytes([1, kind]) + u64(12) + bytes(32)
+            file = b"\1\4scan\0" + b"\0\0\0\5" + bytes(32) + b"\0\0\0\1" + bytes(32)
+            return b"\0\0\0\0045 mg\1" + citation + file
+
+        self.assertEqual(
+            "[urgent] [corrects #12] [file scan, 5 bytes] 5 mg",
+            parse(post(1), messages.describe_post),
+        )
+        self.assertRaises(Invalid, parse, post(2), messages.describe_post)
 
     def test_another_authority_does_not_vouch_for_it(self) -> None:
         self.assertRaises(Invalid, export.verify, EXPORT, EVIDENCE_TRUST)

@@ -10,10 +10,19 @@ from .entry import Entry, Kind
 from .export import Disclosed, Disclosure, History
 
 _MARKER = b"CMBODY\0\2"
+_CITING = (
+    "replies to",
+    "corrects",
+    "acknowledges",
+    "had tried to cancel",
+    "had given up on",
+    "calls the backup to",
+)
+_FIRST_REMARK = 2
 
 
 def text_of(index: int, history: History) -> str | None:
-    """None for what is not a text, was erased, or does not decrypt."""
+    """None for what is no text or post, was erased, or does not decrypt."""
     entry = history.entries[index]
     if entry.kind != Kind.MESSAGE or entry.body is None:
         return None
@@ -23,9 +32,27 @@ def text_of(index: int, history: History) -> str | None:
         if plain is None:
             return None
         content_type, content = parse(plain, _read)
+        if content_type == "post/1":
+            return parse(content, describe_post)
         return content.decode() if content_type == "text" else None
     except (InvalidTag, Malformed, ValueError):
         return None
+
+
+def describe_post(reader: Reader) -> str:
+    """A post of docs/messages.md, such as "[urgent] [corrects #12] 5 mg"."""
+    text, urgent = reader.blob().decode(errors="replace"), reader.flag()
+    cited = reader.optional(lambda r: (r.number(1, len(_CITING)), r.u64(), r.hash()))
+    file = reader.optional(lambda r: (r.name(), r.name(), r.u32(), r.take(32), r.many(Reader.hash)))
+    if cited and cited[0] >= _FIRST_REMARK and (text or urgent or file):
+        raise Malformed("a remark holds nothing but its citation")
+    parts = [
+        "[urgent]" if urgent else "",
+        f"[{_CITING[cited[0]]} #{cited[1]}]" if cited else "",
+        f"[file {file[0]}, {file[2]} bytes]" if file else "",
+        text,
+    ]
+    return " ".join(filter(None, parts))
 
 
 def _plaintext(entry: Entry, body: bytes, context: bytes, disclosure: Disclosure) -> bytes | None:

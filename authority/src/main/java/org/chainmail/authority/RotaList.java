@@ -35,6 +35,7 @@ public final class RotaList {
           String written = StaffColumns.cell(row.cells(), roleColumn);
           if (!written.isEmpty()) {
             names.add(written);
+            Vetting.checkDisplayName("the role", written);
           } else if (names.isEmpty()) {
             throw new AuthorityRefusal("it names no role");
           }

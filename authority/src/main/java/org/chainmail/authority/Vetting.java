@@ -30,12 +30,16 @@ final class Vetting {
 
   /** A display name is shown beside every message, so it may not reorder or hide other text. */
   static void checkDisplayName(UserId user, String name) throws AuthorityRefusal {
+    checkDisplayName(user.toString(), name);
+  }
+
+  static void checkDisplayName(String owner, String name) throws AuthorityRefusal {
     if (name.getBytes(StandardCharsets.UTF_8).length > DISPLAY_NAME_BYTES) {
       throw new AuthorityRefusal(
-          "the name of " + user + " is over " + DISPLAY_NAME_BYTES + " bytes");
+          "the name of " + owner + " is over " + DISPLAY_NAME_BYTES + " bytes");
     }
     if (name.codePoints().anyMatch(Vetting::isControl)) {
-      throw new AuthorityRefusal("the name of " + user + " holds a control character");
+      throw new AuthorityRefusal("the name of " + owner + " holds a control character");
     }
   }
 

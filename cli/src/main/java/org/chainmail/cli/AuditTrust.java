@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.chainmail.client.Device;
+import org.chainmail.client.DeviceFolder;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.evidence.Audit;
@@ -26,10 +28,13 @@ final class AuditTrust {
   @Option(
       names = "--home",
       paramLabel = "H",
-      description = "Trust as this device does. The default.")
-  Path home = Folders.defaultHome();
+      description = "Trust as this device does. The default, if there is one.")
+  @Nullable Path home;
 
-  @Option(names = "--dir", paramLabel = "D", description = "Trust this local cluster's authority.")
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Trust this local cluster's authority. The default if there is no device.")
   @Nullable Path dir;
 
   @ArgGroup(exclusive = false)
@@ -52,12 +57,18 @@ final class AuditTrust {
   }
 
   Audit load(Consumer<String> warn) throws IOException {
-    if (dir != null) {
-      LocalCluster cluster = LocalCluster.open(dir);
+    boolean onlyACluster =
+        home == null
+            && published == null
+            && !DeviceFolder.isEnrolled(Folders.defaultHome())
+            && LocalCluster.existsIn(Folders.defaultCluster());
+    if (dir != null || onlyACluster) {
+      LocalCluster cluster = LocalCluster.open(requireNonNullElse(dir, Folders.defaultCluster()));
       return of(cluster.trustAnchor(), cluster.authorityFolder().resolve(DirectoryLog.FILE_NAME));
     }
     if (published == null) {
-      try (Device device = HomeOption.builder(home).suspended().open()) {
+      try (Device device =
+          HomeOption.builder(requireNonNullElse(home, Folders.defaultHome())).suspended().open()) {
         return device.audit().join();
       }
     }

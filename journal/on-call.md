@@ -31,3 +31,11 @@ in the chain's state would stop that only in conversations that had already seen
 The relay cannot tell what is urgent, and the sender may be off. The backup already holds the message, so its device keeps the timer.
 It could simply have raised the alarm itself. It posts a remark instead, so that the sender and the record show it, and so that pages and bots, which react to
 entries, need no timers of their own.
+
+That needs a running device, and at night every phone on a rota may be in a pocket with its tab closed.
+
+| To wake the backup | What goes wrong |
+|---|---|
+| Push to the backup with the holder, and let the phone keep the timer | A browser must show every push, and gives a service worker no timer |
+| The relay keeps the timer | It learns which entries are urgent and which are acknowledgements |
+| **The sender leaves a call with the authority, and the acknowledger ends it** | Chosen. The authority already learns who sent something urgent to whom. It now also learns who answered, and when |

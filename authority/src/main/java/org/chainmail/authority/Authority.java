@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,21 +24,13 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
-import org.chainmail.wire.authority.Account;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
-import org.chainmail.wire.authority.Feed;
-import org.chainmail.wire.authority.Follow;
-import org.chainmail.wire.authority.Handovers;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.NameKeeper;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
-import org.chainmail.wire.authority.Redeem;
-import org.chainmail.wire.authority.Signed;
-import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.AuthorityRefusal;
-import org.chainmail.wire.directory.ChangeParts;
 import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Roster;
@@ -208,67 +198,66 @@ public final class Authority implements AutoCloseable {
   /** All or none, even through a crash. Each is judged again, since others may have acted. */
   void carryOut(List<Registrar.Approved> orders) throws IOException {
     synchronized (ledger) {
-    Set<String> users = new HashSet<>();
-    for (Registrar.Approved approved : orders) {
-      registrar.check(approved.order());
-      if (!users.add(approved.order().getUser())) {
-        throw new AuthorityRefusal("there are two orders about " + approved.order().getUser());
+      Set<String> users = new HashSet<>();
+      for (Registrar.Approved approved : orders) {
+        registrar.check(approved.order());
+        if (!users.add(approved.order().getUser())) {
+          throw new AuthorityRefusal("there are two orders about " + approved.order().getUser());
+        }
       }
-    }
-    long serial = ledger.bytes();
-    List<DirectoryChange.Builder> step = new ArrayList<>();
-    Lists.partition(orders, ORDERS_PER_RECORD)
-        .forEach(part -> step.add(registrar.merge(part, serial)));
-    DirectoryChange.Builder delisting =
-        decreer.without(
-            orders.stream()
-                .map(Registrar.Approved::order)
-                .filter(Order::getLeaves)
-                .map(order -> new UserId(order.getUser()))
-                .collect(ImmutableSet.toImmutableSet()));
-    if (delisting.hasDecreed()) {
-      step.add(delisting);
-    }
-    ledger.commit(step);
+      long serial = ledger.bytes();
+      List<DirectoryChange.Builder> step = new ArrayList<>();
+      Lists.partition(orders, ORDERS_PER_RECORD)
+          .forEach(part -> step.add(registrar.merge(part, serial)));
+      DirectoryChange.Builder delisting =
+          decreer.without(
+              orders.stream()
+                  .map(Registrar.Approved::order)
+                  .filter(Order::getLeaves)
+                  .map(order -> new UserId(order.getUser()))
+                  .collect(ImmutableSet.toImmutableSet()));
+      if (delisting.hasDecreed()) {
+        step.add(delisting);
+      }
+      ledger.commit(step);
     }
   }
 
   public Decreed nameKeeper(NameKeeper order) throws IOException {
     synchronized (ledger) {
-    return decree(decreer.nameKeeper(order));
+      return decree(decreer.nameKeeper(order));
     }
   }
 
   /** All or none. Gives the rotas that changed. */
   public Decreed listRoles(List<ListRole> orders) throws IOException {
     synchronized (ledger) {
-    return decree(decreer.listRoles(orders));
+      return decree(decreer.listRoles(orders));
     }
   }
 
-  public Decreed announceRestore(Map<Integer, Integer> successorShards)
-      throws IOException {
+  public Decreed announceRestore(Map<Integer, Integer> successorShards) throws IOException {
     synchronized (ledger) {
-    return decree(decreer.announceRestore(successorShards, clock.millis()));
+      return decree(decreer.announceRestore(successorShards, clock.millis()));
     }
   }
 
   /** The caller has checked the request's signature. Repeating it changes nothing. */
   Handover handOver(Handover.Request request) throws IOException {
     synchronized (ledger) {
-    Optional<Handover> repeated =
-        roster
-            .decrees()
-            .newestHandover(request.role())
-            .filter(last -> Arrays.equals(last.request().encode(), request.encode()));
-    if (repeated.isPresent()) {
-      return repeated.get();
-    }
-    Handover handover = decreer.handOver(request, clock.millis());
-    decree(
-        DirectoryChange.newBuilder()
-            .setDecreed(Decreed.newBuilder().addHandovers(Protos.bytes(handover.encode()))));
-    return handover;
+      Optional<Handover> repeated =
+          roster
+              .decrees()
+              .newestHandover(request.role())
+              .filter(last -> Arrays.equals(last.request().encode(), request.encode()));
+      if (repeated.isPresent()) {
+        return repeated.get();
+      }
+      Handover handover = decreer.handOver(request, clock.millis());
+      decree(
+          DirectoryChange.newBuilder()
+              .setDecreed(Decreed.newBuilder().addHandovers(Protos.bytes(handover.encode()))));
+      return handover;
     }
   }
 
@@ -281,14 +270,14 @@ public final class Authority implements AutoCloseable {
 
   PersonRecord describe(Staff.Member member) {
     synchronized (ledger) {
-    return PersonRecord.newBuilder()
-        .setUser(member.user().name())
-        .setName(member.name())
-        .setDepartment(member.department())
-        .setLeft(member.left())
-        .addAllDevices(roster.devices(member.user()).stream().map(ledger.devices::of).toList())
-        .addAllInvitationsExpireMs(invitations.expiries(member.user(), clock.millis()))
-        .build();
+      return PersonRecord.newBuilder()
+          .setUser(member.user().name())
+          .setName(member.name())
+          .setDepartment(member.department())
+          .setLeft(member.left())
+          .addAllDevices(roster.devices(member.user()).stream().map(ledger.devices::of).toList())
+          .addAllInvitationsExpireMs(invitations.expiries(member.user(), clock.millis()))
+          .build();
     }
   }
 
@@ -303,34 +292,35 @@ public final class Authority implements AutoCloseable {
   /** Returns the certificate, or nothing if it was revoked already. */
   public List<Certificate> revoke(UserId subject, Hash id) throws IOException {
     synchronized (ledger) {
-    List<Certificate> found =
-        roster.certificates(subject).stream().filter(held -> held.id().equals(id)).toList();
-    if (found.isEmpty() && !roster.isRevoked(id)) {
-      throw new AuthorityRefusal(subject + " has no certificate " + id);
-    }
-    for (Certificate certificate : found) {
-      ledger.commit(
-          List.of(DirectoryChange.newBuilder().addRevocations(registrar.revocation(certificate))));
-      LOG.info("Revoked {}", certificate);
-    }
-    return found;
+      List<Certificate> found =
+          roster.certificates(subject).stream().filter(held -> held.id().equals(id)).toList();
+      if (found.isEmpty() && !roster.isRevoked(id)) {
+        throw new AuthorityRefusal(subject + " has no certificate " + id);
+      }
+      for (Certificate certificate : found) {
+        ledger.commit(
+            List.of(
+                DirectoryChange.newBuilder().addRevocations(registrar.revocation(certificate))));
+        LOG.info("Revoked {}", certificate);
+      }
+      return found;
     }
   }
 
   /** Revokes all of a person's certificates and invitations, and returns the certificates. */
   public List<Certificate> revokeLeaver(UserId user) throws IOException {
     synchronized (ledger) {
-    List<Certificate> held = registrar.personalCertificates(user);
-    Order order = Order.newBuilder().setUser(user.name()).setLeaves(true).build();
-    carryOut(List.of(sign(order, Optional.empty())));
-    held.forEach(certificate -> LOG.info("Revoked {}", certificate));
-    return held;
+      List<Certificate> held = registrar.personalCertificates(user);
+      Order order = Order.newBuilder().setUser(user.name()).setLeaves(true).build();
+      carryOut(List.of(sign(order, Optional.empty())));
+      held.forEach(certificate -> LOG.info("Revoked {}", certificate));
+      return held;
     }
   }
 
   public void cancelInvitations(UserId user) throws IOException {
     synchronized (ledger) {
-    ledger.commit(List.of(DirectoryChange.newBuilder().addUninvited(user.name())));
+      ledger.commit(List.of(DirectoryChange.newBuilder().addUninvited(user.name())));
     }
   }
 

@@ -1,15 +1,9 @@
 package org.chainmail.authority;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.PublicKey;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -21,40 +15,26 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.Account;
-import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
-import org.chainmail.wire.authority.Feed;
-import org.chainmail.wire.authority.Follow;
-import org.chainmail.wire.authority.Handovers;
-import org.chainmail.wire.authority.ListRole;
-import org.chainmail.wire.authority.NameKeeper;
 import org.chainmail.wire.authority.Order;
-import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.Redeem;
-import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.directory.AuthorityRefusal;
-import org.chainmail.wire.directory.ChangeParts;
-import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.directory.Roster;
 import org.chainmail.wire.directory.Staff;
-import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.Issuer;
-import org.chainmail.wire.identity.KeyCover;
-import org.chainmail.wire.identity.PrivateFiles;
-import org.chainmail.wire.identity.ServerName;
-import org.chainmail.wire.identity.TrustAnchor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Certifies keys: for an operator, an invitation, or a device that adds a spare key. Thread-safe. */
+/**
+ * Certifies keys: for an operator, an invitation, or a device that adds a spare key. Thread-safe.
+ */
 final class Certifier {
   static final int CERTIFICATES_PER_NAME = 100;
 
@@ -94,14 +74,16 @@ final class Certifier {
     return issued;
   }
 
-  /** Uses up an invitation's text or code. With the same keys again, it gives the same certificate. */
+  /**
+   * Uses up an invitation's text or code. With the same keys again, it gives the same certificate.
+   */
   Certificate redeem(Redeem asked) throws IOException {
     synchronized (ledger) {
-    return useUp(
-        genuine(asked.getInvitation()),
-        asked.getSigningKey().toByteArray(),
-        asked.getEncryptionKey().toByteArray(),
-        asked.getLabel());
+      return useUp(
+          genuine(asked.getInvitation()),
+          asked.getSigningKey().toByteArray(),
+          asked.getEncryptionKey().toByteArray(),
+          asked.getLabel());
     }
   }
 
@@ -111,46 +93,46 @@ final class Certifier {
    */
   Certificate addSpareKey(Redeem asked, Certificate device) throws IOException {
     synchronized (ledger) {
-    if (!Arrays.equals(asked.getSigningKey().toByteArray(), Certificate.noSigningKey())
-        || device.signIn().isPresent()) {
-      throw new AuthorityRefusal("a user's own device may add a spare key, and nothing else");
-    }
-    if (!asked.getInvitation().isEmpty()) {
-      if (!genuine(asked.getInvitation()).user().equals(device.subject())) {
-        throw new AuthorityRefusal("that sign-in or invitation is someone else's");
+      if (!Arrays.equals(asked.getSigningKey().toByteArray(), Certificate.noSigningKey())
+          || device.signIn().isPresent()) {
+        throw new AuthorityRefusal("a user's own device may add a spare key, and nothing else");
       }
-      return redeem(asked);
-    }
-    if (clock.millis() - devices.of(device).getEnrolledMs() > NEW_DEVICE.toMillis()) {
-      throw new AuthorityRefusal(
-          "this device was enrolled over an hour ago, so a spare key needs a sign-in or an invitation");
-    }
-    Vetting.checkDisplayName(device.subject(), asked.getLabel());
-    Certificate.Claims claims =
-        new Certificate.Claims(
-            Role.DEVICE,
-            device.subject(),
-            device.claims().displayName(),
-            Certificate.noSigningKey(),
-            asked.getEncryptionKey().toByteArray());
-    Certificate spare = issue(List.of(claims)).getFirst();
-    list(List.of(spare), DirectoryChange.newBuilder().setLabel(asked.getLabel()));
-    LOG.info("{} added the spare key {}", device, spare);
-    return spare;
+      if (!asked.getInvitation().isEmpty()) {
+        if (!genuine(asked.getInvitation()).user().equals(device.subject())) {
+          throw new AuthorityRefusal("that sign-in or invitation is someone else's");
+        }
+        return redeem(asked);
+      }
+      if (clock.millis() - devices.of(device).getEnrolledMs() > NEW_DEVICE.toMillis()) {
+        throw new AuthorityRefusal(
+            "this device was enrolled over an hour ago, so a spare key needs a sign-in or an invitation");
+      }
+      Vetting.checkDisplayName(device.subject(), asked.getLabel());
+      Certificate.Claims claims =
+          new Certificate.Claims(
+              Role.DEVICE,
+              device.subject(),
+              device.claims().displayName(),
+              Certificate.noSigningKey(),
+              asked.getEncryptionKey().toByteArray());
+      Certificate spare = issue(List.of(claims)).getFirst();
+      list(List.of(spare), DirectoryChange.newBuilder().setLabel(asked.getLabel()));
+      LOG.info("{} added the spare key {}", device, spare);
+      return spare;
     }
   }
 
   /** Passes if the invitation could enrol a device for that user, or has just enrolled that key. */
   void checkVouchesFor(String text, Certificate spare) throws AuthorityRefusal {
     synchronized (ledger) {
-    Invitation invitation = genuine(text);
-    if (!invitation.user().equals(spare.subject())) {
-      throw new AuthorityRefusal("that passkey or phrase is not " + invitation.user() + "'s");
-    }
-    if (!invitations.wasUsedFor(invitation, spare)
-        || clock.millis() - devices.of(spare).getEnrolledMs() > SIGNED_IN.toMillis()) {
-      invitations.checkUsable(invitation, clock.instant());
-    }
+      Invitation invitation = genuine(text);
+      if (!invitation.user().equals(spare.subject())) {
+        throw new AuthorityRefusal("that passkey or phrase is not " + invitation.user() + "'s");
+      }
+      if (!invitations.wasUsedFor(invitation, spare)
+          || clock.millis() - devices.of(spare).getEnrolledMs() > SIGNED_IN.toMillis()) {
+        invitations.checkUsable(invitation, clock.instant());
+      }
     }
   }
 
@@ -158,30 +140,32 @@ final class Certifier {
   Invitation inviteSignedIn(String login, Hash account, List<HostAndPort> addresses)
       throws IOException {
     synchronized (ledger) {
-    Staff.Member member =
-        roster
-            .staff()
-            .find(login)
-            .filter(it -> !it.left())
-            .orElseThrow(
-                () ->
-                    new AuthorityRefusal(
-                        "you signed in as '" + login + "', who is not on Chainmail's staff list"));
-    ByteString digest = Protos.bytes(account);
-    Optional<ByteString> known = invitations.accountOf(login);
-    if (known.isEmpty()) {
-      ledger.commit(
-          List.of(
-              DirectoryChange.newBuilder()
-                  .addAccounts(Account.newBuilder().setUser(login).setDigest(digest))));
-    } else if (!known.get().equals(digest)) {
-      throw new AuthorityRefusal(
-          "'"
-              + login
-              + "' has signed in before with another account. An operator must confirm that you are the same person");
-    }
-    return invitations.issue(
-        member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, ledger.bytes());
+      Staff.Member member =
+          roster
+              .staff()
+              .find(login)
+              .filter(it -> !it.left())
+              .orElseThrow(
+                  () ->
+                      new AuthorityRefusal(
+                          "you signed in as '"
+                              + login
+                              + "', who is not on Chainmail's staff list"));
+      ByteString digest = Protos.bytes(account);
+      Optional<ByteString> known = invitations.accountOf(login);
+      if (known.isEmpty()) {
+        ledger.commit(
+            List.of(
+                DirectoryChange.newBuilder()
+                    .addAccounts(Account.newBuilder().setUser(login).setDigest(digest))));
+      } else if (!known.get().equals(digest)) {
+        throw new AuthorityRefusal(
+            "'"
+                + login
+                + "' has signed in before with another account. An operator must confirm that you are the same person");
+      }
+      return invitations.issue(
+          member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, ledger.bytes());
     }
   }
 
@@ -232,33 +216,34 @@ final class Certifier {
   private void list(List<Certificate> certificates, DirectoryChange.Builder change)
       throws IOException {
     synchronized (ledger) {
-    Map<UserId, Set<Certificate>> held = new HashMap<>();
-    for (Certificate certificate : certificates) {
-      refuseIfRevoked(certificate);
-      Set<Certificate> ofSubject =
-          held.computeIfAbsent(certificate.subject(), s -> new HashSet<>(roster.certificates(s)));
-      if (ofSubject.add(certificate)) {
-        change.addCertificates(Protos.bytes(certificate.encode()));
+      Map<UserId, Set<Certificate>> held = new HashMap<>();
+      for (Certificate certificate : certificates) {
+        refuseIfRevoked(certificate);
+        Set<Certificate> ofSubject =
+            held.computeIfAbsent(certificate.subject(), s -> new HashSet<>(roster.certificates(s)));
+        if (ofSubject.add(certificate)) {
+          change.addCertificates(Protos.bytes(certificate.encode()));
+        }
+        if (certificate.isSpareKey()) {
+          checkSpareKey(certificate, ofSubject);
+        }
+        if (ofSubject.size() > CERTIFICATES_PER_NAME) {
+          throw new AuthorityRefusal(
+              "%s would have over %d certificates: revoke some first"
+                  .formatted(certificate.subject(), CERTIFICATES_PER_NAME));
+        }
       }
-      if (certificate.isSpareKey()) {
-        checkSpareKey(certificate, ofSubject);
+      if (change.getCertificatesCount() > 0) {
+        ledger.commit(List.of(change.setAtMs(clock.millis())));
       }
-      if (ofSubject.size() > CERTIFICATES_PER_NAME) {
-        throw new AuthorityRefusal(
-            "%s would have over %d certificates: revoke some first"
-                .formatted(certificate.subject(), CERTIFICATES_PER_NAME));
-      }
-    }
-    if (change.getCertificatesCount() > 0) {
-      ledger.commit(List.of(change.setAtMs(clock.millis())));
-    }
     }
   }
 
   /** A sign-in finds its user by the key, so nobody may claim one that has been seen. */
   private void checkSpareKey(Certificate spare, Set<Certificate> ofSubject)
       throws AuthorityRefusal {
-    if (devices.spareKey(Protos.bytes(spare.claims().encryptionKey()))
+    if (devices
+        .spareKey(Protos.bytes(spare.claims().encryptionKey()))
         .filter(it -> !it.equals(spare))
         .isPresent()) {
       throw new AuthorityRefusal("that passkey or phrase has been used before: make a new one");

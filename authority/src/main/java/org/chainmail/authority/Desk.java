@@ -181,7 +181,9 @@ final class Desk {
       throws IOException, InterruptedException {
     follow
         .getUsedList()
-        .forEach(device -> authority.ledger().devices.onUsed(Protos.hash(device), authority.nowMillis()));
+        .forEach(
+            device ->
+                authority.ledger().devices.onUsed(Protos.hash(device), authority.nowMillis()));
     if (authority.ledger().holdsAllOf(follow)) {
       ahead.remove(mirror.subject());
       followers.reached(connection, follow.getOffset());

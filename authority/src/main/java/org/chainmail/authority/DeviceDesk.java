@@ -88,7 +88,7 @@ final class DeviceDesk implements AutoCloseable {
       case SHARED_PC -> {
         return AuthorityReply.newBuilder().setSignedIn(signIn(request.getSharedPc(), device));
       }
-      case WAKE -> waker.wake(device.subject(), request.getWake().getUsersList());
+      case WAKE -> waker.wake(device.subject(), request.getWake());
       case PUSH_ENDPOINT -> waker.subscribe(device, request.getPushEndpoint());
       case KEEP_HEADS -> keep(request.getKeepHeads(), device);
       default -> throw new IllegalArgumentException(request.getKindCase() + " is for another desk");

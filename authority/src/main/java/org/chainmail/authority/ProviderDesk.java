@@ -76,8 +76,10 @@ final class ProviderDesk {
                 asked.getCode(),
                 Instant.ofEpochMilli(started));
     Invitation invitation =
-        authority.certifier().inviteSignedIn(
-            Ascii.toLowerCase(vouched.login()), vouched.account(), advertised.get());
+        authority
+            .certifier()
+            .inviteSignedIn(
+                Ascii.toLowerCase(vouched.login()), vouched.account(), advertised.get());
     LOG.info("The provider vouched for {}", invitation.user());
     return invitation;
   }

@@ -72,7 +72,10 @@ final class SharedPcDesk {
       throw new AuthorityRefusal("sign in with the hospital's sign-in service first");
     }
     Certificate spare =
-        authority.ledger().devices.spareKey(asked.getSpareKey())
+        authority
+            .ledger()
+            .devices
+            .spareKey(asked.getSpareKey())
             .orElseThrow(
                 () -> new AuthorityRefusal("that passkey or phrase is nobody's spare key here"));
     if (vouchedFor) {

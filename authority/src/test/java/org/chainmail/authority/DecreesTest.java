@@ -62,8 +62,10 @@ class DecreesTest {
 
     hospital.restart();
     Signed record =
-        hospital.authority.ledger().handovers(
-            Handovers.newBuilder().setRole(ROLE.name()).setBefore(99).build());
+        hospital
+            .authority
+            .ledger()
+            .handovers(Handovers.newBuilder().setRole(ROLE.name()).setBefore(99).build());
     assertThat(record.getRecordsList())
         .map(it -> Handover.decode(it.toByteArray()).head())
         .containsExactly(second.head(), first.head());

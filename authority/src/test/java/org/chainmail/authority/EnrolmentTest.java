@@ -74,8 +74,10 @@ class EnrolmentTest {
   }
 
   private Certificate redeem(String code, Keys keys) throws IOException {
-    return hospital.authority.certifier().redeem(
-        new Enrolling(keys.signing(), keys.encryption(), "").redeem(code).getRedeem());
+    return hospital
+        .authority
+        .certifier()
+        .redeem(new Enrolling(keys.signing(), keys.encryption(), "").redeem(code).getRedeem());
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import com.nimbusds.jose.crypto.ECDSAVerifier;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.Headers;
@@ -15,13 +16,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.transport.Transport;
 import org.junit.jupiter.api.AfterEach;
@@ -136,6 +143,51 @@ class WakingTest {
 
     assertThatThrownBy(() -> wake("bob")).hasMessageContaining("60 times a minute");
     assertThat(List.of(next().path, next().path)).containsOnly("/new");
+  }
+
+  @Test
+  void theBackupIsWokenForTheCallThatNobodyOnTheRotaAnsweredThoughTheAuthorityRestarts()
+      throws Exception {
+    subscribe(bob, "/bob");
+    Signer cleo = hospital.device("cleo");
+    subscribe(cleo, "/cleo");
+    Signer holder = hospital.device("holder");
+    UserId renal = role("Renal", holder, cleo);
+    UserId cardiology = role("Cardiology", holder, bob);
+
+    call(holder, renal, true);
+    call(alice, renal, false);
+    call(alice, cardiology, false);
+    call(cleo, cardiology, true);
+    hospital.restart();
+
+    assertThat(next().path).isEqualTo("/bob");
+    await().until(() -> MoreFiles.listFiles(hospital.folder().resolve("calls")).isEmpty());
+    assertThat(pushes).extracting(Push::path).doesNotContain("/cleo");
+  }
+
+  private UserId role(String name, Signer holder, Signer backup) throws IOException {
+    UserId holding = holder.certificate().subject();
+    ListRole order =
+        ListRole.newBuilder()
+            .setName(name)
+            .setPatienceSeconds(2)
+            .addPeople(holding.name())
+            .addPeople(backup.certificate().subject().name())
+            .build();
+    UserId role = hospital.operator().listRoles(List.of(order)).getFirst().role();
+    hospital.authority.handOver(
+        Handover.Request.sign(role, Head.ZERO, holding, Optional.empty(), holder));
+    return role;
+  }
+
+  private void call(Signer device, UserId role, boolean answered) throws IOException {
+    Wake.Call.Builder call =
+        Wake.Call.newBuilder()
+            .setRole(role.name())
+            .setMessage(Protos.bytes(Hash.ZERO))
+            .setAnswered(answered);
+    hospital.ask(device, AuthorityRequest.newBuilder().setWake(Wake.newBuilder().addCalls(call)));
   }
 
   private void subscribe(Signer device, String path) throws IOException {

@@ -1,13 +1,10 @@
 package org.chainmail.cli;
 
-import io.netty.channel.EventLoopGroup;
-import org.chainmail.wire.directory.Enrolment;
-import org.chainmail.wire.transport.Transport;
-import org.chainmail.wire.transport.Route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -25,8 +22,11 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.SigningKey;
+import org.chainmail.wire.directory.Enrolment;
 import org.chainmail.wire.directory.Invitation;
 import org.chainmail.wire.identity.Identity;
+import org.chainmail.wire.transport.Route;
+import org.chainmail.wire.transport.Transport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

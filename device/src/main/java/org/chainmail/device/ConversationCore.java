@@ -24,6 +24,7 @@ import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.content.Chunks;
+import org.chainmail.device.content.KeptChunks;
 import org.chainmail.device.content.ReadMarkKeeper;
 import org.chainmail.device.content.RecentMessages;
 import org.chainmail.device.conversation.ActiveConversation;
@@ -299,7 +300,8 @@ public final class ConversationCore {
   }
 
   public Chunks chunks() {
-    return new Chunks(id, predecessor(id), steps, parts.callerRequests);
+    return new Chunks(
+        id, predecessor(id), steps, parts.callerRequests, new KeptChunks(parts.store));
   }
 
   private List<ConversationId> line() {

@@ -6,6 +6,7 @@ import java.util.Set;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
 import org.chainmail.client.content.Citation;
+import org.chainmail.device.content.KeptChunks;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.host.SendWatcher;
@@ -16,7 +17,9 @@ import org.chainmail.device.sending.Wakes;
 import org.chainmail.device.wards.Escalations;
 import org.chainmail.device.wards.WarrantSweep;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Wake;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,8 +69,12 @@ final class Errands implements ActiveConversation.Features {
     escalations().watch(message);
   }
 
-  void wakeWhoIsCalled(Access access, Payload saved) {
+  void wakeWhoIsCalled(Access access, Hash entry, Payload saved) {
     UserId self = parts.user();
+    List<Wake.Call> calls = Wakes.callsIn(saved, entry, self, access);
+    if (!calls.isEmpty()) {
+      wakes().add(List.of(), calls);
+    }
     Runnable wake =
         () -> {
           List<UserId> called =
@@ -106,7 +113,8 @@ final class Errands implements ActiveConversation.Features {
   HandBack handBack() {
     handBack =
         handBack == null
-            ? new HandBack(parts.conversations, parts.requests, parts.decrees)
+            ? new HandBack(
+                parts.conversations, parts.requests, parts.decrees, new KeptChunks(parts.store))
             : handBack;
     return handBack;
   }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +26,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.directory.AuthorityRefusal;
 import org.chainmail.wire.directory.Roster;
 import org.slf4j.Logger;
@@ -47,6 +48,9 @@ public final class Waker implements AutoCloseable {
   private final Endpoints endpoints;
   private final PushSender sender;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+  private final BackupCalls calls;
   private final Semaphore sending = new Semaphore(SENT_AT_ONCE);
   private final Map<PushSender.Result, AtomicLong> results = new EnumMap<>(PushSender.Result.class);
 
@@ -64,6 +68,8 @@ public final class Waker implements AutoCloseable {
     this.endpoints = new Endpoints(folder.resolve("push"));
     this.sender = new PushSender(services, services.contact().orElse(contact), secret);
     Arrays.stream(PushSender.Result.values()).forEach(it -> results.put(it, new AtomicLong()));
+    calls = new BackupCalls(folder.resolve("calls"), directory.decrees(), timer, this::wakeAll);
+    calls.resume();
   }
 
   public byte[] publicKey() {
@@ -89,15 +95,25 @@ public final class Waker implements AutoCloseable {
     }
   }
 
-  /** Returns at once. */
-  public void wake(UserId asker, List<String> users) throws AuthorityRefusal {
-    MalformedException.requireAtMost(users.size(), Limits.MEMBERS, "the number of people to wake");
+  /** Does not wait for the pushes. */
+  public void wake(UserId asker, Wake asked) throws IOException {
+    MalformedException.requireAtMost(
+        Math.max(asked.getUsersCount(), asked.getCallsCount()),
+        Limits.MEMBERS,
+        "the number of people to wake");
     if (requests.get(asker).incrementAndGet() > REQUESTS_A_MINUTE) {
       throw new AuthorityRefusal(
           "one person may wake others " + REQUESTS_A_MINUTE + " times a minute");
     }
-    for (String user : new LinkedHashSet<>(users)) {
-      for (Certificate device : directory.devices(new UserId(user))) {
+    wakeAll(asked.getUsersList().stream().distinct().map(UserId::new).toList());
+    for (Wake.Call call : asked.getCallsList()) {
+      calls.take(asker, call);
+    }
+  }
+
+  private void wakeAll(List<UserId> users) {
+    for (UserId user : users) {
+      for (Certificate device : directory.devices(user)) {
         if (endpoints.of(device.id()).isPresent()
             && !waking.merge(device.id(), false, (_, _) -> true)) {
           threads.execute(() -> keepWaking(device.id()));
@@ -150,6 +166,7 @@ public final class Waker implements AutoCloseable {
 
   @Override
   public void close() {
+    timer.shutdownNow();
     threads.shutdownNow();
     sender.close();
   }

@@ -28,7 +28,11 @@ import org.chainmail.wire.relay.RelayFrame;
  * at a time: chat shares the connection, and waits behind one chunk at most.
  */
 public record Chunks(
-    ConversationId id, Optional<ConversationId> predecessor, Steps steps, CallerRequests requests) {
+    ConversationId id,
+    Optional<ConversationId> predecessor,
+    Steps steps,
+    CallerRequests requests,
+    KeptChunks kept) {
   public static void requireValid(byte[] data) {
     MalformedException.requireAtMost(data.length, Limits.CHUNK_BYTES, "a chunk's size in bytes");
   }
@@ -41,19 +45,35 @@ public record Chunks(
         : Stream.concat(attached.stream(), options.chunks().stream()).distinct().toList();
   }
 
+  public static DeviceFrame.Builder putting(ConversationId id, byte[] data, boolean draft) {
+    return DeviceFrame.newBuilder()
+        .setPutChunk(
+            PutChunk.newBuilder()
+                .setConversation(Protos.bytes(id))
+                .setData(ByteString.copyFrom(data))
+                .setDraft(draft));
+  }
+
+  public static DeviceFrame.Builder getting(ConversationId id, Hash digest) {
+    return DeviceFrame.newBuilder()
+        .setGetChunk(
+            GetChunk.newBuilder()
+                .setConversation(Protos.bytes(id))
+                .setDigest(Protos.bytes(digest)));
+  }
+
   public void put(byte[] data, boolean draft, Callback<Hash> result) {
     Hash digest = Hash.digest(data);
-    PutChunk.Builder put =
-        PutChunk.newBuilder()
-            .setConversation(Protos.bytes(id))
-            .setData(ByteString.copyFrom(data))
-            .setDraft(draft);
     requests.ask(
         id.shard(),
-        DeviceFrame.newBuilder().setPutChunk(put),
+        putting(id, data, draft),
         RelayFrame.KindCase.DONE,
         _ -> Optional.of(digest),
-        result);
+        result.after(
+            _ -> {
+              kept.onSent(id, digest, data);
+              result.accept(digest);
+            }));
   }
 
   /** A message that waited through a restore left its file in the conversation's predecessor. */
@@ -67,16 +87,18 @@ public record Chunks(
   }
 
   private void get(ConversationId id, Hash digest, Callback<byte[]> result) {
-    GetChunk.Builder get =
-        GetChunk.newBuilder().setConversation(Protos.bytes(id)).setDigest(Protos.bytes(digest));
     requests.ask(
         id.shard(),
-        DeviceFrame.newBuilder().setGetChunk(get),
+        getting(id, digest),
         RelayFrame.KindCase.CHUNK,
         reply ->
             Optional.of(reply.getChunk().getData().toByteArray())
                 .filter(data -> Hash.digest(data).equals(digest)),
-        result);
+        result.after(
+            data -> {
+              kept.onFetched(id, digest, data);
+              result.accept(data);
+            }));
   }
 
   public void upload(OutgoingFile file, Callback<Attachment> result) {

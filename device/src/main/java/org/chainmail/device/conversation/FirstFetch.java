@@ -1,14 +1,13 @@
 package org.chainmail.device.conversation;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.device.heads.KeptHeads;

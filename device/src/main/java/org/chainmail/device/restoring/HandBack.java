@@ -3,11 +3,15 @@ package org.chainmail.device.restoring;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.content.Chunks;
+import org.chainmail.device.content.KeptChunks;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Sweep;
@@ -25,8 +29,8 @@ import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.ShowReceipt;
 
 /**
- * Gives a restored relay the saved entries that its backup lacked, each under a receipt. Until the
- * authority announces the restore, that is only as far as an order to erase.
+ * Gives a restored relay the saved entries that its backup lacked, each under a receipt, and then
+ * their files. Until the authority announces the restore, that is only as far as an order to erase.
  */
 public final class HandBack implements Sweep.Job {
   public static final int AT_ONCE = 8;
@@ -34,9 +38,15 @@ public final class HandBack implements Sweep.Job {
   private final ActiveConversations conversations;
   private final Requests requests;
   private final KnownDecrees decrees;
+  private final KeptChunks chunks;
   private final ListMultimap<ConversationId, Runnable> underWay = ArrayListMultimap.create();
 
-  public HandBack(ActiveConversations conversations, Requests requests, KnownDecrees decrees) {
+  public HandBack(
+      ActiveConversations conversations,
+      Requests requests,
+      KnownDecrees decrees,
+      KeptChunks chunks) {
+    this.chunks = chunks;
     this.conversations = conversations;
     this.requests = requests;
     this.decrees = decrees;
@@ -56,10 +66,34 @@ public final class HandBack implements Sweep.Job {
       return;
     }
     conversations.get(id).state.markChanged();
+    Runnable files = () -> giveFiles(chunks.of(id).iterator(), then);
     requests.askInBackground(
         id.shard(),
         RangeFetch.read(id, held + 1, 1),
-        reply -> start(id, reply.hasDelivery() ? reply.getDelivery().getHead() : -1, then));
+        reply -> start(id, reply.hasDelivery() ? reply.getDelivery().getHead() : -1, files));
+  }
+
+  /** One chunk at a time, and only those that the relay says that it lacks. */
+  private void giveFiles(Iterator<KeptChunks.Kept> left, Runnable then) {
+    if (!left.hasNext()) {
+      then.run();
+      return;
+    }
+    KeptChunks.Kept kept = left.next();
+    ConversationId id = kept.conversation();
+    requests.askInBackground(
+        id.shard(),
+        Chunks.getting(id, kept.digest()),
+        reply -> {
+          Optional<byte[]> lost = reply.hasChunk() ? Optional.empty() : chunks.data(kept);
+          lost.ifPresentOrElse(
+              data ->
+                  requests.askInBackground(
+                      id.shard(),
+                      Chunks.putting(id, data, /* draft= */ false),
+                      _ -> giveFiles(left, then)),
+              () -> giveFiles(left, then));
+        });
   }
 
   /** The relay lists a head that is behind the one that the device holds a receipt for. */

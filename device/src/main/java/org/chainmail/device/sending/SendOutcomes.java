@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Outcome;
@@ -26,7 +25,6 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
@@ -52,7 +50,7 @@ final class SendOutcomes {
   private final Steps steps;
   private final Listeners listeners;
   private final DeviceStore store;
-  private final BiConsumer<Access, Payload> onPosted;
+  private final Wakes.Posted onPosted;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
   private @Nullable SendId lastTrace;
 
@@ -62,7 +60,7 @@ final class SendOutcomes {
       Steps steps,
       DeviceStore store,
       Listeners listeners,
-      BiConsumer<Access, Payload> onPosted) {
+      Wakes.Posted onPosted) {
     this.onPosted = onPosted;
     this.state = state;
     this.task = task;
@@ -251,7 +249,7 @@ final class SendOutcomes {
       settle(landed, new Outcome.Saved(stored.index(), stored.hash(), receipt));
       if (landed.intent() instanceof Outgoing.Post post
           && !post.payload().type().equals(Payload.TEXT)) {
-        onPosted.accept(state.view().access(), post.payload());
+        onPosted.onPosted(state.view().access(), stored.hash(), post.payload());
       }
     }
   }

@@ -1,7 +1,5 @@
 package org.chainmail.device.sending;
 
-import java.util.function.BiConsumer;
-import org.chainmail.client.Payload;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
@@ -12,7 +10,6 @@ import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Signer;
 
 /**
@@ -32,5 +29,5 @@ public record SendingServices(
     RevocationWatch revocationWatch,
     AuthorityClock clock,
     KeyWrapper wrapper,
-    BiConsumer<Access, Payload> onPosted,
+    Wakes.Posted onPosted,
     Warrants warrants) {}

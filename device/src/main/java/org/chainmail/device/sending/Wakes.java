@@ -21,8 +21,10 @@ import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Wake;
 
@@ -32,9 +34,20 @@ import org.chainmail.wire.authority.Wake;
  */
 public final class Wakes {
   private static final String NOTE = "to-wake";
+  private static final Set<Citation.Kind> ENDING =
+      Set.of(Citation.Kind.ACKNOWLEDGEMENT, Citation.Kind.CORRECTION, Citation.Kind.ESCALATED);
   private static final long WORTH_WAKING_MILLIS = 3_600_000;
 
-  private record Due(long sinceMillis, Set<UserId> users) {}
+  /** Told of each of this device's messages that is saved, unless it is plain text. */
+  public interface Posted {
+    void onPosted(Access access, Hash entry, Payload payload);
+  }
+
+  private record Due(long sinceMillis, Set<UserId> users, Set<Wake.Call> calls) {
+    boolean isEmpty() {
+      return users.isEmpty() && calls.isEmpty();
+    }
+  }
 
   private final Steps steps;
   private final DeviceStore store;
@@ -54,14 +67,19 @@ public final class Wakes {
   }
 
   public static boolean areDue(DeviceStore store) {
-    return !due(store).users.isEmpty();
+    return !due(store).isEmpty();
   }
 
   public void add(Collection<UserId> users) {
+    add(users, List.of());
+  }
+
+  public void add(Collection<UserId> users, List<Wake.Call> calls) {
     Due due = due(store);
     due.users.addAll(users);
+    due.calls.addAll(calls);
     addedWhileAsking.addAll(users);
-    save(new Due(steps.wallMillis(), due.users));
+    save(new Due(steps.wallMillis(), due.users, due.calls));
     retries.reset();
     task.soon();
   }
@@ -81,11 +99,12 @@ public final class Wakes {
       return;
     }
     Due due = due(store);
-    if (!due.users.isEmpty() && steps.wallMillis() - due.sinceMillis > WORTH_WAKING_MILLIS) {
+    if (!due.isEmpty() && steps.wallMillis() - due.sinceMillis > WORTH_WAKING_MILLIS) {
       due.users.clear();
+      due.calls.clear();
       save(due);
     }
-    if (due.users.isEmpty() || !retries.isReady()) {
+    if (due.isEmpty() || !retries.isReady()) {
       awaitingAnswer.forEach(Runnable::run);
       awaitingAnswer.clear();
       return;
@@ -93,14 +112,17 @@ public final class Wakes {
     asking = true;
     addedWhileAsking.clear();
     List<UserId> asked = due.users.stream().limit(Limits.MEMBERS).toList();
-    Wake.Builder wake = Wake.newBuilder().addAllUsers(Lists.transform(asked, UserId::name));
+    List<Wake.Call> told = due.calls.stream().limit(Limits.MEMBERS).toList();
+    Wake.Builder wake =
+        Wake.newBuilder().addAllUsers(Lists.transform(asked, UserId::name)).addAllCalls(told);
     authority.ask(
         AuthorityRequest.newBuilder().setWake(wake),
-        Callback.of(_ -> onWoken(asked), _ -> onFailed()));
+        Callback.of(_ -> onWoken(asked, told), _ -> onFailed()));
   }
 
-  private void onWoken(List<UserId> asked) {
+  private void onWoken(List<UserId> asked, List<Wake.Call> told) {
     Due due = due(store);
+    told.forEach(due.calls::remove);
     asked.stream().filter(user -> !addedWhileAsking.contains(user)).forEach(due.users::remove);
     save(due);
     asking = false;
@@ -116,14 +138,55 @@ public final class Wakes {
   private static Due due(DeviceStore store) {
     byte[] note = store.note(NOTE);
     return note == null
-        ? new Due(0, new LinkedHashSet<>())
+        ? new Due(0, new LinkedHashSet<>(), new LinkedHashSet<>())
         : Decoder.whole(
-            note, NOTE, in -> new Due(in.u64(), new LinkedHashSet<>(in.list(UserId::read))));
+            note,
+            NOTE,
+            in ->
+                new Due(
+                    in.u64(),
+                    new LinkedHashSet<>(in.list(UserId::read)),
+                    new LinkedHashSet<>(in.list(d -> call(UserId.read(d), d.hash(), d.bool())))));
   }
 
   private void save(Due due) {
     store.putNote(
-        NOTE, new Encoder().u64(due.sinceMillis).list(due.users, UserId::write).toBytes());
+        NOTE,
+        new Encoder()
+            .u64(due.sinceMillis)
+            .list(due.users, UserId::write)
+            .list(
+                due.calls,
+                (call, out) ->
+                    out.name(call.getRole())
+                        .hash(Protos.hash(call.getMessage()))
+                        .bool(call.getAnswered()))
+            .toBytes());
+  }
+
+  /** The calls on a role's backup that a message opens or ends. */
+  public static List<Wake.Call> callsIn(Payload message, Hash entry, UserId author, Access access) {
+    List<Wake.Call> calls = new ArrayList<>();
+    access
+        .role()
+        .ifPresent(
+            role -> {
+              Content.citationIn(message)
+                  .filter(cited -> ENDING.contains(cited.kind()))
+                  .ifPresent(cited -> calls.add(call(role, cited.hash(), true)));
+              if (Content.isUrgent(message) && access.isAdmin(author)) {
+                calls.add(call(role, entry, false));
+              }
+            });
+    return calls;
+  }
+
+  private static Wake.Call call(UserId role, Hash message, boolean answered) {
+    return Wake.Call.newBuilder()
+        .setRole(role.name())
+        .setMessage(Protos.bytes(message))
+        .setAnswered(answered)
+        .build();
   }
 
   /** Whose phones a message is to wake. Only an urgent one does, or its going on to a backup. */

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,8 +38,10 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
+import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.LocalCluster;
@@ -75,6 +78,7 @@ class RestoreTest {
             new RemovalAtTheWitness(),
             new SendInFlight(),
             new LostAltogether(),
+            new LostFiles(),
             new FalseSuccessor());
     LocalCluster cluster = hospital.cluster();
     try (ClusterAdmin admin = new ClusterAdmin(cluster.operator())) {
@@ -354,6 +358,39 @@ class RestoreTest {
       eventually(
           () -> texts(late, ward).size() == 150 && texts(late, ward).getLast().equals("obs 149"));
       assertThat(texts(late, successor(late, ward))).containsExactly("we go on");
+    }
+  }
+
+  /** One file's sender is still there. The other's is gone, and a colleague has opened it. */
+  private final class LostFiles implements Story {
+    private final Device ann = hospital.device("file-ann");
+    private final Device gone = hospital.device("file-gone");
+    private final Device ben = hospital.device("file-ben");
+    private final Conversation ward = get(ann.create("Ward 12", List.of(gone.user(), ben.user())));
+    private final byte[] scan = Entropy.bytes(600_000);
+    private final List<Attachment> files = new ArrayList<>();
+
+    @Override
+    public void afterTheBackup() {
+      for (Device sender : List.of(ann, gone)) {
+        summary(sender, ward);
+        Conversation own = sender.conversation(ward.id());
+        files.add(get(Attachment.upload(own, "scan", "application/dicom", scan)));
+        saved(Content.of("").with(files.getLast()).sendTo(own, PATIENT));
+      }
+      get(files.getLast().download(ward));
+      gone.close();
+    }
+
+    @Override
+    public void afterTheNotice() {
+      for (Attachment file : files) {
+        eventually(
+            () ->
+                Arrays.equals(
+                    scan,
+                    get(file.download(ben.conversation(ward.id())).exceptionally(_ -> null))));
+      }
     }
   }
 

@@ -25,6 +25,9 @@ final class BrowserStore implements DeviceStore {
   private static final int ENTRIES_CACHED = 4096;
   private static final int LARGEST_CACHED_BYTES = 4096;
 
+  /** Leaves out the chunks of files. */
+  private static final int LARGEST_CACHED_NOTE_BYTES = 64 * 1024;
+
   private record Place(ConversationId conversation, long index) {}
 
   private final Rows rows;
@@ -184,15 +187,23 @@ final class BrowserStore implements DeviceStore {
 
   @Override
   public byte @Nullable [] note(String name) {
-    return notes
-        .computeIfAbsent(name, _ -> Optional.ofNullable(rows.get(keyOf(name))))
-        .orElse(null);
+    Optional<byte[]> known = notes.get(name);
+    return known != null ? known.orElse(null) : remember(name, rows.get(keyOf(name)));
+  }
+
+  private byte @Nullable [] remember(String name, byte @Nullable [] value) {
+    if (value == null || value.length <= LARGEST_CACHED_NOTE_BYTES) {
+      notes.put(name, Optional.ofNullable(value));
+    } else {
+      notes.remove(name);
+    }
+    return value;
   }
 
   @Override
   public void putNote(String name, byte[] value) {
     rows.put(keyOf(name), value);
-    notes.put(name, Optional.of(value));
+    var _ = remember(name, value);
   }
 
   private byte[] keyOf(String note) {

@@ -1,4 +1,4 @@
-/** @import { OpenConversation } from "./open-conversation.js" */
+/** @import { Part } from "./open-conversation.js" */
 import { download } from "./download.js";
 import { attempt, explain, redraw } from "./state.js";
 
@@ -13,7 +13,7 @@ export class Downloads {
   #conversation;
   #closed = false;
 
-  /** @param {OpenConversation} conversation */
+  /** @param {Part} conversation */
   constructor(conversation) {
     this.#conversation = conversation;
   }

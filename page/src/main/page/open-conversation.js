@@ -1,10 +1,11 @@
 import * as api from "./api.js";
 import { Downloads } from "./downloads.js";
 import { citationOf, draftFor, isBlank } from "./draft.js";
+import { EarlierPart } from "./earlier-part.js";
 import { handOver } from "./handoff.js";
 import { Readers } from "./readers.js";
 import { Sight } from "./sight.js";
-import { attempt, explain, redraw, state } from "./state.js";
+import { explain, redraw, state } from "./state.js";
 import { Viewport } from "./viewport.js";
 
 const SLOW_MS = 400;
@@ -14,6 +15,8 @@ const WINDOW = 4 * STEP;
 /** A conversation opens this far back at most, since all that follows is first read for corrections. */
 const CATCH_UP = 10_000;
 
+/** One chain's rows on screen. @typedef {OpenConversation | EarlierPart} Part */
+
 /**
  * The conversation on screen: a window that slides over its chain. While a load is under way the
  * chain grows, the user scrolls and tabs change, so what to keep is decided when its rows arrive.
@@ -21,6 +24,8 @@ const CATCH_UP = 10_000;
 export class OpenConversation {
   /** @type {Row[]} */
   rows = [];
+  /** Oldest first, and only while the window begins at index 0. @type {EarlierPart[]} */
+  earlier = [];
   /** @type {Detail | undefined} */
   detail;
   /** Why the window could not be loaded, if it could not. */
@@ -100,7 +105,23 @@ export class OpenConversation {
     return !state.dialog && this.viewport.watchingEnd && !this.viewport.missed;
   }
 
+  /** @returns {boolean} */
+  get hasOlder() {
+    const { from, detail } = this.earlier[0] ?? this;
+    return from > 0 || state.conversations.has(detail?.earlier ?? "");
+  }
+
+  /** @param {string} id */
+  shows(id) {
+    return id === this.id || this.earlier.some((part) => part.id === id);
+  }
+
+  glimpses() {
+    return this.viewport.glimpses();
+  }
+
   close() {
+    this.#dropEarlier();
     this.readers.stop();
     this.downloads.close();
     void this.sight.report();
@@ -108,7 +129,10 @@ export class OpenConversation {
 
   /** Takes in whatever changed. A burst costs one request at a time, however many updates come. */
   refresh() {
-    this.#enqueue("refresh", () => this.#takeInChanges());
+    this.#enqueue("refresh", async () => {
+      await this.#takeInChanges();
+      for (const part of this.earlier) await part.reload();
+    });
   }
 
   showNewest() {
@@ -163,7 +187,8 @@ export class OpenConversation {
   loadOlder() {
     this.#enqueue("older", async () => {
       const { detail } = this;
-      if (this.from === 0 || !detail) return;
+      if (!this.hasOlder || !detail) return;
+      if (this.from === 0) return this.#loadEarlier();
       const page = await this.api.page(Math.max(0, this.from - STEP), this.from - 1);
       const through = Math.min(this.through, page.from + WINDOW - 1);
       this.following &&= through === this.through;
@@ -195,15 +220,16 @@ export class OpenConversation {
     if (row) this.draft.correct(citationOf(row), row.text, row.urgent);
   }
 
-  /** @param {number} index */
-  acknowledge(index) {
-    return attempt(() =>
-      this.api.send({
-        text: "",
-        ...this.sight.testify(),
-        cites: { kind: "acknowledgement", index },
-      }),
-    );
+  async #loadEarlier() {
+    const [oldest] = this.earlier;
+    if (oldest && oldest.from > 0) return oldest.loadOlder(STEP);
+    const part = new EarlierPart((oldest ?? this).detail?.earlier ?? "", this);
+    this.earlier.unshift(part);
+    await part.loadOlder(STEP);
+  }
+
+  #dropEarlier() {
+    for (const part of this.earlier.splice(0)) part.close();
   }
 
   /** @param {number} seen @param {boolean} reveal whether to scroll to the first one missed */
@@ -235,6 +261,7 @@ export class OpenConversation {
 
   async #showNewest() {
     const { head } = this.summary;
+    if (this.earlier.flatMap(({ rows }) => rows).length > WINDOW) this.#dropEarlier();
     if (!this.following || this.through < 0) await this.#replace(head - STEP + 1, head);
     this.viewport.aimAtBottom();
   }
@@ -282,6 +309,7 @@ export class OpenConversation {
   #hold(from, through, rows, detail) {
     Object.assign(this, { from, through, detail, trouble: "" });
     this.rows = rows.filter(({ index }) => index >= from && index <= through);
+    if (from > 0) this.#dropEarlier();
     this.sight.keepOnly(from, through);
     this.downloads.keepOnly(from, through);
   }

@@ -1,4 +1,4 @@
-/** @import { OpenConversation } from "./open-conversation.js" */
+/** @import { Part } from "./open-conversation.js" */
 import { isMe, redraw } from "./state.js";
 
 const POLL_MS = 2000;
@@ -13,7 +13,7 @@ export class Readers {
   #conversation;
   #timer;
 
-  /** @param {OpenConversation} conversation */
+  /** @param {Part} conversation */
   constructor(conversation) {
     this.#conversation = conversation;
     this.#timer = setInterval(() => this.#poll(), POLL_MS);

@@ -1,6 +1,6 @@
 // Which rows have really been on screen. The device's process decides what follows from that.
 
-/** @import { OpenConversation } from "./open-conversation.js" */
+/** @import { Part } from "./open-conversation.js" */
 
 /** A row that is gone again sooner, as in a jump to the end, cannot have been read. */
 const GLANCE_MS = 150;
@@ -26,7 +26,7 @@ export class Sight {
   #reporting;
   #conversation;
 
-  /** @param {OpenConversation} conversation */
+  /** @param {Part} conversation */
   constructor(conversation) {
     this.#conversation = conversation;
     this.newest = conversation.summary.read;
@@ -88,9 +88,8 @@ export class Sight {
 
   /** A message that still waits for its key has not been read, though its place is on screen. */
   #glimpses() {
-    const { viewport, rows } = this.#conversation;
-    const glimpses = viewport.glimpses();
-    for (const { index, kind } of rows)
+    const glimpses = this.#conversation.glimpses();
+    for (const { index, kind } of this.#conversation.rows)
       if (kind === "locked" || this.has(index)) glimpses.delete(index);
     return glimpses;
   }

@@ -37,11 +37,17 @@ function apply(update) {
     const before = state.conversations.get(summary.id);
     state.conversations.set(summary.id, summary);
     if (before || update.conversations.includes(summary)) alertAbout(summary, before);
-    if (before && !before.goesOnIn && summary.goesOnIn && summary.id === state.open?.id && isBlank(state.open.draft.writing))
+    if (
+      before &&
+      !before.goesOnIn &&
+      summary.goesOnIn &&
+      summary.id === state.open?.id &&
+      isBlank(state.open.draft.writing)
+    )
       void goWhenListed(summary.goesOnIn);
     if (!before && summary.id === history.state) followHistory();
   }
-  if (summaries.some(({ id }) => id === state.open?.id)) {
+  if (summaries.some(({ id }) => state.open?.shows(id))) {
     state.open?.refresh();
     // That load ends in a draw, and a frame drawn before it would only hold it up.
     redrawWithin(LOAD_MS);

@@ -45,6 +45,7 @@ interface Findings {
 
 /** Enough of a message to recognise it by. */
 interface Excerpt {
+  conversation: string;
   index: number;
   sender: Person;
   text: string;
@@ -151,8 +152,8 @@ interface Detail {
   held: boolean;
   /** Whether the servers were restored since it began. */
   restored: boolean;
-  /** The part before a restore. */
-  earlier?: { conversation: string; latest: Excerpt[] };
+  /** The id of the part before a restore. */
+  earlier?: string;
 }
 
 interface FileLabel {

@@ -63,8 +63,11 @@ export class Viewport {
     return row ? top - wordsOf(row).top : 0;
   }
 
-  /** What is in sight of each row, by its index. Whatever floats over the timeline hides its height of it. */
-  glimpses() {
+  /**
+   * What is in sight of each row, by its index. Whatever floats over the timeline hides its height of it.
+   * @param {string} [earlier] the id of a part before a restore, for its rows
+   */
+  glimpses(earlier) {
     /** @type {Map<number, Glimpse>} */
     const glimpses = new Map();
     const frame = this.#scroller?.parentElement;
@@ -75,7 +78,10 @@ export class Viewport {
     const bottom =
       frame.querySelector(".to-newest")?.getBoundingClientRect().top ??
       frame.getBoundingClientRect().bottom;
-    for (const row of this.#rows.slice(this.#countRows((box) => box.bottom <= top))) {
+    const rows = earlier
+      ? [...frame.querySelectorAll(`[data-part="${earlier}"] > *`)].filter(isRow)
+      : this.#rows;
+    for (const row of rows.slice(this.#countRows((box) => box.bottom <= top, rows))) {
       const box = wordsOf(row);
       if (box.top >= bottom) break;
       const start = Math.max(0, top - box.top);
@@ -129,13 +135,13 @@ export class Viewport {
     const { scrollTop, scrollHeight, clientHeight } = this.#scroller;
     const below = scrollHeight - scrollTop - clientHeight;
     if (!conversation.trouble) {
-      if (scrollTop < PRELOAD_PX && conversation.from > 0) conversation.loadOlder();
+      if (scrollTop < PRELOAD_PX && conversation.hasOlder) conversation.loadOlder();
       else if (below < PRELOAD_PX && !conversation.following) conversation.loadNewer();
     }
     const missed = conversation.unreadAbove;
     if ((missed === undefined) !== (this.missed === undefined)) redraw();
     this.missed = missed;
-    conversation.sight.look();
+    for (const part of [...conversation.earlier, conversation]) part.sight.look();
   };
 
   /**
@@ -175,11 +181,11 @@ export class Viewport {
   }
 
   /** By bisection, since measuring every row at every draw is slow. @param {(box: DOMRect) => boolean} isAbove */
-  #countRows(isAbove) {
+  #countRows(isAbove, rows = this.#rows) {
     let low = 0;
-    for (let high = this.#rows.length; low < high;) {
+    for (let high = rows.length; low < high;) {
       const middle = (low + high) >> 1;
-      const box = this.#rows[middle]?.getBoundingClientRect();
+      const box = rows[middle]?.getBoundingClientRect();
       if (box && isAbove(box)) low = middle + 1;
       else high = middle;
     }
@@ -191,7 +197,7 @@ export class Viewport {
     const step = { ArrowUp: -1, ArrowDown: 1 }[event.key];
     if (!step) return;
     event.preventDefault();
-    const rows = this.#rows;
+    const rows = [...(this.#scroller?.querySelectorAll("[data-index]") ?? [])].filter(isRow);
     const current = rows.findIndex((row) => row.contains(document.activeElement));
     (current < 0 ? this.#lastVisibleRow() : rows[current + step])?.focus();
   };

@@ -1,10 +1,10 @@
-/** @import { OpenConversation } from "../open-conversation.js" */
+/** @import { Part } from "../open-conversation.js" */
 import { html, nothing } from "../lit.js";
 import { fullName, personLine } from "../views/parts.js";
 import { day, time } from "../words.js";
 import { showDialog } from "./dialog.js";
 
-/** @param {OpenConversation} open @param {number} index */
+/** @param {Part} open @param {number} index */
 export function messageInfo(open, index) {
   void open.readers.load();
   showDialog({

@@ -1,4 +1,4 @@
-/** @import { OpenConversation } from "../open-conversation.js" */
+/** @import { Part } from "../open-conversation.js" */
 import { showDialog } from "../dialogs/dialog.js";
 import { html, nothing, ref } from "../lit.js";
 import { size } from "../words.js";
@@ -14,7 +14,7 @@ export const fileLabel = (file) =>
     ><bdi>${directed(file.name)}</bdi><small>${size(file.size)}</small></span
   >`;
 
-/** @param {OpenConversation} open @param {number} index @param {FileLabel} file */
+/** @param {Part} open @param {number} index @param {FileLabel} file */
 export function attachment({ downloads }, index, file) {
   const percent = downloads.of(index)?.percent;
   return html`
@@ -31,7 +31,7 @@ export function attachment({ downloads }, index, file) {
   `;
 }
 
-/** @param {OpenConversation["downloads"]} downloads @param {number} index @param {FileLabel} file */
+/** @param {Part["downloads"]} downloads @param {number} index @param {FileLabel} file */
 function photo(downloads, index, file) {
   const image = () => {
     const { url, problem } = downloads.of(index) ?? {};

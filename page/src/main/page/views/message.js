@@ -1,9 +1,10 @@
-/** @import { OpenConversation } from "../open-conversation.js" */
+/** @import { Part } from "../open-conversation.js" */
 import { messageInfo } from "../dialogs/message-info.js";
 import { citationOf } from "../draft.js";
 import { focusComposer } from "../keyboard.js";
 import { html, nothing } from "../lit.js";
-import { attempt, isMe } from "../state.js";
+import { go } from "../navigation.js";
+import { attempt, isMe, state } from "../state.js";
 import { counted, moment, nameOf, names, time } from "../words.js";
 import { attachment } from "./attachment.js";
 import { fullName, icon, iconButton, personAvatar } from "./parts.js";
@@ -19,7 +20,7 @@ const PLACEHOLDERS = {
   notice: "",
 };
 
-/** @param {OpenConversation} open @param {Row} row @param {Look} look */
+/** @param {Part} open @param {Row} row @param {Look} look */
 export function message(open, row, look) {
   const mine = isMe(row.sender);
   const marks = {
@@ -43,7 +44,7 @@ export function message(open, row, look) {
           ${row.urgent ? acknowledgements(open, row, look) : nothing} ${footer(open, row, look)}
           ${actions(open, row)}
         </div>
-        ${untimely(row)} ${row.crossed ? crossed(open, row.sender, row.crossed, look) : nothing}
+        ${untimely(row)} ${row.crossed ? crossed(row.sender, row.crossed, look) : nothing}
       </div>
     </article>
   `;
@@ -54,33 +55,28 @@ export const words = (text) => (text ? html`<p class="text">${linked(text)}</p>`
 
 export const urgentLabel = () => html`<p class="label urgent">${icon("urgent")} Urgent</p>`;
 
-/** @param {OpenConversation} open @param {Row} row */
+/** @param {Part} open @param {Row} row */
 function contents(open, row) {
   const { current } = row;
   return html`
     ${row.disowned ? disownment() : nothing} ${row.urgent ? urgentLabel() : nothing}
     ${row.cites ? citation(open, row.cites) : nothing}
     ${row.file ? attachment(open, row.index, row.file) : nothing} ${words(row.text)}
-    ${current ? quotation(open, current.index, `Corrected in #${current.index} to`, quoted(current)) : nothing}
+    ${current ? quotation(current, `Corrected in #${current.index} to`, quoted(current)) : nothing}
   `;
 }
 
-/** @param {OpenConversation} open @param {Citation} cites */
+/** @param {Part} open @param {Citation} cites */
 function citation(open, { kind, index, original }) {
   const verb = kind === "correction" ? "Corrects" : "Replying to";
   if (!original) {
     const excuse = quoted({ text: "The original could not be checked on this device" });
-    return quotation(open, index, `${verb} #${index}`, excuse);
+    return quotation({ conversation: open.id, index }, `${verb} #${index}`, excuse);
   }
   if (kind === "reply")
-    return quotation(
-      open,
-      index,
-      `${verb} ${nameOf(original.sender)} · #${index}`,
-      quoted(original),
-    );
+    return quotation(original, `${verb} ${nameOf(original.sender)} · #${index}`, quoted(original));
   const withdrawn = html`<s class="quoted">${directed(original.text)}</s>`;
-  return quotation(open, original.index, `${verb} #${original.index}`, withdrawn);
+  return quotation(original, `${verb} #${original.index}`, withdrawn);
 }
 
 /** @param {Row} row */
@@ -99,8 +95,8 @@ function untimely({ sender, timing, stopped }) {
   </div>`;
 }
 
-/** @param {OpenConversation} open @param {Person} sender @param {NonNullable<Row["crossed"]>} crossing @param {Look} look */
-function crossed(open, sender, { count, atLeast, latest }, { crossedAlike }) {
+/** @param {Person} sender @param {NonNullable<Row["crossed"]>} crossing @param {Look} look */
+function crossed(sender, { count, atLeast, latest }, { crossedAlike }) {
   if (count === 0)
     return html`<div class="crossed" role="note">
       <p>${icon("crossed")}Written without seeing some earlier messages</p>
@@ -118,13 +114,13 @@ function crossed(open, sender, { count, atLeast, latest }, { crossedAlike }) {
       <p>
         ${icon("crossed")}<b>${isMe(sender) ? "You" : nameOf(sender)} wrote this before seeing:</b>
       </p>
-      ${latest.map((each) => quotation(open, each.index, `${isMe(each.sender) ? "You" : nameOf(each.sender)} · #${each.index}`, quoted(each)))}
+      ${latest.map((each) => quotation(each, `${isMe(each.sender) ? "You" : nameOf(each.sender)} · #${each.index}`, quoted(each)))}
       ${unlisted > 0 ? html`<p>and ${atLeast ? "at least " : ""}${counted(unlisted, "earlier message")}</p>` : nothing}
     </div>
   `;
 }
 
-/** @param {OpenConversation} open @param {Row} row @param {Look} look */
+/** @param {Part} open @param {Row} row @param {Look} look */
 function acknowledgements(open, row, { acknowledging }) {
   const canSign = open.canWrite && row.owed;
   return html`
@@ -135,7 +131,7 @@ function acknowledgements(open, row, { acknowledging }) {
               class="button small"
               tabindex="-1"
               ?disabled=${acknowledging}
-              @click=${() => open.acknowledge(row.index)}
+              @click=${() => acknowledge(open, row.index)}
             >
               ${acknowledging ? "Acknowledging…" : "Acknowledge"}
             </button>`
@@ -145,6 +141,12 @@ function acknowledgements(open, row, { acknowledging }) {
     </div>
   `;
 }
+
+/** @param {Part} open @param {number} index */
+const acknowledge = ({ api, sight }, index) =>
+  attempt(() =>
+    api.send({ text: "", ...sight.testify(), cites: { kind: "acknowledgement", index } }),
+  );
 
 /** Green only when nobody is left to wait for. @param {Row} row */
 function tally({ acknowledgements, outstanding, current, escalated }) {
@@ -165,7 +167,7 @@ function tally({ acknowledgements, outstanding, current, escalated }) {
   </span>`;
 }
 
-/** @param {OpenConversation} open @param {Row} row @param {Look} look */
+/** @param {Part} open @param {Row} row @param {Look} look */
 function footer(open, row, { disputed }) {
   const when = row.at > 0 ? `${time(row.at)} · ` : "";
   if (disputed)
@@ -182,16 +184,21 @@ function footer(open, row, { disputed }) {
   </footer>`;
 }
 
-/** @param {OpenConversation} open @param {Row} row */
+/** @param {Part} open @param {Row} row */
 function actions(open, row) {
+  // An index means something only in its own chain, so a message before a restore is cited from there.
+  const writing = () => {
+    if (open !== state.open) go(open.id, row.index);
+    return state.open;
+  };
   const reply = () => {
-    open.draft.replyTo(citationOf(row));
+    writing()?.draft.replyTo(citationOf(row));
     focusComposer();
   };
   const correct = () => {
     // At once, since a phone raises its keyboard only in answer to a touch.
     focusComposer();
-    void attempt(() => open.correct(row.index));
+    void attempt(async () => writing()?.correct(row.index));
   };
   const citable = open.canWrite && row.kind === "message";
   return html`

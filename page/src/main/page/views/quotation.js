@@ -1,7 +1,7 @@
 // A message shown away from its own place. A withdrawn one is never shown without its correction.
 
-/** @import { OpenConversation } from "../open-conversation.js" */
 import { html } from "../lit.js";
+import { go } from "../navigation.js";
 import { directed } from "./text.js";
 
 export const disownment = () =>
@@ -15,8 +15,8 @@ export function quoted({ text, current, disowned }, words = directed(text)) {
     <span class="quoted"><b>Corrected to:</b> <bdi>${directed(current.text)}</bdi></span>`;
 }
 
-/** Leads to the message. @param {OpenConversation} open @param {number} index @param {string} heading @param {unknown} body */
-export const quotation = (open, index, heading, body) =>
-  html`<button class="quote" tabindex="-1" @click=${() => open.jumpTo(index)}>
+/** Leads to the message. @param {{ conversation: string, index: number }} place @param {string} heading @param {unknown} body */
+export const quotation = ({ conversation, index }, heading, body) =>
+  html`<button class="quote" tabindex="-1" @click=${() => go(conversation, index)}>
     <b>${heading}</b>${body}
   </button>`;

@@ -1,30 +1,19 @@
-/** @import { OpenConversation } from "../open-conversation.js" */
+/** @import { OpenConversation, Part } from "../open-conversation.js" */
 import { offerTabStops } from "../keyboard.js";
 import { guard, html, nothing, ref, repeat } from "../lit.js";
-import { go } from "../navigation.js";
 import { attempt, isMe, state } from "../state.js";
-import { day, moment, sameDay } from "../words.js";
+import { day, sameDay } from "../words.js";
 import { message } from "./message.js";
 import { icon } from "./parts.js";
-import { quoted } from "./quotation.js";
 
 /** One person's messages this close together share a heading. */
 const RUN_MS = 5 * 60_000;
 
 /** @param {OpenConversation} open */
 export function timeline(open) {
-  const { viewport, detail, summary } = open;
-  const rows = open.rows.filter((row) => row.cites?.kind !== "acknowledgement");
-  const agreedAtMost = detail?.standing.state === "forked" ? detail.standing.index : Infinity;
-  const acknowledging =
-    detail?.outgoing.flatMap((send) =>
-      send.state === "refused" || send.state === "went" ? [] : (send.acknowledges ?? []),
-    ) ?? [];
-  const firstNew =
-    open.from <= open.newAfter + 1 &&
-    rows.find((row) => row.index > open.newAfter && !isMe(row.sender));
-  /** @type {Row | undefined} */
-  let dated;
+  const { viewport, summary } = open;
+  const agreedAtMost = agreedIn(open);
+  const last = rowsOf(open).at(-1)?.index ?? 0;
   return html`
     <div class="timeline-frame">
       <div
@@ -40,29 +29,13 @@ export function timeline(open) {
         @focusout=${offerTabStops}
       >
         ${repeat(
-          rows,
-          ({ index }) => index,
-          (row, position) => {
-            const previous = rows[position - 1];
-
-            const newDay = row.at > 0 && !(dated && sameDay(dated.at, row.at));
-            if (row.at > 0) dated = row;
-            const look = {
-              newDay: newDay ? day(row.at) : "",
-              firstNew: row === firstNew,
-              firstDisputed:
-                row.index > agreedAtMost && (previous?.index ?? open.from - 1) <= agreedAtMost,
-              disputed: row.index > agreedAtMost,
-              continues: !newDay && continuesRun(previous, row),
-              crossedAlike: continuesRun(previous, row) && crossing(previous) === crossing(row),
-              acknowledging: acknowledging.includes(row.index),
-              download: open.downloads.of(row.index),
-            };
-            const inputs = [row, open.readers.all, open.canWrite, ...Object.values(look)];
-            return guard(inputs, () => html`${dividers(look)}${entry(open, row, look)}`);
-          },
+          open.earlier,
+          ({ id }) => id,
+          (part) =>
+            html`<div class="earlier" data-part=${part.id}>${entries(part, Infinity)}</div>`,
         )}
-        ${open.following && agreedAtMost !== Infinity && (rows.at(-1)?.index ?? 0) <= agreedAtMost ? agreedMark() : nothing}
+        ${entries(open, open.newAfter)}
+        ${open.following && agreedAtMost !== Infinity && last <= agreedAtMost ? agreedMark() : nothing}
       </div>
       ${viewport.missed ? missed(open) : nothing}
       ${open.slow ? html`<p class="trouble" role="status">Loading messages…</p>` : open.trouble && state.link === "up" ? trouble(open) : nothing}
@@ -75,6 +48,50 @@ export function timeline(open) {
       }
     </div>
   `;
+}
+
+/** @param {Part} open */
+const rowsOf = (open) => open.rows.filter((row) => row.cites?.kind !== "acknowledgement");
+
+/** @param {Part} open */
+const agreedIn = ({ detail }) =>
+  detail?.standing.state === "forked" ? detail.standing.index : Infinity;
+
+/** @param {Part} open @param {number} newAfter */
+function entries(open, newAfter) {
+  const rows = rowsOf(open);
+  const agreedAtMost = agreedIn(open);
+  const acknowledging =
+    open.detail?.outgoing.flatMap((send) =>
+      send.state === "refused" || send.state === "went" ? [] : (send.acknowledges ?? []),
+    ) ?? [];
+  const firstNew =
+    open.from <= newAfter + 1 && rows.find((row) => row.index > newAfter && !isMe(row.sender));
+  /** @type {Row | undefined} */
+  let dated;
+  return repeat(
+    rows,
+    ({ index }) => index,
+    (row, position) => {
+      const previous = rows[position - 1];
+
+      const newDay = row.at > 0 && !(dated && sameDay(dated.at, row.at));
+      if (row.at > 0) dated = row;
+      const look = {
+        newDay: newDay ? day(row.at) : "",
+        firstNew: row === firstNew,
+        firstDisputed:
+          row.index > agreedAtMost && (previous?.index ?? open.from - 1) <= agreedAtMost,
+        disputed: row.index > agreedAtMost,
+        continues: !newDay && continuesRun(previous, row),
+        crossedAlike: continuesRun(previous, row) && crossing(previous) === crossing(row),
+        acknowledging: acknowledging.includes(row.index),
+        download: open.downloads.of(row.index),
+      };
+      const inputs = [row, open.readers.all, open.canWrite, ...Object.values(look)];
+      return guard(inputs, () => html`${dividers(look)}${entry(open, row, look)}`);
+    },
+  );
 }
 
 /** @param {Row | undefined} previous @param {Row} row */
@@ -95,28 +112,11 @@ const dividers = ({ newDay, firstNew, firstDisputed }) => html`
 
 const agreedMark = () => html`<p class="divider agreed">Agreement ends here, or earlier</p>`;
 
-/** @param {OpenConversation} open @param {Row} row @param {import("./message.js").Look} look */
+/** @param {Part} open @param {Row} row @param {import("./message.js").Look} look */
 const entry = (open, row, look) =>
   row.kind === "notice"
-    ? html`${row.index === 0 ? earlier(open) : nothing}
-        <p class="notice" data-index=${row.index} tabindex="-1">${row.text}</p>`
+    ? html`<p class="notice" data-index=${row.index} tabindex="-1">${row.text}</p>`
     : message(open, row, look);
-
-/** What was last said before a restore, so that the conversation reads on. @param {OpenConversation} open */
-function earlier({ detail }) {
-  if (!detail?.earlier) return nothing;
-  const { conversation, latest } = detail.earlier;
-  return html`<div class="earlier">
-    <button class="link" @click=${() => go(conversation)}>Show all earlier messages</button>
-    ${latest.map(
-      (excerpt) =>
-        html`<button class="said" @click=${() => go(conversation, excerpt.index)}>
-          <b><bdi>${excerpt.sender.name}</bdi></b> <time>${moment(excerpt.at)}</time>
-          <bdi>${quoted(excerpt)}</bdi>
-        </button>`,
-    )}
-  </div>`;
-}
 
 /** @param {OpenConversation} open */
 function missed(open) {

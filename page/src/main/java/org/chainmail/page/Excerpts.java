@@ -26,6 +26,7 @@ record Excerpts(Annotations annotations, People people) {
 
   Shown.Excerpt of(Message message, String text) {
     return new Shown.Excerpt(
+        message.conversation().toString(),
         message.index(),
         people.of(message.sender()),
         text,

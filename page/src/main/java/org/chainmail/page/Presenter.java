@@ -12,7 +12,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
-import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Unread;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class Presenter {
   private static final int PAGE_ENTRIES = 512;
   private static final int URGENT_LISTED = 100;
-  private static final int EARLIER_QUOTED = 10;
   private static final int CROSSINGS_KEPT = 2048;
 
   private final Session session;
@@ -164,7 +163,8 @@ final class Presenter {
             conversation.history(),
             oldestQuoted,
             index -> excerpts(summary, index),
-            this::crossedBy);
+            this::crossedBy,
+            citation -> quoteEarlier(summary, citation));
     List<Shown.Row> rows = new Rows(source, excerpts, session.user()).of(items);
     long revision = readings.of(conversation.id()).revision();
     return new Shown.Page(
@@ -223,25 +223,22 @@ final class Presenter {
         summary.duty().map(people::of).orElse(null),
         summary.charter().held(),
         summary.restore().isPresent(),
-        earlier(summary).orElse(null));
+        predecessor(summary).map(old -> old.id().toString()).orElse(null));
   }
 
-  /** The last messages before a restore, which lead into this conversation. */
-  private Optional<Shown.Earlier> earlier(Summary summary) {
-    return predecessor(summary)
-        .map(
-            old -> {
-              long from = Math.max(old.oldest(), old.shown() - EARLIER_QUOTED + 1);
-              Excerpts excerpts = excerpts(old, from);
-              return new Shown.Earlier(
-                  old.id().toString(),
-                  Item.messagesIn(
-                          device.conversation(old.id()).history().between(from, old.shown()))
-                      .stream()
-                      .filter(message -> message.payload().filter(Content::isRemark).isEmpty())
-                      .map(excerpts::of)
-                      .toList());
-            });
+  /** The message before a restore that a later one cites, if the device has it. */
+  private Optional<Shown.Excerpt> quoteEarlier(Summary summary, Citation citation) {
+    long index = citation.index();
+    Summary old = predecessor(summary).orElse(null);
+    if (old == null
+        || index > old.shown()
+        || index < Math.max(old.oldest(), old.shown() - DeviceListener.LOOK_BACK)) {
+      return Optional.empty();
+    }
+    return Item.messagesIn(device.conversation(old.id()).history().between(index, index)).stream()
+        .filter(citation::matches)
+        .map(message -> excerpts(old, index).of(message))
+        .findAny();
   }
 
   private Optional<Summary> predecessor(Summary summary) {

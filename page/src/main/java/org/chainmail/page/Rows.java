@@ -36,7 +36,8 @@ final class Rows {
       MessageSource messages,
       long oldest,
       LongFunction<Excerpts> excerptsSince,
-      Function<Message, List<Long>> crossedBy) {}
+      Function<Message, List<Long>> crossedBy,
+      Function<Citation, Optional<Shown.Excerpt>> beforeRestore) {}
 
   private final Source source;
   private final People people;
@@ -144,6 +145,9 @@ final class Rows {
                 .map(cited -> excerpts.annotations().predecessorOf(by).orElse(cited))
                 .map(replaced -> excerpts.of(replaced, Excerpt.contrasting(replaced, by)))
             : original.map(it -> excerpts.of(it));
+    if (quoted.isEmpty() && citation.kind() != Citation.Kind.ACKNOWLEDGEMENT) {
+      quoted = source.beforeRestore.apply(citation);
+    }
     return new Shown.Citation(
         Shown.word(citation.kind()),
         quoted.map(Shown.Excerpt::index).orElse(citation.index()),

@@ -17,6 +17,7 @@ final class Shown {
   record Member(Person person, boolean admin, boolean unconfirmed, boolean keeper) {}
 
   record Excerpt(
+      String conversation,
       long index,
       Person sender,
       String text,
@@ -65,8 +66,6 @@ final class Shown {
 
   record Findings(List<Kept> found, int more) {}
 
-  record Earlier(String conversation, List<Excerpt> latest) {}
-
   record Succession(String conversation, String founder) {}
 
   record Standing(String state, long index, long at, List<Person> colleagues, long revocationsAt) {}
@@ -91,7 +90,7 @@ final class Shown {
       @Nullable Role role,
       boolean held,
       boolean restored,
-      @Nullable Earlier earlier) {}
+      @Nullable String earlier) {}
 
   record FileLabel(String name, long size, String type) {}
 

@@ -122,14 +122,31 @@ class AdministrationTest extends BrowserTest {
         assertInstanceOf(Audit.SoundExtract.class, member.device().audit().join().check(in));
       }
 
+      for (int n = 0; n < 130; n++) {
+        member.say(ward, "observation " + n);
+      }
       authority.announceRestore(Map.of(ward.shard(), 1 - ward.shard()));
       assertThat(max.find(".panel")).containsText("restored from a backup");
       max.screenshot("restored");
       max.send("we go on");
-      assertThat(max.find(".earlier")).containsText("stop dose");
+      assertThat(max.find(".earlier")).containsText("observation 129");
       assertThat(max.saved("we go on")).isVisible();
       assertThat(max.find(".line")).hasCount(1);
       max.screenshot("successor");
+
+      max.page()
+          .waitForCondition(
+              () -> {
+                max.find(".timeline").evaluate("timeline => timeline.scrollTo(0, 0)");
+                return max.find(".earlier").textContent().contains("stop dose");
+              });
+      max.find(".earlier .message:has-text('stop dose')").hover();
+      max.find(".earlier .message:has-text('stop dose')").getByLabel("Reply").click();
+      max.send("stopped");
+      max.press("Back to the newest messages");
+      assertThat(max.find(".timeline > .message:has-text('stopped') .quote"))
+          .containsText("stop dose");
+      max.screenshot("reply-across");
     }
   }
 }

@@ -81,17 +81,16 @@ final class NetworkLoop extends SingleThreadIoEventLoop {
 
   /** What the side work sends leaves with the tasks that run next. */
   private int takeTurn() {
-    long dueNanos = turns.dueNanos();
     resting = Thread.currentThread();
     if (!hurried) {
-      LockSupport.parkNanos(dueNanos - System.nanoTime());
+      LockSupport.parkNanos(turns.dueNanos() - System.nanoTime());
     }
     resting = null;
     long startNanos = System.nanoTime();
     int tasks = pendingTasks();
     int reads = ioHandler().run(Transport.WITHOUT_WAITING);
     runAllTasks(TurnTaking.TURN_NANOS);
-    sideWork.onTurn(dueNanos, startNanos);
+    sideWork.onTurn(startNanos);
     turns.onTurn(startNanos, reads + tasks + sideWork.takeEvents());
     hurried = false; // The tasks run next.
     return reads;

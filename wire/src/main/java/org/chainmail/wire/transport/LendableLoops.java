@@ -1,5 +1,7 @@
 package org.chainmail.wire.transport;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.netty.channel.IoEventLoop;
@@ -15,6 +17,8 @@ import java.util.concurrent.Executor;
  * node's usual load runs on one thread, and a burst or a storm on all.
  */
 public final class LendableLoops extends MultiThreadIoEventLoopGroup implements SideWork {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final List<LendableLoop> loops;
   private final SpareTime spareTime;
 
@@ -31,17 +35,23 @@ public final class LendableLoops extends MultiThreadIoEventLoopGroup implements 
   }
 
   @Override
-  public void onTurn(long dueNanos, long startNanos) {
+  public void onTurn(long startNanos) {
+    long usedBeforeNanos = THREADS.getCurrentThreadCpuTime();
     long nowNanos = System.nanoTime();
+    long workedNanos = 0;
     for (int i = 0; i < loops.size(); i++) {
-      if (spareTime.allows(i, dueNanos, nowNanos)) {
+      if (spareTime.allows(i, workedNanos, nowNanos)) {
         loops.get(i).runBorrowed();
         nowNanos = System.nanoTime();
+        // Asking takes a system call, and a short turn cannot have worked for long.
+        if (nowNanos - startNanos >= SpareTime.LONGEST_TURN_NANOS) {
+          workedNanos = THREADS.getCurrentThreadCpuTime() - usedBeforeNanos;
+        }
       } else {
         loops.get(i).giveBack();
       }
     }
-    spareTime.onTurn(startNanos, nowNanos);
+    spareTime.onTurn(startNanos, nowNanos, workedNanos);
   }
 
   @Override

@@ -5,7 +5,7 @@ public interface SideWork {
   SideWork NONE =
       new SideWork() {
         @Override
-        public void onTurn(long dueNanos, long startNanos) {}
+        public void onTurn(long startNanos) {}
 
         @Override
         public int takeEvents() {
@@ -19,10 +19,9 @@ public interface SideWork {
   /**
    * The thread must come again within milliseconds, or call {@link #onTurnsEnded} first.
    *
-   * @param dueNanos when this turn should have started, by {@link System#nanoTime}
-   * @param startNanos when it did
+   * @param startNanos when this turn started, by {@link System#nanoTime}
    */
-  void onTurn(long dueNanos, long startNanos);
+  void onTurn(long startNanos);
 
   void onTurnsEnded();
 

@@ -3,17 +3,20 @@ package org.chainmail.wire.transport;
 /**
  * Decides how many event loops a thread can serve besides its own work, which must never wait long:
  * on a node that holds replicas, elections hang on it. It reads no clock.
+ *
+ * <p>A turn's work is counted in processor time. When the system holds the thread up instead, that
+ * is over before anyone knows of it, and other threads would only queue for the same processors.
  */
 final class SpareTime {
-  /** Past this, the loops that a turn has not reached run beside it, on their own threads. */
+  /** Past this much work, the loops that a turn has not reached run beside it, on their own threads. */
   static final long LONGEST_TURN_NANOS = 3_000_000;
 
   static final long WINDOW_NANOS = 100_000_000;
   private static final double TOO_BUSY = 0.8;
   private static final double IDLE_ENOUGH = 0.6;
 
-  /** A turn this long earns a rest, so that such turns take a fiftieth of the time at most. */
-  private static final long STALL_NANOS = 10_000_000;
+  /** A turn of this much work earns a rest, so that such turns take a fiftieth of the time at most. */
+  static final long STALL_NANOS = 10_000_000;
 
   private static final int REST_FOR_A_STALL = 50;
   private static final long LONGEST_REST_NANOS = 10_000_000_000L;
@@ -31,19 +34,16 @@ final class SpareTime {
     restUntilNanos = nowNanos;
   }
 
-  /** Whether to serve the loop of this number, in a turn that was due at that time. */
-  boolean allows(int loop, long dueNanos, long nowNanos) {
-    return loop < served
-        && nowNanos - dueNanos < LONGEST_TURN_NANOS
-        && nowNanos - restUntilNanos >= 0;
+  /** Whether to serve the loop of this number, in a turn that has done so much work. */
+  boolean allows(int loop, long workedNanos, long nowNanos) {
+    return loop < served && workedNanos < LONGEST_TURN_NANOS && nowNanos - restUntilNanos >= 0;
   }
 
-  void onTurn(long startNanos, long endNanos) {
-    long tookNanos = endNanos - startNanos;
-    if (tookNanos > STALL_NANOS && startNanos - restUntilNanos >= 0) {
-      restUntilNanos = endNanos + Math.min(REST_FOR_A_STALL * tookNanos, LONGEST_REST_NANOS);
+  void onTurn(long startNanos, long endNanos, long workedNanos) {
+    if (workedNanos > STALL_NANOS) {
+      restUntilNanos = endNanos + Math.min(REST_FOR_A_STALL * workedNanos, LONGEST_REST_NANOS);
     }
-    busyNanos += tookNanos;
+    busyNanos += endNanos - startNanos;
     long elapsedNanos = endNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
       double busy = (double) busyNanos / elapsedNanos;

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -55,11 +57,19 @@ class LendableLoopsTest {
   }
 
   @Test
-  void aLateTurnLeavesTheLoopToItsOwnThread() throws Exception {
+  void aStallLeavesTheLoopToItsOwnThread() throws Exception {
     borrow();
+    loop.execute(
+        () -> {
+          ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+          long untilNanos = threads.getCurrentThreadCpuTime() + 20 * SpareTime.STALL_NANOS;
+          while (threads.getCurrentThreadCpuTime() < untilNanos) {
+            Thread.onSpinWait();
+          }
+        });
+    loops.onTurn(System.nanoTime());
     Future<Thread> runner = loop.submit(Thread::currentThread);
-    long now = System.nanoTime();
-    loops.onTurn(now - SpareTime.LONGEST_TURN_NANOS, now);
+    loops.onTurn(System.nanoTime());
     assertThat(runner.get(30, SECONDS)).isNotEqualTo(Thread.currentThread());
   }
 

@@ -25,6 +25,18 @@ class SpareTimeTest {
     assertThat(servedAfter(200, 0)).isEqualTo(4);
   }
 
+  @Test
+  void aTurnEndsOnceItHasWorkedLong() {
+    assertThat(takeTurn(2 * MILLI)).isEqualTo(2);
+  }
+
+  @Test
+  void beingHeldUpEarnsNoRest() {
+    nowNanos = 20 * MILLI;
+    spareTime.onTurn(0, nowNanos, MILLI);
+    assertThat(takeTurn(0)).isEqualTo(4);
+  }
+
   private int servedAfter(int turns, long nanosForEachLoop) {
     int served = 0;
     for (int turn = 0; turn < turns; turn++) {
@@ -37,12 +49,12 @@ class SpareTimeTest {
     long startNanos = nowNanos;
     int served = 0;
     for (int loop = 0; loop < 4; loop++) {
-      if (spareTime.allows(loop, startNanos, nowNanos)) {
+      if (spareTime.allows(loop, nowNanos - startNanos, nowNanos)) {
         served++;
         nowNanos += nanosForEachLoop;
       }
     }
-    spareTime.onTurn(startNanos, nowNanos);
+    spareTime.onTurn(startNanos, nowNanos, nowNanos - startNanos);
     nowNanos = Math.max(nowNanos, startNanos + MILLI);
     return served;
   }

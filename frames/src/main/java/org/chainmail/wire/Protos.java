@@ -1,6 +1,7 @@
 package org.chainmail.wire;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,13 @@ public final class Protos {
 
   public static ByteString bytes(ConversationId conversation) {
     return bytes(conversation.encode());
+  }
+
+  /** What is parsed from this shares the array, and so keeps all of it alive. */
+  public static CodedInputStream inPlace(byte[] message) {
+    CodedInputStream in = bytes(message).newCodedInput();
+    in.enableAliasing(true);
+    return in;
   }
 
   public static Hash hash(ByteString bytes) {

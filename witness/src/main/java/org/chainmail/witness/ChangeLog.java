@@ -28,7 +28,7 @@ import org.chainmail.protocol.UserId;
  */
 final class ChangeLog {
   /** At the peak, the last twenty minutes or so outlast a restart. */
-  static final int STORED_PAGES = 1 << 14;
+  static final int STORED_PAGES = 1 << 18;
 
   /** What to store under a shard, in place of the page that was there. */
   record Page(int shard, byte[] bytes) {}

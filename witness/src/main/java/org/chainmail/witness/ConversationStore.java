@@ -67,7 +67,7 @@ final class ConversationStore implements AutoCloseable {
    * Most messages go to a conversation that has been quiet for minutes, so only a cache of nearly
    * all of them spares the reads. A record's owner there is its shard.
    */
-  private final RecordCache encoded = new RecordCache(Runtime.getRuntime().maxMemory() / 4);
+  private final RecordCache encoded = new RecordCache(Runtime.getRuntime().maxMemory() / 3);
 
   private final Certificates certificates;
   private final ChangeLog changeLog;

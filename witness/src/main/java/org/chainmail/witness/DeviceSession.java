@@ -95,7 +95,7 @@ final class DeviceSession implements FrameHandler {
     if (++postsThisRound > POSTS_PER_ROUND) {
       throw new Disconnect(Disconnect.Reason.BUSY, "too many posts");
     }
-    Post post = Post.parseFrom(ByteBufUtil.getBytes(frame));
+    Post post = Post.parseFrom(Protos.inPlace(ByteBufUtil.getBytes(frame)));
     requireWithinLimits(post);
     if (!joined) {
       joined = true;

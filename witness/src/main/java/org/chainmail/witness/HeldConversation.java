@@ -33,6 +33,9 @@ final class HeldConversation {
 
   private static final int REMEMBERED_PREFIXES = 8;
 
+  /** Enough for one head and two signatures, of which one is of an older head. */
+  private static final int USUAL_BYTES = 1536;
+
   private record Held(Receipt receipt, UserId poster) {
     long index() {
       return receipt.head().index();
@@ -83,10 +86,12 @@ final class HeldConversation {
 
   /** The held receipt whose statement has this digest. */
   Optional<Receipt> receiptFor(Hash digest) {
-    return heads.stream()
-        .map(Held::receipt)
-        .filter(receipt -> receipt.statement().digest().equals(digest))
-        .findAny();
+    for (Held held : heads) {
+      if (held.receipt.statement().digest().equals(digest)) {
+        return Optional.of(held.receipt);
+      }
+    }
+    return Optional.empty();
   }
 
   /**
@@ -244,7 +249,7 @@ final class HeldConversation {
   }
 
   byte[] encode(Certificates certificates) {
-    Encoder out = new Encoder(1280).version(true);
+    Encoder out = new Encoder(USUAL_BYTES + seating.encode().length).version(true);
     out.list(heads, (held, o) -> held.poster.write(writeReceipt(held.receipt, certificates, o)));
     out.list(signed, (signature, o) -> writeSigned(signature, certificates, o));
     out.bool(sawBadSignature).raw(seating.encode());

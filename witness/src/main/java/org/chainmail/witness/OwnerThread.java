@@ -1,13 +1,14 @@
 package org.chainmail.witness;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.chainmail.wire.Protos;
 import org.chainmail.wire.heads.Throttle;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.Disconnect;
@@ -16,8 +17,7 @@ import org.chainmail.wire.witness.Errands;
 
 /**
  * Runs the owner on a thread of its own, so that the disk never holds up a socket. It is handed the
- * frames of all links together, and publishes while their conversations are in the processor's
- * cache.
+ * frames of all links together.
  */
 final class OwnerThread {
   private static final int QUEUED_FRAMES = 8;
@@ -30,6 +30,7 @@ final class OwnerThread {
   // For the sockets' thread.
   private final Throttle handOver;
   private List<Runnable> gathered = new ArrayList<>();
+  private int links;
 
   // For the owner's.
   private final Throttle lister;
@@ -51,7 +52,7 @@ final class OwnerThread {
 
   /** Serves another witness process, or this one's own devices. */
   FrameHandler serve(Connection connection) {
-    SubscriberLink link = new SubscriberLink(connection);
+    SubscriberLink link = new SubscriberLink(++links, connection);
     return new FrameHandler() {
       private int queued;
 
@@ -97,8 +98,8 @@ final class OwnerThread {
   private void handle(byte[] frame, SubscriberLink link, Connection connection) {
     Errands errands;
     try {
-      errands = Errands.parseFrom(frame);
-    } catch (InvalidProtocolBufferException e) {
+      errands = Errands.parseFrom(Protos.inPlace(frame));
+    } catch (IOException e) {
       connection.close(new Disconnect(Disconnect.Reason.MALFORMED, "the errands do not parse"));
       return;
     }

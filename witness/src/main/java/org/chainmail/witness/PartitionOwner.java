@@ -50,6 +50,11 @@ final class PartitionOwner {
   /** About this many are listed on each link before new heads get their turn again. */
   private static final int LISTED_AT_A_TIME = 256;
 
+  /**
+   * So many conversations still lie in the processor's cache when they are stored and announced.
+   */
+  private static final int CHANGES_AT_A_TIME = 32;
+
   private final ConversationStore store;
   private final Trust trust;
   private final Roster directory;
@@ -76,7 +81,7 @@ final class PartitionOwner {
   }
 
   void handle(SubscriberLink link, Errand errand) {
-    Subscribers.Subscriber from = subscribers.get(link, errand.getSession());
+    Subscribers.Subscriber from = link.subscribers().get(errand.getSession());
     try {
       if (errand.hasSubscribe()) {
         from =
@@ -89,6 +94,9 @@ final class PartitionOwner {
     } catch (MalformedException e) {
       refused.increment();
       LOG.debug("Refused a post by {}: {}", from == null ? "nobody" : from.user(), e.getMessage());
+    }
+    if (changed.size() >= CHANGES_AT_A_TIME) {
+      commit();
     }
   }
 
@@ -117,18 +125,21 @@ final class PartitionOwner {
 
   /** Stores all that was handled, and only then tells devices of it. */
   void publish() {
-    store.commit();
-
-    changed.forEach(
-        (conversation, held) -> announce(held, held.notice(), urgent.contains(conversation)));
+    commit();
     answers.forEach(Runnable::run);
-    changed.clear();
-    urgent.clear();
     answers.clear();
     for (SubscriberLink link : subscribers.links()) {
       listSome(link);
       link.flush(changeLog.bookmark());
     }
+  }
+
+  private void commit() {
+    store.commit();
+    changed.forEach(
+        (conversation, held) -> announce(held, held.notice(), urgent.contains(conversation)));
+    changed.clear();
+    urgent.clear();
   }
 
   private void onReport(Subscribers.Subscriber from, Errand errand) {
@@ -140,9 +151,8 @@ final class PartitionOwner {
       return; // A signature for a head that has just been overtaken.
     }
     Receipt receipt = known.orElseGet(() -> checkedReceipt(report));
-    List<PrefixProof> proofs =
-        report.getProofsList().stream().map(p -> PrefixProof.decode(p.toByteArray())).toList();
-
+    List<PrefixProof> proofs = new ArrayList<>(report.getProofsCount());
+    report.getProofsList().forEach(proof -> proofs.add(PrefixProof.decode(proof.toByteArray())));
     List<ProvenChange> roster = checkedRoster(report, receipt);
 
     boolean wasForked = held.isForked();
@@ -277,14 +287,14 @@ final class PartitionOwner {
 
   private void announce(HeldConversation held, Notice notice, boolean atOnce) {
     Seating seating = held.seating();
-    SubscriberLink.broadcast(subscribers.of(seating.audience()), notice, atOnce);
+    subscribers.tell(seating.audience(), notice, atOnce, true);
     Set<UserId> justRemoved = seating.takeUntold();
 
     for (UserId user : held.isForked() ? seating.seats().keySet() : justRemoved) {
       Seating.Seat seat = seating.seats().get(user);
       if (seat != null && seat.removed()) {
-        SubscriberLink.sendNotice(
-            subscribers.of(Subscribers.keyOf(user)), held.partingNotice(seat), atOnce);
+        long[] former = {Subscribers.keyOf(user)};
+        subscribers.tell(former, held.partingNotice(seat), atOnce, false);
       }
     }
   }
@@ -323,10 +333,9 @@ final class PartitionOwner {
         tell(to, held);
       }
     }
-    Dispatch.Builder end =
-        resumes ? Dispatch.newBuilder().setResumed(true) : Dispatch.newBuilder().setListed(true);
-    to.forEach(device -> end.addSessions(device.session()));
-    link.send(end.build());
+    link.send(
+        to,
+        resumes ? Dispatch.newBuilder().setResumed(true) : Dispatch.newBuilder().setListed(true));
     return known.size();
   }
 
@@ -334,7 +343,10 @@ final class PartitionOwner {
     Seating.Seat seat = held.seating().seats().get(devices.getFirst().user());
     if (seat != null) {
       Notice notice = seat.removed() ? held.partingNotice(seat) : held.notice();
-      SubscriberLink.sendNotice(devices, notice, false);
+      devices
+          .getFirst()
+          .link()
+          .send(devices, Dispatch.newBuilder().setNotice(notice.toByteString()));
     }
   }
 
@@ -366,10 +378,7 @@ final class PartitionOwner {
     tell(List.of(to), held);
     to.link()
         .send(
-            Dispatch.newBuilder()
-                .addSessions(to.session())
-                .setDossier(dossier.build().toByteString())
-                .setUrgent(true)
-                .build());
+            List.of(to),
+            Dispatch.newBuilder().setDossier(dossier.build().toByteString()).setUrgent(true));
   }
 }

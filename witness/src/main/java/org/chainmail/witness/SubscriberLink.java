@@ -1,67 +1,66 @@
 package org.chainmail.witness;
 
-import com.google.protobuf.ByteString;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.witness.Dispatch;
 import org.chainmail.wire.witness.Dispatches;
-import org.chainmail.wire.witness.Notice;
+import org.jspecify.annotations.Nullable;
 
 /** The way back to a witness process and its devices. For the owner's thread. */
 final class SubscriberLink {
   /** Listings wait while more than this is unsent. */
   private static final long ROOM_BYTES = 2L * 1024 * 1024;
 
-  /** With fewer, a second notice in one round is too rare to be worth looking for. */
-  private static final int MANY_DEVICES = 32;
-
+  private final int number;
   private final Connection connection;
   private final FrameBatch<Dispatch> outgoing;
 
   /** Devices that wait for their listing, oldest first. Those of one user share it. */
   private final SequencedMap<UserId, List<Subscribers.Subscriber>> unlisted = new LinkedHashMap<>();
 
-  SubscriberLink(Connection connection) {
+  private final IntObjectMap<Subscribers.Subscriber> subscribers = new IntObjectHashMap<>();
+  private Dispatch.@Nullable Builder addressed;
+
+  /** No other link of this owner has had the number. */
+  SubscriberLink(int number, Connection connection) {
+    this.number = number;
     this.connection = connection;
     outgoing =
         new FrameBatch<>(
             connection, items -> Dispatches.newBuilder().addAllDispatches(items).build());
   }
 
-  /** The notice is encoded once, and crosses each link once. */
-  static void sendNotice(List<Subscribers.Subscriber> to, Notice notice, boolean urgent) {
-    sendNotice(to, notice, urgent, false);
+  int number() {
+    return number;
   }
 
-  /** For a notice that goes to all members. A busy ward's next one will replace it on the way. */
-  static void broadcast(List<Subscribers.Subscriber> to, Notice notice, boolean urgent) {
-    sendNotice(to, notice, urgent, to.size() >= MANY_DEVICES);
+  /** By session. */
+  IntObjectMap<Subscribers.Subscriber> subscribers() {
+    return subscribers;
   }
 
-  private static void sendNotice(
-      List<Subscribers.Subscriber> to, Notice notice, boolean urgent, boolean toAll) {
-    ByteString encoded = notice.toByteString();
-    Map<SubscriberLink, Dispatch.Builder> byLink = new LinkedHashMap<>();
-    for (Subscribers.Subscriber subscriber : to) {
-      byLink
-          .computeIfAbsent(subscriber.link(), _ -> Dispatch.newBuilder())
-          .addSessions(subscriber.session());
-    }
-    byLink.forEach(
-        (link, dispatch) ->
-            link.send(
-                dispatch
-                    .setConversation(toAll ? notice.getConversation() : ByteString.EMPTY)
-                    .setToAll(toAll)
-                    .setNotice(encoded)
-                    .setUrgent(urgent)
-                    .build()));
+  /** Adds a session to the next {@link #sendToAddressed}. Gives true for the first. */
+  boolean address(int session) {
+    addressed = addressed == null ? Dispatch.newBuilder() : addressed;
+    return addressed.addSessions(session).getSessionsCount() == 1;
+  }
+
+  void sendToAddressed(Dispatch dispatch) {
+    outgoing.add(Objects.requireNonNull(addressed).mergeFrom(dispatch).build());
+    addressed = null;
+  }
+
+  /** They must be this link's. */
+  void send(List<Subscribers.Subscriber> to, Dispatch.Builder dispatch) {
+    to.forEach(device -> dispatch.addSessions(device.session()));
+    outgoing.add(dispatch.build());
   }
 
   boolean hasRoom() {
@@ -88,14 +87,10 @@ final class SubscriberLink {
     return Objects.requireNonNull(unlisted.pollFirstEntry()).getValue();
   }
 
-  void send(Dispatch dispatch) {
-    outgoing.add(dispatch);
-  }
-
   /** A link that was sent nothing needs no newer bookmark, since its old one skips as much. */
   void flush(long bookmark) {
     if (!outgoing.isEmpty()) {
-      send(Dispatch.newBuilder().setBookmark(bookmark).build());
+      outgoing.add(Dispatch.newBuilder().setBookmark(bookmark).build());
     }
     outgoing.flush();
   }

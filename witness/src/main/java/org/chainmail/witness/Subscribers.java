@@ -1,23 +1,23 @@
 package org.chainmail.witness;
 
-import com.google.common.collect.ObjectArrays;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.witness.Dispatch;
+import org.chainmail.wire.witness.Notice;
 import org.jspecify.annotations.Nullable;
 
 /** The devices that are connected to any witness process, as one partition's owner sees them. */
@@ -48,6 +48,10 @@ final class Subscribers {
       return user;
     }
 
+    private long address() {
+      return (long) link.number() << Integer.SIZE | Integer.toUnsignedLong(session);
+    }
+
     /** The one that it connected with. */
     long bookmark() {
       return bookmark;
@@ -65,10 +69,18 @@ final class Subscribers {
 
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final HashFunction KEYS = Hashing.sipHash24(RANDOM.nextLong(), RANDOM.nextLong());
-  private static final Subscriber[] NONE = {};
+  private static final long[] NONE = {};
 
-  private final Map<SubscriberLink, Map<Integer, Subscriber>> byLink = new LinkedHashMap<>();
-  private final LongObjectMap<Subscriber[]> byUser = new LongObjectHashMap<>();
+  /** With fewer, a second notice in one round is too rare to be worth looking for. */
+  private static final int MANY_DEVICES = 32;
+
+  private final IntObjectMap<SubscriberLink> links = new IntObjectHashMap<>();
+
+  /**
+   * A device's address is its link's number above its session. A ward's head goes to a thousand,
+   * and an object for each would be one more place in memory to fetch.
+   */
+  private final LongObjectMap<long[]> addresses = new LongObjectHashMap<>();
 
   /**
    * Stands for a user, so that finding their devices compares no names. It is secret, so nobody can
@@ -79,58 +91,75 @@ final class Subscribers {
   }
 
   Subscriber add(SubscriberLink link, int session, UserId user, long bookmark) {
+    links.put(link.number(), link);
     Subscriber added = new Subscriber(link, session, user, bookmark);
-    Subscriber replaced = byLink.computeIfAbsent(link, _ -> new HashMap<>()).put(session, added);
+    Subscriber replaced = link.subscribers().put(session, added);
     if (replaced != null) {
       forget(replaced);
     }
     long key = keyOf(user);
-    byUser.put(key, ObjectArrays.concat(devices(key), added));
+    addresses.put(key, Longs.concat(addressesOf(key), new long[] {added.address()}));
     return added;
   }
 
-  @Nullable Subscriber get(SubscriberLink link, int session) {
-    return byLink.getOrDefault(link, Map.of()).get(session);
-  }
-
-  /** The devices of the users with these {@linkplain #keyOf keys}. */
-  List<Subscriber> of(long... users) {
-    List<Subscriber> found = new ArrayList<>(3 * users.length);
-    for (long user : users) {
-      Collections.addAll(found, devices(user));
+  /**
+   * Tells the devices of the users with these {@linkplain #keyOf keys}. The notice is encoded once,
+   * and crosses each link once.
+   *
+   * @param toAll if they are all the members, a busy ward's next notice may replace it on the way
+   */
+  void tell(long[] users, Notice notice, boolean urgent, boolean toAll) {
+    long[][] found = new long[users.length][];
+    int devices = 0;
+    for (int i = 0; i < users.length; i++) {
+      found[i] = addressesOf(users[i]);
+      devices += found[i].length;
     }
-    return found;
+    List<SubscriberLink> used = new ArrayList<>();
+    for (long[] ofUser : found) {
+      for (long address : ofUser) {
+        SubscriberLink link = links.get((int) (address >>> Integer.SIZE));
+        if (link.address((int) address)) {
+          used.add(link);
+        }
+      }
+    }
+    Dispatch.Builder dispatch =
+        Dispatch.newBuilder().setNotice(notice.toByteString()).setUrgent(urgent);
+    if (toAll && devices >= MANY_DEVICES) {
+      dispatch.setToAll(true).setConversation(notice.getConversation());
+    }
+    Dispatch unaddressed = dispatch.build();
+    used.forEach(link -> link.sendToAddressed(unaddressed));
   }
 
-  Set<SubscriberLink> links() {
-    return byLink.keySet();
+  Collection<SubscriberLink> links() {
+    return links.values();
   }
 
   void remove(Subscriber subscriber) {
-    Objects.requireNonNull(byLink.get(subscriber.link)).remove(subscriber.session);
+    subscriber.link.subscribers().remove(subscriber.session);
     forget(subscriber);
   }
 
   void removeAll(SubscriberLink link) {
-    Map<Integer, Subscriber> gone = byLink.remove(link);
-    if (gone != null) {
-      gone.values().forEach(this::forget);
-    }
+    links.remove(link.number());
+    link.subscribers().values().forEach(this::forget);
+    link.subscribers().clear();
   }
 
-  private Subscriber[] devices(long user) {
-    return Objects.requireNonNullElse(byUser.get(user), NONE);
+  private long[] addressesOf(long user) {
+    return Objects.requireNonNullElse(addresses.get(user), NONE);
   }
 
   private void forget(Subscriber gone) {
     gone.link.cancelListing(gone);
     long key = keyOf(gone.user);
-    Subscriber[] left =
-        Arrays.stream(devices(key)).filter(each -> !each.equals(gone)).toArray(Subscriber[]::new);
+    long[] left = Arrays.stream(addressesOf(key)).filter(each -> each != gone.address()).toArray();
     if (left.length == 0) {
-      byUser.remove(key);
+      addresses.remove(key);
     } else {
-      byUser.put(key, left);
+      addresses.put(key, left);
     }
   }
 }

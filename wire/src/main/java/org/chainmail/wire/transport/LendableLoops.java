@@ -1,13 +1,13 @@
 package org.chainmail.wire.transport;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.Executor;
 

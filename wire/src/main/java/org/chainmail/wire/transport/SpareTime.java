@@ -8,14 +8,18 @@ package org.chainmail.wire.transport;
  * is over before anyone knows of it, and other threads would only queue for the same processors.
  */
 final class SpareTime {
-  /** Past this much work, the loops that a turn has not reached run beside it, on their own threads. */
+  /**
+   * Past this much work, the loops that a turn has not reached run beside it, on their own threads.
+   */
   static final long LONGEST_TURN_NANOS = 3_000_000;
 
   static final long WINDOW_NANOS = 100_000_000;
   private static final double TOO_BUSY = 0.8;
   private static final double IDLE_ENOUGH = 0.6;
 
-  /** A turn of this much work earns a rest, so that such turns take a fiftieth of the time at most. */
+  /**
+   * A turn of this much work earns a rest, so that such turns take a fiftieth of the time at most.
+   */
   static final long STALL_NANOS = 10_000_000;
 
   private static final int REST_FOR_A_STALL = 50;

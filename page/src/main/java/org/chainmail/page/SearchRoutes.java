@@ -1,5 +1,6 @@
 package org.chainmail.page;
 
+import org.chainmail.client.store.Recent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

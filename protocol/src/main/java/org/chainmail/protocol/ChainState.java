@@ -80,6 +80,11 @@ public record ChainState(
     return new Statement(conversation, head, frontier.root(), checkpoint());
   }
 
+  /** For an entry that was verified here before, and left {@link #access} as it was. */
+  public ChainState afterVerified(Header header, Link link) {
+    return advance(header, new Head(head.index() + 1, link.hash()), frontier.with(link), access);
+  }
+
   ChainState advance(Header header, Head newHead, Frontier newFrontier, Access newAccess) {
     TreePMap<Hash, Long> newSeqs = seqs.plus(header.device(), header.seq());
     ChainState next =

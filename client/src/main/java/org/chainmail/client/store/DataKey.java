@@ -14,10 +14,9 @@ final class DataKey {
     this.holder = holder;
   }
 
-  /** At the start of each transaction, so that nothing is written under a key that is replaced. */
-  void refresh() {
+  /** In a transaction. From then on, a process that replaces the key hands this one the new. */
+  void enlist() {
     holder.enlist();
-    takeHandedKey();
   }
 
   byte[] lock(byte[] plain, byte[] name) {
@@ -35,7 +34,8 @@ final class DataKey {
             () -> new MalformedException("a record is damaged, or belongs to another device"));
   }
 
-  private void takeHandedKey() {
+  /** Whenever another process has written, so that nothing is locked under a replaced key. */
+  void takeHandedKey() {
     key = holder.successorOf(key);
   }
 

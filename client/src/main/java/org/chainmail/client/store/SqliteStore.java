@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
@@ -35,11 +36,23 @@ public final class SqliteStore implements DeviceStore {
 
   private static final String LABEL_SECRET = "label secret";
 
+  private static final int NOTES_CACHED = 1024;
+  private static final int LARGEST_CACHED_NOTE_BYTES = 1024;
+
+  private enum Transaction {
+    NONE,
+    PROMISED,
+    OPEN
+  }
+
   private final SqliteConnection db;
   private final DataKey key;
+  private final EntryTable entries;
   private final ViewTable views;
   private final byte[] fileIdentity;
-  private boolean inTransaction;
+  private final Map<String, Optional<byte[]>> notes = new Recent<>(NOTES_CACHED);
+  private Transaction transaction = Transaction.NONE;
+  private long dataVersion;
   private int savedInTransaction;
   private long lastWrittenMillis;
 
@@ -47,16 +60,16 @@ public final class SqliteStore implements DeviceStore {
   public SqliteStore(Path file, byte[] dataKey) throws IOException {
     db = Schema.open(file);
     key = new DataKey(dataKey, new KeyHolder(db));
-    views = new ViewTable(db, key);
+    dataVersion = db.number("PRAGMA data_version");
+    entries = new EntryTable(db);
+    views = new ViewTable(db, key, entries);
     fileIdentity = FileIdentity.of(file);
   }
 
+  /** Many steps, such as a ping's, never touch the store. So the first use takes the lock. */
   @Override
   public void begin() {
-    db.run("BEGIN IMMEDIATE");
-    key.refresh();
-    views.noticeOtherProcesses();
-    inTransaction = true;
+    transaction = Transaction.PROMISED;
   }
 
   @Override
@@ -64,8 +77,44 @@ public final class SqliteStore implements DeviceStore {
     if (savedInTransaction > 0) {
       forgetOldSends();
     }
-    db.run("COMMIT");
-    inTransaction = false;
+    if (transaction == Transaction.OPEN) {
+      db.run("COMMIT");
+    }
+    transaction = Transaction.NONE;
+  }
+
+  /** Comes before every use of the file, or of what is remembered of it. */
+  private void refresh() {
+    if (transaction == Transaction.OPEN) {
+      return;
+    }
+    if (transaction == Transaction.PROMISED) {
+      db.run("BEGIN IMMEDIATE");
+      transaction = Transaction.OPEN;
+      key.enlist();
+    }
+    long version = db.number("PRAGMA data_version");
+    if (version != dataVersion) {
+      dataVersion = version;
+      key.takeHandedKey();
+      views.onOthersWrote();
+      notes.clear();
+    }
+  }
+
+  private SqliteConnection db() {
+    refresh();
+    return db;
+  }
+
+  private EntryTable entries() {
+    refresh();
+    return entries;
+  }
+
+  private ViewTable views() {
+    refresh();
+    return views;
   }
 
   @Override
@@ -75,7 +124,7 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public List<ConversationId> changedElsewhere() {
-    return views.changedElsewhere();
+    return views().changedElsewhere();
   }
 
   @Override
@@ -90,22 +139,22 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public List<ConversationId> conversations() {
-    return freshViews().all();
+    return views().all();
   }
 
   @Override
   public List<ConversationId> unfinished() {
-    return views.unfinished();
+    return views().unfinished();
   }
 
   @Override
   public List<ConversationId> lastChangedFirst() {
-    return views.newestFirst();
+    return views().newestFirst();
   }
 
   @Override
   public List<ConversationId> titledOrSucceeding(String title) {
-    return new Labels(db, views::get, this::labelSecret).titledOrSucceeding(title);
+    return new Labels(db(), views::get, this::labelSecret).titledOrSucceeding(title);
   }
 
   private byte[] labelSecret() {
@@ -120,44 +169,28 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public long headIndex(ConversationId id) {
-    return freshViews().headIndex(id);
+    return views().headIndex(id);
   }
 
   @Override
   public Map<ConversationId, Long> headIndexes() {
-    return freshViews().headIndexes();
+    return views().headIndexes();
   }
 
   @Override
   public @Nullable View view(ConversationId id) {
-    return freshViews().get(id);
-  }
-
-  private ViewTable freshViews() {
-    if (!inTransaction) {
-      views.noticeOtherProcesses();
-    }
-    return views;
+    return views().get(id);
   }
 
   @Override
   public void put(View view) {
-    views.put(view);
+    views().put(view);
   }
 
   @Override
-  public void put(ConversationId id, List<StoredEntry> entries) {
-    long view = views.number(id);
-    for (StoredEntry stored : entries) {
-      db.run(
-          "INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?)",
-          view,
-          stored.index(),
-          stored.changesRoster(),
-          stored.previous().bytes(),
-          stored.link().write(new Encoder()).toBytes(),
-          stored.entry().encode());
-    }
+  public void put(ConversationId id, List<StoredEntry> added) {
+    views().reserve(id);
+    entries.put(id, added);
   }
 
   @Override
@@ -169,7 +202,7 @@ public final class SqliteStore implements DeviceStore {
           case Outcome.Refused _ -> SETBACK;
         };
     byte[] id = send.id().bytes();
-    db.run(
+    db().run(
         """
         INSERT INTO sends (id, conversation, state, written, value) VALUES (?1, ?2, ?3, ?4, ?5)
           ON CONFLICT (id) DO UPDATE SET state = ?3, value = ?5\
@@ -187,7 +220,7 @@ public final class SqliteStore implements DeviceStore {
 
   /** Looks only at the oldest few, which is more than are added, so it is cheap and keeps up. */
   private void forgetOldSends() {
-    db.run(
+    db().run(
         "DELETE FROM sends WHERE number IN (SELECT number FROM sends WHERE +state = ? ORDER BY"
             + " number LIMIT ?) AND written < ?",
         SAVED,
@@ -198,56 +231,32 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public void forget(ConversationId id) {
-    views.forget(id);
+    views().forget(id);
   }
 
   @Override
   public void forget(SendId send) {
-    db.run("DELETE FROM sends WHERE id = ?", send.bytes());
+    db().run("DELETE FROM sends WHERE id = ?", send.bytes());
   }
 
   @Override
   public @Nullable Link link(ConversationId id, long index) {
-    return db.first(
-            "SELECT link FROM entries JOIN views ON view = number WHERE id = ? AND position = ?",
-            row -> link(row.getBytes(1)),
-            id.encode(),
-            index)
-        .orElse(null);
+    return entries().link(id, index);
   }
 
   @Override
   public List<StoredEntry> entries(ConversationId id, long from, long through) {
-    return db.all(
-        """
-        SELECT position, previous, link, entry FROM entries JOIN views ON view = number
-          WHERE id = ? AND position BETWEEN ? AND ? ORDER BY position\
-        """,
-        row ->
-            new StoredEntry(
-                row.getLong(1),
-                Hash.of(row.getBytes(2)),
-                link(row.getBytes(3)),
-                Entry.decode(id, row.getBytes(4))),
-        id.encode(),
-        from,
-        through);
+    return entries().between(id, from, through);
   }
 
   @Override
   public List<Long> rosterIndexes(ConversationId id) {
-    return db.all(
-        """
-        SELECT position FROM entries INDEXED BY rosters
-          WHERE view = (SELECT number FROM views WHERE id = ?) AND roster ORDER BY position\
-        """,
-        row -> row.getLong(1),
-        id.encode());
+    return entries().rosterIndexes(id);
   }
 
   @Override
   public @Nullable Outgoing outgoing(SendId send) {
-    return db.first("SELECT id, value FROM sends WHERE id = ?", this::outgoing, send.bytes())
+    return db().first("SELECT id, value FROM sends WHERE id = ?", this::outgoing, send.bytes())
         .orElse(null);
   }
 
@@ -262,7 +271,7 @@ public final class SqliteStore implements DeviceStore {
   }
 
   private List<Outgoing> sends(int state, ConversationId id, int limit) {
-    return db.all(
+    return db().all(
         "SELECT id, value FROM sends WHERE state = ? AND conversation = ? ORDER BY number LIMIT ?",
         this::outgoing,
         state,
@@ -273,24 +282,33 @@ public final class SqliteStore implements DeviceStore {
   @Override
   public Set<ConversationId> withPendingSends() {
     return Set.copyOf(
-        db.all("SELECT DISTINCT conversation FROM sends WHERE state = ?", ViewTable::id, PENDING));
+        db().all("SELECT DISTINCT conversation FROM sends WHERE state = ?", ViewTable::id, PENDING));
   }
 
   @Override
   public byte @Nullable [] note(String name) {
-    return db.first(
-            "SELECT value FROM notes WHERE name = ?",
-            row -> key.unlock(row.getBytes(1), name.getBytes(StandardCharsets.UTF_8)),
-            name)
-        .orElse(null);
+    refresh();
+    Optional<byte[]> note = notes.get(name);
+    if (note == null) {
+      note =
+          db.first(
+              "SELECT value FROM notes WHERE name = ?",
+              row -> key.unlock(row.getBytes(1), name.getBytes(StandardCharsets.UTF_8)),
+              name);
+      if (note.isEmpty() || note.get().length <= LARGEST_CACHED_NOTE_BYTES) {
+        notes.put(name, note);
+      }
+    }
+    return note.orElse(null);
   }
 
   @Override
   public void putNote(String name, byte[] value) {
-    db.run(
+    db().run(
         "INSERT OR REPLACE INTO notes VALUES (?, ?)",
         name,
         key.lock(value, name.getBytes(StandardCharsets.UTF_8)));
+    notes.remove(name);
   }
 
   @Override
@@ -301,9 +319,5 @@ public final class SqliteStore implements DeviceStore {
 
   private Outgoing outgoing(ResultSet row) throws SQLException {
     return Records.decodeOutgoing(key.unlock(row.getBytes(2), row.getBytes(1)));
-  }
-
-  private static Link link(byte[] bytes) {
-    return Decoder.whole(bytes, "stored link", Link::read);
   }
 }

@@ -12,11 +12,18 @@ import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** The views in a SQLite file. Recent ones stay decoded until another process writes. */
 final class ViewTable {
   private static final int CACHED = 256;
+
+  /** A ward's state is some 50 KB, so one with more members and senders than this may lag. */
+  private static final int SMALL_CHAIN = 32;
+
+  private static final int LONGEST_LAG = 32;
+
   private static final String CHAIN = "chain";
   private static final String KEYRING = "keyring";
   private static final String ROSTER = "roster";
@@ -24,30 +31,26 @@ final class ViewTable {
 
   private final SqliteConnection db;
   private final DataKey key;
-  private final Map<ConversationId, View> cache = new LinkedHashMap<>(16, 0.75f, true);
+  private final EntryTable entries;
+  private final Map<ConversationId, View> cache = new Recent<>(CACHED);
 
   /** Every view's head, oldest view first, if that has been read since another process wrote. */
   private @Nullable Map<ConversationId, Long> heads;
 
-  private long dataVersion;
   private boolean othersWrote;
   private long revisionSeen;
 
-  ViewTable(SqliteConnection db, DataKey key) {
+  ViewTable(SqliteConnection db, DataKey key, EntryTable entries) {
     this.db = db;
     this.key = key;
-    dataVersion = db.number("PRAGMA data_version");
+    this.entries = entries;
     revisionSeen = lastRevision();
   }
 
-  void noticeOtherProcesses() {
-    long version = db.number("PRAGMA data_version");
-    if (version != dataVersion) {
-      dataVersion = version;
-      othersWrote = true;
-      cache.clear();
-      heads = null;
-    }
+  void onOthersWrote() {
+    othersWrote = true;
+    cache.clear();
+    heads = null;
   }
 
   List<ConversationId> changedElsewhere() {
@@ -96,11 +99,11 @@ final class ViewTable {
     return Collections.unmodifiableMap(heads);
   }
 
-  /** The short name under which a conversation's entries are stored. */
-  long number(ConversationId id) {
-    db.run("INSERT OR IGNORE INTO views VALUES (NULL, ?, -1, 0, 0)", id.encode());
-    return db.first("SELECT number FROM views WHERE id = ?", row -> row.getLong(1), id.encode())
-        .orElseThrow();
+  /** Gives a conversation the number under which its entries are stored. */
+  void reserve(ConversationId id) {
+    if (!cache.containsKey(id)) {
+      db.run("INSERT OR IGNORE INTO views VALUES (NULL, ?, -1, 0, 0)", id.encode());
+    }
   }
 
   @Nullable View get(ConversationId id) {
@@ -112,7 +115,10 @@ final class ViewTable {
                   "SELECT name, value FROM parts WHERE id = ?",
                   row -> Map.entry(row.getString(1), row.getBytes(2)),
                   id.encode()));
-      view = parts.isEmpty() ? null : remember(db.decoding(() -> decode(id, parts)));
+      if (!parts.isEmpty()) {
+        view = db.decoding(() -> decode(id, parts));
+        cache.put(id, view);
+      }
     }
     return view;
   }
@@ -122,7 +128,7 @@ final class ViewTable {
     Records.Particulars rest =
         Records.decodeParticulars(parts.getOrDefault(PARTICULARS, new byte[0]));
     byte[] keyring = key.unlock(parts.getOrDefault(KEYRING, new byte[0]), id.encode());
-    ChainState state = chain == null ? ChainState.empty(id) : ChainState.decode(chain);
+    ChainState state = chain == null ? ChainState.empty(id) : upToDate(ChainState.decode(chain));
     byte[] roster = parts.get(ROSTER);
     return new View(
         state,
@@ -147,15 +153,14 @@ final class ViewTable {
     View before = cache.get(view.id());
     db.run(
         """
-        INSERT INTO views VALUES (NULL, ?1, ?2, ?3, ?4)
-          ON CONFLICT (id) DO UPDATE SET head = ?2, unfinished = ?3, revision = ?4\
+        INSERT INTO views VALUES (NULL, ?1, ?2, ?3, (SELECT coalesce(max(revision), 0) + 1 FROM views))
+          ON CONFLICT (id) DO UPDATE SET head = ?2, unfinished = ?3, revision = excluded.revision\
         """,
         id,
         view.head().index(),
-        view.isUnfinished(),
-        lastRevision() + 1);
+        view.isUnfinished());
     putPart(id, PARTICULARS, Records.encodeParticulars(view));
-    if (!view.chain().isEmpty() && (before == null || before.chain() != view.chain())) {
+    if (!view.chain().isEmpty() && (before == null || !mayStay(before.chain(), view.chain()))) {
       putPart(id, CHAIN, view.chain().encode());
     }
     if (before == null || before.keyring() != view.keyring()) {
@@ -170,7 +175,35 @@ final class ViewTable {
     if (heads != null) {
       heads.put(view.id(), view.head().index());
     }
-    remember(view);
+    cache.put(view.id(), view);
+  }
+
+  /** Whether the stored state, with the entries after it, will give the new one as it did the old. */
+  @SuppressWarnings("ReferenceEquality") // Each is the same object until it changes.
+  private static boolean mayStay(ChainState before, ChainState after) {
+    return before == after
+        || (isLarge(before)
+            && before.access() == after.access()
+            && before.head().index() / LONGEST_LAG == after.head().index() / LONGEST_LAG);
+  }
+
+  private static boolean isLarge(ChainState chain) {
+    return chain.access().members().size() + chain.seqs().size() > SMALL_CHAIN;
+  }
+
+  private ChainState upToDate(ChainState chain) {
+    if (!isLarge(chain)) {
+      return chain;
+    }
+    ConversationId id = chain.conversation();
+    long head = headIndex(id);
+    for (StoredEntry stored : entries.between(id, chain.head().index() + 1, head)) {
+      chain = chain.afterVerified(stored.entry().header(), stored.link());
+    }
+    if (chain.head().index() != head) {
+      throw new MalformedException("a view lacks some of its newest entries");
+    }
+    return chain;
   }
 
   private void putPart(byte[] id, String name, byte[] value) {
@@ -188,14 +221,6 @@ final class ViewTable {
     if (heads != null) {
       heads.remove(id);
     }
-  }
-
-  private View remember(View view) {
-    cache.put(view.id(), view);
-    if (cache.size() > CACHED) {
-      cache.remove(cache.keySet().iterator().next());
-    }
-    return view;
   }
 
   static ConversationId id(ResultSet row) throws SQLException {

@@ -1,5 +1,6 @@
 package org.chainmail.web.worker;
 
+import org.chainmail.client.store.Recent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,6 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
-import org.chainmail.page.Recent;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;

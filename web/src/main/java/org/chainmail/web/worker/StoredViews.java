@@ -1,5 +1,6 @@
 package org.chainmail.web.worker;
 
+import org.chainmail.client.store.Recent;
 import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,7 +9,6 @@ import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Records;
 import org.chainmail.client.store.View;
 import org.chainmail.device.roster.RosterLog;
-import org.chainmail.page.Recent;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;

@@ -1,4 +1,4 @@
-package org.chainmail.page;
+package org.chainmail.client.store;
 
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -3,6 +3,7 @@ package org.chainmail.client.host;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoop;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -51,8 +52,11 @@ public final class NettyHost implements Host {
   private final Route route;
   private final InstantSource clock;
   private final Stepped stepped;
-  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean draining = new AtomicBoolean();
+
+  /** Its lock also guards {@link #draining}. */
+  private final Queue<Runnable> inbox = new ArrayDeque<>(4);
+
+  private boolean draining;
   private final Runnable drain = this::drain;
   private final Runnable runInbox = this::runInbox;
   private @Nullable Future<?> timer;
@@ -78,7 +82,13 @@ public final class NettyHost implements Host {
 
   /** From any thread: has an event run in the next step. */
   public void submit(Runnable event) {
-    inbox.add(event);
+    synchronized (inbox) {
+      inbox.add(event);
+      if (draining) {
+        return;
+      }
+      draining = true;
+    }
     scheduleDrain();
   }
 
@@ -93,35 +103,46 @@ public final class NettyHost implements Host {
 
   /** For a device that has ended. */
   void stop() {
-    inbox.clear();
+    synchronized (inbox) {
+      inbox.clear();
+    }
     if (timer != null) {
       timer.cancel(false);
     }
   }
 
   private void scheduleDrain() {
-    if (draining.compareAndSet(false, true)) {
-      try {
-        loop.execute(drain);
-      } catch (RejectedExecutionException e) {
-        draining.set(false);
+    try {
+      loop.execute(drain);
+    } catch (RejectedExecutionException e) {
+      synchronized (inbox) {
         inbox.clear();
-        stepped.onThreadStopped();
+        draining = false;
       }
+      stepped.onThreadStopped();
     }
   }
 
   private void drain() {
     step(runInbox);
-    draining.set(false);
-    if (!inbox.isEmpty()) {
-      scheduleDrain();
+    synchronized (inbox) {
+      draining = !inbox.isEmpty();
+      if (!draining) {
+        return;
+      }
+    }
+    scheduleDrain();
+  }
+
+  private @Nullable Runnable nextEvent() {
+    synchronized (inbox) {
+      return inbox.poll();
     }
   }
 
   private void runInbox() {
     Runnable event;
-    for (int left = EVENTS_PER_STEP; left > 0 && (event = inbox.poll()) != null; left--) {
+    for (int left = EVENTS_PER_STEP; left > 0 && (event = nextEvent()) != null; left--) {
       event.run();
       stepped.setTime(nowMillis(), clock.millis());
     }

@@ -133,7 +133,9 @@ public final class ConversationState {
 
   /** The view's roster log, brought up to date with the revocation list. */
   public RosterLog roster() {
-    put(view().roster().reviewed(revocationNews()));
+    if (view().roster().awaitsRevocationList()) {
+      put(view().roster().reviewed(revocationNews()));
+    }
     return view().roster();
   }
 

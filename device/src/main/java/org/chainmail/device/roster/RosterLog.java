@@ -217,6 +217,9 @@ public final class RosterLog {
 
   /** Whether this device may yet have to post a claim. */
   public boolean isUnsettled() {
+    if (sightings.byDevice().isEmpty()) {
+      return false;
+    }
     return awaitsRevocationList()
         || sightings.byDevice().entrySet().stream()
             .anyMatch(

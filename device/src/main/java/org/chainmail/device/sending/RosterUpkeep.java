@@ -21,9 +21,10 @@ public final class RosterUpkeep {
 
   /** Whether other members need an entry from this device, even if it has nothing to send. */
   public static boolean isUrgent(ConversationState state) {
-    return state.isMember()
-        && state.view().roster().isVerified()
-        && (needsLink(state) || !state.roster().disputed(state.self()).isEmpty());
+    RosterLog roster = state.roster();
+    return roster.isVerified()
+        && (needsLink(state) || (roster.isUnsettled() && !roster.disputed(state.self()).isEmpty()))
+        && state.isMember();
   }
 
   /**

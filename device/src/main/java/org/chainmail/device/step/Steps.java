@@ -40,6 +40,10 @@ public final class Steps {
   private long nowMillis;
   private long wallMillis;
   private long wakeAtMillis = Long.MAX_VALUE;
+
+  /** No timer is due before this, so most steps need not look at them. */
+  private long earliestMillis = Long.MAX_VALUE;
+
   private long timersSet;
   private boolean inStep;
   private boolean inEffects;
@@ -177,6 +181,7 @@ public final class Steps {
   void addTimer(Task task) {
     task.order = ++timersSet;
     timed.add(task);
+    earliestMillis = Math.min(earliestMillis, task.dueMillis());
   }
 
   void removeTimer(Task task) {
@@ -186,17 +191,24 @@ public final class Steps {
   /** A timer that another of them sets waits for the next step, even if it is already due. */
   private void runTimers() {
     long setBefore = timersSet;
-    while (!timed.isEmpty() && timed.first().isDue() && timed.first().order <= setBefore) {
+    while (hasTimerBefore(nowMillis + 1) && timed.first().order <= setBefore) {
       timed.first().runTimed();
     }
   }
 
   private void setHostTimer() {
     wakeAtMillis = wakeAtMillis <= nowMillis ? Long.MAX_VALUE : wakeAtMillis;
-    if (!timed.isEmpty() && timed.first().dueMillis() < wakeAtMillis) {
-      wakeAtMillis = timed.first().dueMillis();
+    if (hasTimerBefore(wakeAtMillis)) {
+      wakeAtMillis = earliestMillis;
       host.wakeAt(wakeAtMillis);
     }
+  }
+
+  private boolean hasTimerBefore(long millis) {
+    if (earliestMillis < millis) {
+      earliestMillis = timed.isEmpty() ? Long.MAX_VALUE : timed.first().dueMillis();
+    }
+    return earliestMillis < millis;
   }
 
   private void runEffects() {

@@ -82,10 +82,6 @@ public final class Task {
     return timed;
   }
 
-  boolean isDue() {
-    return dueMillis <= steps.nowMillis();
-  }
-
   public long dueMillis() {
     return dueMillis;
   }

@@ -1,6 +1,5 @@
 package org.chainmail.page;
 
-import org.chainmail.client.store.Recent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Unread;
+import org.chainmail.client.store.Recent;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.content.ConversationReading;

@@ -15,9 +15,6 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Decoder;
-import org.chainmail.protocol.Encoder;
-import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Link;
 import org.jspecify.annotations.Nullable;
@@ -203,15 +200,15 @@ public final class SqliteStore implements DeviceStore {
         };
     byte[] id = send.id().bytes();
     db().run(
-        """
+            """
         INSERT INTO sends (id, conversation, state, written, value) VALUES (?1, ?2, ?3, ?4, ?5)
           ON CONFLICT (id) DO UPDATE SET state = ?3, value = ?5\
         """,
-        id,
-        send.conversation().encode(),
-        state,
-        send.writtenAtMillis(),
-        key.lock(Records.encode(send), id));
+            id,
+            send.conversation().encode(),
+            state,
+            send.writtenAtMillis(),
+            key.lock(Records.encode(send), id));
     if (state == SAVED) {
       savedInTransaction++;
       lastWrittenMillis = send.writtenAtMillis();
@@ -221,11 +218,11 @@ public final class SqliteStore implements DeviceStore {
   /** Looks only at the oldest few, which is more than are added, so it is cheap and keeps up. */
   private void forgetOldSends() {
     db().run(
-        "DELETE FROM sends WHERE number IN (SELECT number FROM sends WHERE +state = ? ORDER BY"
-            + " number LIMIT ?) AND written < ?",
-        SAVED,
-        2 * savedInTransaction,
-        lastWrittenMillis - SAVED_SENDS_KEPT.toMillis());
+            "DELETE FROM sends WHERE number IN (SELECT number FROM sends WHERE +state = ? ORDER BY"
+                + " number LIMIT ?) AND written < ?",
+            SAVED,
+            2 * savedInTransaction,
+            lastWrittenMillis - SAVED_SENDS_KEPT.toMillis());
     savedInTransaction = 0;
   }
 
@@ -272,17 +269,18 @@ public final class SqliteStore implements DeviceStore {
 
   private List<Outgoing> sends(int state, ConversationId id, int limit) {
     return db().all(
-        "SELECT id, value FROM sends WHERE state = ? AND conversation = ? ORDER BY number LIMIT ?",
-        this::outgoing,
-        state,
-        id.encode(),
-        limit);
+            "SELECT id, value FROM sends WHERE state = ? AND conversation = ? ORDER BY number LIMIT ?",
+            this::outgoing,
+            state,
+            id.encode(),
+            limit);
   }
 
   @Override
   public Set<ConversationId> withPendingSends() {
     return Set.copyOf(
-        db().all("SELECT DISTINCT conversation FROM sends WHERE state = ?", ViewTable::id, PENDING));
+        db().all(
+                "SELECT DISTINCT conversation FROM sends WHERE state = ?", ViewTable::id, PENDING));
   }
 
   @Override
@@ -305,9 +303,9 @@ public final class SqliteStore implements DeviceStore {
   @Override
   public void putNote(String name, byte[] value) {
     db().run(
-        "INSERT OR REPLACE INTO notes VALUES (?, ?)",
-        name,
-        key.lock(value, name.getBytes(StandardCharsets.UTF_8)));
+            "INSERT OR REPLACE INTO notes VALUES (?, ?)",
+            name,
+            key.lock(value, name.getBytes(StandardCharsets.UTF_8)));
     notes.remove(name);
   }
 

@@ -178,7 +178,9 @@ final class ViewTable {
     cache.put(view.id(), view);
   }
 
-  /** Whether the stored state, with the entries after it, will give the new one as it did the old. */
+  /**
+   * Whether the stored state, with the entries after it, will give the new one as it did the old.
+   */
   @SuppressWarnings("ReferenceEquality") // Each is the same object until it changes.
   private static boolean mayStay(ChainState before, ChainState after) {
     return before == after

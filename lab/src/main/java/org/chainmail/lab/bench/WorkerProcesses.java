@@ -68,6 +68,8 @@ final class WorkerProcesses implements AutoCloseable {
         new ArrayList<>(
             List.of(
                 "-XX:+AlwaysPreTouch",
+                // Each delivery wakes another device, somewhere in gigabytes of them.
+                "-XX:+UseTransparentHugePages",
                 "-XX:MaxHeapFreeRatio=100",
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:ShenandoahGuaranteedGCInterval=300000",

@@ -1,8 +1,8 @@
 package org.chainmail.web.patch;
 
-import org.chainmail.client.store.Recent;
 import java.util.Collections;
 import java.util.Set;
+import org.chainmail.client.store.Recent;
 import org.chainmail.protocol.Hash;
 import org.chainmail.web.compiler.Patch;
 

@@ -1,6 +1,5 @@
 package org.chainmail.web.worker;
 
-import org.chainmail.client.store.Recent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.Set;
 import org.chainmail.client.SendId;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.Recent;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.ConversationId;

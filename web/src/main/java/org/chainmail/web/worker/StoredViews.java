@@ -1,11 +1,11 @@
 package org.chainmail.web.worker;
 
-import org.chainmail.client.store.Recent;
 import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.Recent;
 import org.chainmail.client.store.Records;
 import org.chainmail.client.store.View;
 import org.chainmail.device.roster.RosterLog;

@@ -111,8 +111,8 @@ final class Actor implements DeviceListener {
   }
 
   /** Call it after the stop, off the loop. */
-  void closeList() {
-    Optional.ofNullable(list).ifPresent(ConversationList::close);
+  void finishList() {
+    Optional.ofNullable(list).ifPresent(ConversationList::finish);
   }
 
   /** Someone looks at this device's screen from now on. Call it on the loop. */

@@ -191,7 +191,7 @@ final class Fleet {
   void suspend() {
     actors.values().forEach(actor -> actor.loop.execute(actor::retire));
     allLanes().forEach(lane -> lane.loop().submit(() -> {}).syncUninterruptibly());
-    actors.values().forEach(Actor::closeList);
+    actors.values().forEach(Actor::finishList);
   }
 
   /** Frees what the full devices hold. */

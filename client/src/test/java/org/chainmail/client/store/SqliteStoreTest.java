@@ -21,6 +21,12 @@ import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.device.roster.RosterLog;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ChainRules;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Verdict;
+import java.util.stream.IntStream;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Frontier;
@@ -105,6 +111,54 @@ class SqliteStoreTest {
     }
     try (SqliteStore store = open()) {
       assertThat(store.view(ward)).usingRecursiveComparison().isEqualTo(view);
+    }
+  }
+
+  @Test
+  void aWardsStateIsWholeAtEveryIndexThoughItIsNotWrittenEachTime() throws IOException {
+    Certificate sender = Issuer.generate().certify(new Certificate.Claims(Role.DEVICE, new UserId("u0"), "u0", node.certificate().claims().signingKey(), KEY));
+    List<Control.Seat> seats =
+        IntStream.range(0, 40).mapToObj(i -> new Control.Seat(new UserId("u" + i), true)).toList();
+    Hash epoch = new EpochKey(KEY).commitment();
+    byte[] founding = new Control.Found(seats, epoch, new byte[0], Optional.empty()).encode();
+    ConversationId id = ConversationId.foundedBy(1, founding);
+    byte[] erase = new Control.Erase(2).encode();
+    View view = View.empty(id);
+    try (SqliteStore writer = open();
+        SqliteStore reader = open()) {
+      for (int index = 0; index < 70; index++) {
+        ChainState before = view.chain();
+        Entry entry =
+            switch (index) {
+              case 0 -> Entry.unsigned(before, sender, 1, Kind.FOUND, Hash.ZERO, founding);
+              case 40 -> Entry.unsigned(before, sender, 41, Kind.ERASE, Hash.ZERO, erase);
+              default -> Entry.unsigned(before, sender, index + 1, Kind.MESSAGE, epoch, KEY);
+            };
+        Verdict.Extends next =
+            (Verdict.Extends) ChainRules.extendUnsigned(before, entry, _ -> Hash.ZERO);
+        view = view.withChain(next.state(), receipt(1));
+        writer.put(id, List.of(new StoredEntry(index, before.head().hash(), next.link(), entry)));
+        writer.put(view);
+
+        assertThat(reader.view(id).chain()).isEqualTo(next.state());
+      }
+    }
+  }
+
+  @Test
+  void aTransactionLocksNobodyOutUntilItUsesTheStoreAndThenSeesTheirWrites() throws IOException {
+    try (SqliteStore one = open();
+        SqliteStore other = open()) {
+      assertThat(one.note("mark")).isNull();
+      one.begin();
+      other.putNote("mark", new byte[] {7});
+
+      assertThat(one.note("mark")).containsExactly(7);
+      one.putNote("mark", new byte[] {8});
+      assertThat(one.note("mark")).containsExactly(8);
+      assertThat(other.note("mark")).containsExactly(7);
+      one.commit();
+      assertThat(other.note("mark")).containsExactly(8);
     }
   }
 

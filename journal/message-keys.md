@@ -13,7 +13,7 @@ of history.
 | Close the epoch before each export | Only an admin can, and not offline or in a frozen conversation. It does nothing for ranges |
 | Put the plaintext in the file | It is then the exporter's word, and no longer the sender's signature |
 | Disclose GCM's keystream and hash key | The tag does not bind the keystream, so any text can be claimed |
-| **Derive a key for each message, and commit to it** | Taken. A body grows by 24 bytes |
+| **Derive a key for each message, and commit to it** | Taken. A body grows by 40 bytes |
 
 No usual cipher commits to its key, so without the hash a sender could make one body that reads one way for members
 and another for an auditor. The nonce is part of the derivation, so a disclosed key does not even open the
@@ -32,13 +32,18 @@ the JDK expands an AES key in Java, and GCM then needs powers of its hash key. T
 | Cipher, with a new key each time | ns | Bytes |
 |---|---|---|
 | The JDK's AES-GCM (with the same key, as in 0.1.0: 490 ns) | 800 | 1,980 |
-| AES-GCM of Conscrypt / of Corretto, without associated data | 610 / 610 | 400 |
-| ChaCha20-Poly1305 of the JDK / of Conscrypt | 930 / 660 | 2,540 / 390 |
-| **The JDK's ChaCha20, and a hash of key and ciphertext** | 290 + 220 | 460 |
+| The JDK's ChaCha20-Poly1305 | 1,015 | 2,510 |
+| Corretto's AES-GCM, which is for Linux only | 1,120 | 400 |
+| Conscrypt's AES-GCM | 655 | 550 |
+| **Conscrypt's ChaCha20-Poly1305** | 735 | 540 |
+| The JDK's bare ChaCha20, and SHA-256 of key and ciphertext for both tag and commitment | 290 + 220 | 460 |
 
-The hash of the key was needed anyway. Once it also covers the ciphertext, it refuses all that a tag would, so the tag went. Neither
-says who wrote a body, since every member has the key: the signature does. The key is now one tagged SHA-256 of inputs of fixed length
-(130 ns, against 420 for HMAC). Together that is about 650 ns where it was 1,370. In JavaScript libsodium's ChaCha20 takes 3.6 µs, and noble's AES-GCM took 10.
+Of Conscrypt's two, ChaCha20 was taken for browsers, where libsodium has it in WebAssembly and AES-GCM is JavaScript. The HMAC's input was
+also cut to one block: the device and the nonce, with the rest left to the associated data.
+
+The last row was built (`01e02b7e`), with one SHA-256 for the key too, and halved the whole cost. It was taken out again. It was an AEAD
+and a key derivation of our own, to save a hundredth of a delivery's cost. It had a flaw as well, which shows the risk: its hash left out the
+sender, so a disclosed key also opened a copy of the body that another member had posted.
 
 ## Old bodies
 

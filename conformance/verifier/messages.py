@@ -1,9 +1,9 @@
 """Reads the messages of an export that discloses them, as in docs/encryption.md."""
 
+import hmac
+
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers import Cipher
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from cryptography.hazmat.primitives.ciphers.algorithms import ChaCha20
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
 
 from .encoding import Malformed, Reader, parse, tag, tagged_hash
 from .entry import Entry, Kind
@@ -26,7 +26,7 @@ def text_of(index: int, history: History) -> str | None:
     entry = history.entries[index]
     if entry.kind != Kind.MESSAGE or entry.body is None:
         return None
-    context = history.statement.conversation + entry.sender.id
+    context = tag("sealed-message") + history.statement.conversation + entry.sender.id
     try:
         plain = _plaintext(entry, entry.body, context + entry.body[:16], history.disclosures[index])
         if plain is None:
@@ -61,19 +61,15 @@ def _plaintext(entry: Entry, body: bytes, context: bytes, disclosure: Disclosure
     if body[16:24] != _MARKER or len(body) < 68:
         if kind == Disclosed.PLAINTEXT:
             return given
-        if not is_epoch_key:
-            return None
-        return AESGCM(given).decrypt(body[16:28], body[28:], tag("sealed-message") + context)
+        return AESGCM(given).decrypt(body[16:28], body[28:], context) if is_epoch_key else None
     nonce, commitment, ciphertext = body[24:36], body[36:68], body[68:]
     if is_epoch_key:
-        given = tagged_hash("message-key", given + context + nonce)
+        given = hmac.digest(given, _MARKER + entry.sender.id + nonce, "sha256")
     elif kind != Disclosed.MESSAGE_KEY:
         return None
-    committed = given + len(ciphertext).to_bytes(4, "big") + ciphertext
-    if len(given) != 32 or tagged_hash("message-body", committed) != commitment:
+    if len(given) != 32 or tagged_hash("message-key", given) != commitment:
         return None
-    first_block = bytes(4)
-    return Cipher(ChaCha20(given, first_block + nonce), None).decryptor().update(ciphertext)
+    return ChaCha20Poly1305(given).decrypt(nonce, ciphertext, context)
 
 
 def _read(reader: Reader) -> tuple[str, bytes]:

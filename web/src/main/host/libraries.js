@@ -49,9 +49,29 @@ export const aesGcmEncrypt = (key, nonce, context, plain) =>
 export const aesGcmDecrypt = (key, nonce, context, box) =>
   unlessRefused(() => aesGcm(key, nonce, context).decrypt(unsigned(box)));
 
-/** @param {Int8Array} key @param {Int8Array} nonce @param {Int8Array} bytes */
-export const chaCha20 = (key, nonce, bytes) =>
-  signed(sodium.crypto_stream_chacha20_ietf_xor(unsigned(bytes), unsigned(nonce), unsigned(key)));
+/** @param {Int8Array} key @param {Int8Array} nonce @param {Int8Array} context @param {Int8Array} plain */
+export const chaChaPolyEncrypt = (key, nonce, context, plain) =>
+  signed(
+    sodium.crypto_aead_chacha20poly1305_ietf_encrypt(
+      unsigned(plain),
+      unsigned(context),
+      null,
+      unsigned(nonce),
+      unsigned(key),
+    ),
+  );
+
+/** @param {Int8Array} key @param {Int8Array} nonce @param {Int8Array} context @param {Int8Array} box */
+export const chaChaPolyDecrypt = (key, nonce, context, box) =>
+  unlessRefused(() =>
+    sodium.crypto_aead_chacha20poly1305_ietf_decrypt(
+      null,
+      unsigned(box),
+      unsigned(context),
+      unsigned(nonce),
+      unsigned(key),
+    ),
+  );
 
 /** @param {Int8Array} secret */
 export const x25519PublicKey = (secret) => signed(sodium.crypto_scalarmult_base(unsigned(secret)));

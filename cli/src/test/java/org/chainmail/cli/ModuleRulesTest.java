@@ -96,7 +96,7 @@ class ModuleRulesTest {
                 "it decrypts",
                 access ->
                     access.getTargetOwner().isEquivalentTo(Primitives.class)
-                        && access.getName().matches("aesGcmDecrypt|chaCha20(En|De)crypt|hpkeOpen")))
+                        && access.getName().matches("aesGcmDecrypt|chaChaPolyDecrypt|hpkeOpen")))
         .check(PRODUCT);
   }
 

@@ -27,7 +27,6 @@ public enum Purpose {
   HANDOVER_DATE,
   EPOCH_KEY,
   MESSAGE_KEY,
-  MESSAGE_BODY,
   EXPORT,
   HEAD,
   HEAD_CODE,
@@ -46,14 +45,9 @@ public enum Purpose {
 
   /** SHA-256 of the tag and the bytes. */
   public Hash hash(byte[] bytes) {
-    return Hash.of(digest(bytes));
-  }
-
-  /** The bytes of {@link #hash}. */
-  public byte[] digest(byte[] bytes) {
     MessageDigest sha256 = Hash.sha256();
     sha256.update(tag);
-    return sha256.digest(bytes);
+    return Hash.of(sha256.digest(bytes));
   }
 
   /** What Ed25519 signs: always a tag and one digest. */

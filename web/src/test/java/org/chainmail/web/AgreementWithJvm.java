@@ -32,7 +32,7 @@ final class AgreementWithJvm {
   static String answer(String question) {
     return switch (question) {
       case "hmac" -> HEX.formatHex(Primitives.hmacSha256(KEY, PLAIN));
-      case "chacha" -> HEX.formatHex(Primitives.chaCha20Decrypt(KEY, NONCE, PLAIN));
+      case "chacha" -> HEX.formatHex(Primitives.chaChaPolyEncrypt(KEY, NONCE, INFO, PLAIN));
       case "aes" -> HEX.formatHex(Primitives.aesGcmEncrypt(KEY, NONCE, INFO, PLAIN));
       case "collections" -> CollectionStories.tell();
       case "sealed" -> HEX.formatHex(sealed());

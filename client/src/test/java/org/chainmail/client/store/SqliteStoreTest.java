@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Outcome;
@@ -20,23 +21,22 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.device.roster.RosterLog;
-import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainRules;
-import org.chainmail.protocol.Entry;
-import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Verdict;
-import java.util.stream.IntStream;
+import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Frontier;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Verdict;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.wire.identity.Issuer;
 import org.junit.jupiter.api.Test;
@@ -116,7 +116,15 @@ class SqliteStoreTest {
 
   @Test
   void aWardsStateIsWholeAtEveryIndexThoughItIsNotWrittenEachTime() throws IOException {
-    Certificate sender = Issuer.generate().certify(new Certificate.Claims(Role.DEVICE, new UserId("u0"), "u0", node.certificate().claims().signingKey(), KEY));
+    Certificate sender =
+        Issuer.generate()
+            .certify(
+                new Certificate.Claims(
+                    Role.DEVICE,
+                    new UserId("u0"),
+                    "u0",
+                    node.certificate().claims().signingKey(),
+                    KEY));
     List<Control.Seat> seats =
         IntStream.range(0, 40).mapToObj(i -> new Control.Seat(new UserId("u" + i), true)).toList();
     Hash epoch = new EpochKey(KEY).commitment();

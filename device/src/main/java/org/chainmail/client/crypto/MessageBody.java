@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message entry's body, in the layout of docs/encryption.md. Each has a key of its own, derived
  * from the epoch's, so that one message can be disclosed without any other. The body commits to
- * that key and the ciphertext together, so that it reads one way for members and auditors alike.
- * The cipher is ChaCha20, for which a new key costs nothing.
+ * that key, because an AEAD alone lets a sender make one box that opens two ways under two keys.
  *
  * <p>Bodies of the first format, sealed directly under the epoch key, are read and never written.
  */
@@ -34,13 +33,10 @@ public final class MessageBody {
   /** Where the first format has a random nonce, so that no key is needed to tell them apart. */
   private static final byte[] MARKER = "CMBODY\0\2".getBytes(StandardCharsets.US_ASCII);
 
-  // send id, marker, nonce, commitment, ciphertext
+  // send id, marker, nonce, commitment, ciphertext and tag
   private static final int NONCE_AT = SendId.BYTES + MARKER.length;
   private static final int COMMITMENT_AT = NONCE_AT + Aead.NONCE_BYTES;
   private static final int CIPHERTEXT_AT = COMMITMENT_AT + Hash.BYTES;
-
-  private static final int DERIVATION_BYTES =
-      EpochKey.BYTES + ConversationId.BYTES + Hash.BYTES + SendId.BYTES + Aead.NONCE_BYTES;
 
   private MessageBody() {}
 
@@ -53,9 +49,14 @@ public final class MessageBody {
       RandomGenerator random) {
     byte[] nonce = new byte[Aead.NONCE_BYTES];
     random.nextBytes(nonce);
-    byte[] key = derive(epoch, conversation, device, letter.id(), nonce);
-    byte[] ciphertext = Primitives.chaCha20Encrypt(key, nonce, plaintextOf(letter));
-    return Bytes.concat(letter.id().bytes(), MARKER, nonce, commit(key, ciphertext), ciphertext);
+    byte[] context = context(conversation, device, letter.id());
+    byte[] key = derive(epoch, device, nonce);
+    return Bytes.concat(
+        letter.id().bytes(),
+        MARKER,
+        nonce,
+        Purpose.MESSAGE_KEY.hash(key).bytes(),
+        Primitives.chaChaPolyEncrypt(key, nonce, context, plaintextOf(letter)));
   }
 
   /** Empty if the entry's sender did not seal a letter in this epoch. */
@@ -127,21 +128,21 @@ public final class MessageBody {
     }
 
     byte[] keyIn(EpochKey epoch) {
-      return hasOwnKey()
-          ? derive(epoch, header.conversation(), header.device(), id, nonce())
-          : epoch.secret();
+      return hasOwnKey() ? derive(epoch, header.device(), nonce()) : epoch.secret();
     }
 
     Optional<Letter> open(byte[] key) {
+      return decrypt(key).flatMap(plain -> parse(id, plain));
+    }
+
+    private Optional<byte[]> decrypt(byte[] key) {
+      byte[] context = context(header.conversation(), header.device(), id);
       if (!hasOwnKey()) {
-        Encoder context = header.conversation().write(new Encoder().raw(MESSAGE));
-        return Aead.open(key, id.write(context.hash(header.device())).toBytes(), body, SendId.BYTES)
-            .flatMap(plain -> parse(id, plain));
+        return Aead.open(key, context, body, SendId.BYTES);
       }
-      byte[] ciphertext = Arrays.copyOfRange(body, CIPHERTEXT_AT, body.length);
-      byte[] claimed = Arrays.copyOfRange(body, COMMITMENT_AT, CIPHERTEXT_AT);
-      return Arrays.equals(claimed, commit(key, ciphertext))
-          ? parse(id, Primitives.chaCha20Decrypt(key, nonce(), ciphertext))
+      Hash commitment = Hash.of(Arrays.copyOfRange(body, COMMITMENT_AT, CIPHERTEXT_AT));
+      return commitment.equals(Purpose.MESSAGE_KEY.hash(key))
+          ? Primitives.chaChaPolyDecrypt(key, nonce(), context, body, CIPHERTEXT_AT)
           : Optional.empty();
     }
 
@@ -150,16 +151,15 @@ public final class MessageBody {
     }
   }
 
-  /** Every part has a fixed length, so no input extends another. */
-  private static byte[] derive(
-      EpochKey epoch, ConversationId conversation, Hash device, SendId id, byte[] nonce) {
-    Encoder out = conversation.write(epoch.write(new Encoder(DERIVATION_BYTES))).hash(device);
-    return Purpose.MESSAGE_KEY.digest(id.write(out).raw(nonce).toBytes());
+  private static byte[] context(ConversationId conversation, Hash device, SendId id) {
+    Encoder out = new Encoder(MESSAGE.length + ConversationId.BYTES + Hash.BYTES + SendId.BYTES);
+    return id.write(conversation.write(out.raw(MESSAGE)).hash(device)).toBytes();
   }
 
-  private static byte[] commit(byte[] key, byte[] ciphertext) {
-    Encoder out = new Encoder(key.length + Integer.BYTES + ciphertext.length);
-    return Purpose.MESSAGE_BODY.digest(out.raw(key).blob(ciphertext).toBytes());
+  /** The device counts, so that nobody can send a message that has another's key. */
+  private static byte[] derive(EpochKey epoch, Hash device, byte[] nonce) {
+    Encoder out = new Encoder(MARKER.length + Hash.BYTES + nonce.length);
+    return Primitives.hmacSha256(epoch.secret(), out.raw(MARKER).hash(device).raw(nonce).toBytes());
   }
 
   private static byte[] plaintextOf(Letter letter) {

@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.HexFormat;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
-import org.bouncycastle.crypto.engines.ChaCha7539Engine;
-import org.bouncycastle.crypto.params.KeyParameter;
-import org.bouncycastle.crypto.params.ParametersWithIV;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.device.TestAuthority;
@@ -31,6 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** Builds the layouts of docs/encryption.md with code that shares nothing with the library's. */
 class MessageBodyTest {
+  private static final byte[] MARKER = "CMBODY\0\2".getBytes(US_ASCII);
   private static final byte[] PLAIN =
       HexFormat.of()
           .parseHex("01" + "0000000000000102" + "0000000000000003" + "0474657874" + "000000026869");
@@ -43,11 +41,17 @@ class MessageBodyTest {
   private final Letter letter = new Letter(SendId.random(), 0x0102, 3, Payload.ofText("hi"));
   private final byte[] body = MessageBody.seal(epoch, ward, ann.id(), letter, Entropy.SOURCE);
   private final byte[] nonce = Arrays.copyOfRange(body, 24, 36);
-  private final byte[] context = Bytes.concat(ward.encode(), ann.id().bytes(), letter.id().bytes());
-  private final byte[] key = hash("message-key", secret, context, nonce);
+  private final byte[] context =
+      Bytes.concat(
+          "chainmail/1/sealed-message\0".getBytes(US_ASCII),
+          ward.encode(),
+          ann.id().bytes(),
+          letter.id().bytes());
+  private final byte[] key =
+      Hashing.hmacSha256(secret).hashBytes(Bytes.concat(MARKER, ann.id().bytes(), nonce)).asBytes();
 
   @Test
-  void hasTheDocumentedLayout() {
+  void hasTheDocumentedLayout() throws Exception {
     assertThat(body).isEqualTo(bodyOf(key, key));
     assertThat(MessageBody.open(epoch, entry(body))).contains(letter);
   }
@@ -73,10 +77,11 @@ class MessageBodyTest {
     assertThat(disclosure.bytes()).isEqualTo(key);
     assertThat(MessageBody.open(disclosure, entry(body))).contains(letter);
     assertThat(MessageBody.open(disclosure, entry(again))).isEmpty();
+    assertThat(MessageBody.open(disclosure, entry(ward, device("eve"), body))).isEmpty();
   }
 
   @Test
-  void aKeyThatDecryptsCountsOnlyIfTheBodyCommitsToIt() {
+  void aKeyThatDecryptsCountsOnlyIfTheBodyCommitsToIt() throws Exception {
     byte[] other = Entropy.bytes(32);
     Disclosure disclosure = new Disclosure(Disclosure.Kind.MESSAGE_KEY, other);
 
@@ -105,32 +110,27 @@ class MessageBodyTest {
         .isEmpty();
   }
 
-  private byte[] bodyOf(byte[] committedTo, byte[] encryptedUnder) {
-    ChaCha7539Engine cipher = new ChaCha7539Engine();
-    cipher.init(true, new ParametersWithIV(new KeyParameter(encryptedUnder), nonce));
-    byte[] ciphertext = new byte[PLAIN.length];
-    cipher.processBytes(PLAIN, 0, PLAIN.length, ciphertext, 0);
+  private byte[] bodyOf(byte[] committedTo, byte[] encryptedUnder) throws Exception {
+    byte[] tagged = Bytes.concat("chainmail/1/message-key\0".getBytes(US_ASCII), committedTo);
+    Cipher cipher = Cipher.getInstance("ChaCha20-Poly1305");
+    cipher.init(
+        Cipher.ENCRYPT_MODE,
+        new SecretKeySpec(encryptedUnder, "ChaCha20"),
+        new IvParameterSpec(nonce));
+    cipher.updateAAD(context);
     return Bytes.concat(
         letter.id().bytes(),
-        "CMBODY\0\2".getBytes(US_ASCII),
+        MARKER,
         nonce,
-        hash("message-body", committedTo, Ints.toByteArray(ciphertext.length), ciphertext),
-        ciphertext);
-  }
-
-  private static byte[] tag(String purpose) {
-    return ("chainmail/1/" + purpose + "\0").getBytes(US_ASCII);
-  }
-
-  private static byte[] hash(String purpose, byte[]... parts) {
-    return Hashing.sha256().hashBytes(Bytes.concat(tag(purpose), Bytes.concat(parts))).asBytes();
+        Hashing.sha256().hashBytes(tagged).asBytes(),
+        cipher.doFinal(PLAIN));
   }
 
   private byte[] encrypt(byte[] under) throws Exception {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(
         Cipher.ENCRYPT_MODE, new SecretKeySpec(under, "AES"), new GCMParameterSpec(128, nonce));
-    cipher.updateAAD(Bytes.concat(tag("sealed-message"), context));
+    cipher.updateAAD(context);
     return cipher.doFinal(PLAIN);
   }
 

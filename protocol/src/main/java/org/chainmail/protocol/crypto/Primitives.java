@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
-import javax.crypto.spec.ChaCha20ParameterSpec;
 import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.conscrypt.Conscrypt;
@@ -29,15 +29,14 @@ public final class Primitives {
   private static final int KEY_BYTES = 32;
   private static final int TAG_BYTES = 16;
   private static final String HMAC = "HmacSHA256";
-  private static final String CHACHA20 = "ChaCha20";
   private static final String HPKE_SUITE = "DHKEM_X25519_HKDF_SHA256/HKDF_SHA256/AES_256_GCM";
   private static final Supplier<Provider> CONSCRYPT = Suppliers.memoize(Conscrypt::newProvider);
   private static final ThreadLocal<Mac> MACS =
       ThreadLocal.withInitial(() -> surely(() -> Mac.getInstance(HMAC)));
-  private static final ThreadLocal<Cipher> CIPHERS =
+  private static final ThreadLocal<Cipher> AES_GCM =
       ThreadLocal.withInitial(() -> surely(() -> Cipher.getInstance("AES/GCM/NoPadding")));
-  private static final ThreadLocal<Cipher> STREAMS =
-      ThreadLocal.withInitial(() -> surely(() -> Cipher.getInstance(CHACHA20)));
+  private static final ThreadLocal<Cipher> CHACHA_POLY =
+      ThreadLocal.withInitial(() -> surely(Primitives::newChaChaPoly));
 
   private Primitives() {}
 
@@ -52,32 +51,23 @@ public final class Primitives {
 
   /** The ciphertext and a tag of 16 bytes. The nonce must never be used again with this key. */
   public static byte[] aesGcmEncrypt(byte[] key, byte[] nonce, byte[] context, byte[] plain) {
-    return surely(() -> cipher(Cipher.ENCRYPT_MODE, key, nonce, context).doFinal(plain));
+    return surely(() -> aesGcm(Cipher.ENCRYPT_MODE, key, nonce, context).doFinal(plain));
   }
 
   /** The reverse of {@link #aesGcmEncrypt}, for the bytes from {@code start} on. */
   public static Optional<byte[]> aesGcmDecrypt(
       byte[] key, byte[] nonce, byte[] context, byte[] bytes, int start) {
-    if (bytes.length < start + TAG_BYTES) {
-      return Optional.empty();
-    }
-    try {
-      Cipher cipher = cipher(Cipher.DECRYPT_MODE, key, nonce, context);
-      return Optional.of(cipher.doFinal(bytes, start, bytes.length - start));
-    } catch (AEADBadTagException e) {
-      return Optional.empty();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
+    return decrypt(() -> aesGcm(Cipher.DECRYPT_MODE, key, nonce, context), bytes, start);
   }
 
-  /** RFC 8439, from block 0. It authenticates nothing, and the key must serve only once. */
-  public static byte[] chaCha20Encrypt(byte[] key, byte[] nonce, byte[] plain) {
-    return chaCha20(Cipher.ENCRYPT_MODE, key, nonce, plain);
+  /** As {@link #aesGcmEncrypt}, by RFC 8439. It costs less for a key that is used once. */
+  public static byte[] chaChaPolyEncrypt(byte[] key, byte[] nonce, byte[] context, byte[] plain) {
+    return surely(() -> chaChaPoly(Cipher.ENCRYPT_MODE, key, nonce, context).doFinal(plain));
   }
 
-  public static byte[] chaCha20Decrypt(byte[] key, byte[] nonce, byte[] ciphertext) {
-    return chaCha20(Cipher.DECRYPT_MODE, key, nonce, ciphertext);
+  public static Optional<byte[]> chaChaPolyDecrypt(
+      byte[] key, byte[] nonce, byte[] context, byte[] bytes, int start) {
+    return decrypt(() -> chaChaPoly(Cipher.DECRYPT_MODE, key, nonce, context), bytes, start);
   }
 
   public static byte[] x25519PublicKey(byte[] secret) {
@@ -119,21 +109,38 @@ public final class Primitives {
     }
   }
 
-  private static Cipher cipher(int mode, byte[] key, byte[] nonce, byte[] context)
+  private static Cipher aesGcm(int mode, byte[] key, byte[] nonce, byte[] context)
       throws GeneralSecurityException {
-    Cipher cipher = CIPHERS.get();
+    Cipher cipher = AES_GCM.get();
     cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(8 * TAG_BYTES, nonce));
     cipher.updateAAD(context);
     return cipher;
   }
 
-  private static byte[] chaCha20(int mode, byte[] key, byte[] nonce, byte[] bytes) {
-    return surely(
-        () -> {
-          Cipher cipher = STREAMS.get();
-          cipher.init(mode, new SecretKeySpec(key, CHACHA20), new ChaCha20ParameterSpec(nonce, 0));
-          return cipher.doFinal(bytes);
-        });
+  private static Cipher chaChaPoly(int mode, byte[] key, byte[] nonce, byte[] context)
+      throws GeneralSecurityException {
+    // A used cipher refuses to repeat its last message, as a run from the same seed would have it.
+    Cipher cipher = mode == Cipher.ENCRYPT_MODE ? newChaChaPoly() : CHACHA_POLY.get();
+    cipher.init(mode, new SecretKeySpec(key, "ChaCha20"), new IvParameterSpec(nonce));
+    cipher.updateAAD(context);
+    return cipher;
+  }
+
+  private static Cipher newChaChaPoly() throws GeneralSecurityException {
+    return Cipher.getInstance("ChaCha20/Poly1305/NoPadding", CONSCRYPT.get());
+  }
+
+  private static Optional<byte[]> decrypt(Call<Cipher> cipher, byte[] bytes, int start) {
+    if (bytes.length < start + TAG_BYTES) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(cipher.run().doFinal(bytes, start, bytes.length - start));
+    } catch (AEADBadTagException e) {
+      return Optional.empty();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private interface Call<T> {

@@ -34,7 +34,13 @@ public final class Libraries implements JSObject {
 
   @JSTopLevel
   @JSModule("#libraries")
-  public static native Int8Array chaCha20(Int8Array key, Int8Array nonce, Int8Array bytes);
+  public static native Int8Array chaChaPolyEncrypt(
+      Int8Array key, Int8Array nonce, Int8Array context, Int8Array plain);
+
+  @JSTopLevel
+  @JSModule("#libraries")
+  public static native @Nullable Int8Array chaChaPolyDecrypt(
+      Int8Array key, Int8Array nonce, Int8Array context, Int8Array box);
 
   @JSTopLevel
   @JSModule("#libraries")

@@ -8,7 +8,7 @@ import org.chainmail.web.js.Hpke;
 import org.chainmail.web.js.Libraries;
 import org.teavm.jso.typedarrays.Int8Array;
 
-/** libsodium's HMAC, ChaCha20 and X25519, and noble's AES-GCM. */
+/** libsodium's HMAC, ChaCha20-Poly1305 and X25519, and noble's AES-GCM. */
 public final class Primitives {
   private Primitives() {}
 
@@ -24,21 +24,31 @@ public final class Primitives {
 
   public static Optional<byte[]> aesGcmDecrypt(
       byte[] key, byte[] nonce, byte[] context, byte[] bytes, int start) {
-    byte[] box =
-        start == 0 ? bytes : Arrays.copyOfRange(bytes, Math.min(start, bytes.length), bytes.length);
     Int8Array plain =
         Libraries.aesGcmDecrypt(
-            fromJavaArray(key), fromJavaArray(nonce), fromJavaArray(context), fromJavaArray(box));
+            fromJavaArray(key), fromJavaArray(nonce), fromJavaArray(context), from(start, bytes));
     return plain == null ? Optional.empty() : Optional.of(plain.toJavaArray());
   }
 
-  public static byte[] chaCha20Encrypt(byte[] key, byte[] nonce, byte[] plain) {
-    return Libraries.chaCha20(fromJavaArray(key), fromJavaArray(nonce), fromJavaArray(plain))
+  public static byte[] chaChaPolyEncrypt(byte[] key, byte[] nonce, byte[] context, byte[] plain) {
+    return Libraries.chaChaPolyEncrypt(
+            fromJavaArray(key), fromJavaArray(nonce), fromJavaArray(context), fromJavaArray(plain))
         .toJavaArray();
   }
 
-  public static byte[] chaCha20Decrypt(byte[] key, byte[] nonce, byte[] ciphertext) {
-    return chaCha20Encrypt(key, nonce, ciphertext);
+  public static Optional<byte[]> chaChaPolyDecrypt(
+      byte[] key, byte[] nonce, byte[] context, byte[] bytes, int start) {
+    Int8Array plain =
+        Libraries.chaChaPolyDecrypt(
+            fromJavaArray(key), fromJavaArray(nonce), fromJavaArray(context), from(start, bytes));
+    return plain == null ? Optional.empty() : Optional.of(plain.toJavaArray());
+  }
+
+  private static Int8Array from(int start, byte[] bytes) {
+    return fromJavaArray(
+        start == 0
+            ? bytes
+            : Arrays.copyOfRange(bytes, Math.min(start, bytes.length), bytes.length));
   }
 
   public static byte[] x25519PublicKey(byte[] secret) {

@@ -46,6 +46,7 @@ public final class EventIndex {
       case Restored restored -> restores.add(restored);
       case Observation.Revoked revocation -> revoked.add(revocation.device());
       case Observation.Changed changed -> decidedAt.putIfAbsent(changed.id(), changed.at());
+      case Observation.Abandoned given -> decidedAt.putIfAbsent(given.id(), given.at());
       case Observation.LiedTo lie -> liedTo.add(lie.device());
       case Sending sending -> sends.put(sending.send(), sending);
       case Refused refused -> decidedAt.putIfAbsent(refused.send(), refused.at());
@@ -152,6 +153,18 @@ public final class EventIndex {
   boolean wasRestored(String device) {
     return restores.stream().anyMatch(restored -> restored.device().equals(device));
   }
+
+  /**
+   * Whether, by some time, the device had reason to think that another copy of it held the send: it
+   * was restored from one, or it was opened anew before it had caught up with a restore.
+   */
+  boolean mayBeCopied(Sending sending, long by) {
+    boolean reopened = all(Opened.class).anyMatch(it -> it.device().equals(sending.device()) && it.at() >= sending.at() && it.at() <= by);
+    return restores.stream()
+        .filter(restored -> restored.device().equals(sending.device()) && restored.at() <= by)
+        .anyMatch(restored -> sending.at() <= restored.copiedAt() || (restored.at() <= sending.at() && reopened));
+  }
+
 
   /** Whether the device went back to a copy of its folder that may not have held the send. */
   boolean isForgotten(Sending sending) {

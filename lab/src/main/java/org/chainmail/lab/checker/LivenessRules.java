@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.lab.checker.EventIndex.View;
+import org.chainmail.lab.checker.Observation.Abandoned;
 import org.chainmail.lab.checker.Observation.Cancelling;
 import org.chainmail.lab.checker.Observation.Healed;
 import org.chainmail.lab.checker.Observation.Refused;
@@ -48,6 +49,10 @@ final class LivenessRules {
             .filter(answer -> !answer.ids().isEmpty())
             .map(answer -> "still pending: " + answer),
         needlessRefusals(ledger),
+        ledger
+            .all(Abandoned.class)
+            .filter(it -> !isBeyondKnowing(ledger, it))
+            .map(it -> "given up for no reason: " + it),
         incompleteViews(ledger),
         ledger.all(Healed.class).flatMap(healed -> overdue(ledger, healed)),
         ledger.all(Healed.class).flatMap(_ -> unannounced(ledger)));
@@ -104,10 +109,15 @@ final class LivenessRules {
         heard.put(new View(it.device(), it.conversation()), it.index());
       }
     }
+    Set<View> refusedHistory =
+        ledger
+            .all(Observation.Holds.class)
+            .filter(it -> ledger.wasLiedTo(it.device()))
+            .map(it -> new View(it.device(), it.conversation()))
+            .collect(toSet());
     return ledger.finalViews().stream()
         .filter(
-            view ->
-                openings.getOrDefault(view.device(), 0L) == 1 && !ledger.wasLiedTo(view.device()))
+            view -> openings.getOrDefault(view.device(), 0L) == 1 && !refusedHistory.contains(view))
         .flatMap(
             view -> {
               FinalChain chain = ledger.chain(view.conversation());
@@ -131,6 +141,20 @@ final class LivenessRules {
         .map(refused -> "refused for no reason: " + refused);
   }
 
+  /**
+   * A copy cannot know an erased message for one that it had yet to send. Nor can a device know
+   * what a liar did with a founding.
+   */
+  private static boolean isBeyondKnowing(EventIndex ledger, Abandoned abandoned) {
+    Sending sending = ledger.send(abandoned.id()).orElse(null);
+    if (sending == null) {
+      return ledger.wasLiedTo(abandoned.device());
+    }
+    FinalChain chain = ledger.chain(sending.conversation());
+    return ledger.mayBeCopied(sending, abandoned.at())
+        && chain.messagesBetween(sending.seen(), Long.MAX_VALUE).stream().anyMatch(chain::isErased);
+  }
+
   /** Whether the record bears out the reason that the device gave. */
   private static boolean hasCause(
       EventIndex ledger, Set<String> cancelled, Sending sending, Refused refused) {
@@ -141,7 +165,7 @@ final class LivenessRules {
           inFlightAhead(ledger, sending)
               .anyMatch(s -> cancelled.contains(s.send()) || hasExpired(ledger, s, refused.at()));
       case "POSITION_TAKEN" -> sending.strict();
-      case "SUPERSEDED" -> ledger.wasRestored(sending.device());
+      case "SUPERSEDED" -> ledger.mayBeCopied(sending, refused.at());
       case "NOT_A_MEMBER" ->
           !ledger.chain(sending.conversation()).isAlwaysMember(ledger.userOf(sending.device()));
       case "DEVICE_REVOKED" -> ledger.isRevoked(sending.device());

@@ -29,19 +29,11 @@ final class SendRules {
         case Refused refused ->
             ledger
                 .landing(refused.send())
-                .filter(at -> !isBeyondKnowing(ledger, refused, at))
                 .ifPresent(at -> violations.putIfAbsent(refused.send(), refused + " but " + at));
         default -> {}
       }
     }
     return violations.values().stream();
-  }
-
-  /** A restored device cannot know an erased message for one that it had yet to send. */
-  private static boolean isBeyondKnowing(EventIndex ledger, Refused refused, Claim landing) {
-    return refused.reason().equals("SUPERSEDED")
-        && ledger.send(refused.send()).filter(it -> ledger.wasRestored(it.device())).isPresent()
-        && ledger.chain(landing.conversation()).isErased(landing.index());
   }
 
   private static void landsAgain(

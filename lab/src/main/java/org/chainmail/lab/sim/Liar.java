@@ -160,7 +160,7 @@ final class Liar {
         case WITHHOLD -> List.of();
         case REPLAY -> List.of(own.pick(sent), bytes);
         case DENY -> one(denial(frame));
-        case GARBLE -> List.of(frame.hasKeys() || frame.hasWelcome() ? bytes : garbled(bytes));
+        case GARBLE -> List.of(frame.hasKeys() ? bytes : garbled(bytes));
       };
     }
 
@@ -213,10 +213,7 @@ final class Liar {
       return RelayFrame.newBuilder().setRejected(rejected).build();
     }
 
-    /**
-     * Not for keys, whose wraps differ from run to run. Nor for a welcome: a founding in a shard
-     * that does not exist stays pending, as any send does that a relay will not take.
-     */
+    /** Not for keys, whose wraps differ from run to run. */
     private byte[] garbled(byte[] bytes) {
       byte[] changed = bytes.clone();
       if (changed.length > 0) {

@@ -12,11 +12,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceHost;
-import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -28,7 +28,6 @@ import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.checker.Stall;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
@@ -37,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A device on the public client API, with all that it does and is told put on record. */
-final class RecordedDevice implements DeviceListener, Route {
+final class RecordedDevice extends RecordingListener implements Route {
   private static final Logger LOG = LoggerFactory.getLogger(RecordedDevice.class);
   private static final int PAGE = 500;
 
@@ -144,7 +143,14 @@ final class RecordedDevice implements DeviceListener, Route {
   void readBack(Order.ReadBack order) {
     for (String send : order.pending()) {
       SendId id = Texts.idOf(send);
-      watch(device.outcome(id).thenAccept(known -> known.ifPresent(o -> onOutcome(send, o))));
+      watch(
+          device
+              .outcome(id)
+              .thenAccept(
+                  known ->
+                      known
+                          .filter(o -> !o.equals(Outcome.PENDING))
+                          .ifPresent(o -> onOutcome(send, o))));
     }
     watch(
         device
@@ -189,6 +195,16 @@ final class RecordedDevice implements DeviceListener, Route {
             });
   }
 
+  @Override
+  protected String name() {
+    return name;
+  }
+
+  @Override
+  protected void record(LongFunction<Observation> event) {
+    record.accept(event.apply(now()));
+  }
+
   void close() {
     closed = true;
     device.close();
@@ -210,42 +226,16 @@ final class RecordedDevice implements DeviceListener, Route {
   }
 
   @Override
-  public void onMessage(Message message) {
-    show(message, true);
-  }
-
-  @Override
-  public void onSettled(ConversationId conversation, SendId id, Outcome outcome) {
-    Texts.nameOf(id).ifPresent(send -> onOutcome(send, outcome));
-  }
-
-  @Override
   public void onReceipt(Receipt receipt) {
     if (heardOf.add(receipt.conversation())) {
       record.accept(new Observation.Heard(now(), name, receipt.conversation().toString()));
     }
-    Head head = receipt.head();
-    String where = prefix(receipt.conversation());
-    String node = receipt.node().subject().name();
-    record.accept(
-        new Observation.Receipted(now(), name, where, head.index(), prefix(head.hash()), node));
+    super.onReceipt(receipt);
   }
 
   @Override
   public void onAlarm(ConversationId conversation, Alarm alarm) {
-    record.accept(new Observation.Alarm(now(), name, prefix(conversation), alarm.toString()));
-  }
-
-  private void onOutcome(String send, Outcome outcome) {
-    switch (outcome) {
-      case Outcome.Saved(long index, Hash hash, Receipt receipt) ->
-          record.accept(
-              new Observation.Saved(
-                  now(), send, prefix(receipt.conversation()), index, prefix(hash)));
-      case Outcome.Refused refused ->
-          record.accept(new Observation.Refused(now(), send, refused.reason().name()));
-      case Outcome.Pending _ -> {}
-    }
+    record.accept(alarm(now(), conversation, alarm));
   }
 
   private void onSummary(Summary summary) {
@@ -254,36 +244,11 @@ final class RecordedDevice implements DeviceListener, Route {
     if (head.index() < 0 && before == null) {
       lastRead.remove(summary.id());
     } else if (!head.equals(before)) {
-      String where = prefix(summary.id());
-      record.accept(new Observation.Read(now(), name, where, head.index(), prefix(head.hash())));
+      onRead(summary);
     }
     if (head.index() >= 0 && !summary.title().isEmpty() && announced.add(summary.id())) {
       record.accept(new Observation.Founded(now(), name, summary.title(), summary.id().toString()));
     }
-  }
-
-  /** Returns whether the message could be read. */
-  private boolean show(Message message, boolean live) {
-    String where = prefix(message.conversation());
-    String hash = prefix(message.hash());
-    if (message.legibility() == Message.Legibility.AWAITING_KEY) {
-      record.accept(new Observation.Locked(now(), name, where, message.index(), hash));
-      return false;
-    }
-    String text = message.text().orElse(message.legibility().name());
-    record.accept(
-        new Observation.Shown(
-            now(),
-            name,
-            where,
-            message.index(),
-            hash,
-            message.author().name(),
-            Texts.sendOf(text),
-            Texts.digest(text),
-            message.crossed(),
-            live));
-    return true;
   }
 
   private void watch(CompletableFuture<?> call) {

@@ -8,9 +8,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Hash;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.transport.Connection;
@@ -67,23 +69,26 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
 
   @Override
   public void send(List<byte[]> frames) {
+    Set<Hash> known =
+        device.knownRevocations(); // Later steps may learn of more before the disk is done.
+
     host.onceDurable(
         () -> {
           for (byte[] frame : frames) {
-            watch(frame);
+            watch(frame, known);
             Objects.requireNonNull(connection).write(frame);
           }
           Objects.requireNonNull(connection).flush();
         });
   }
 
-  private void watch(byte[] frame) {
+  private void watch(byte[] frame, Set<Hash> knownRevocations) {
     if (world.isTracing()) {
       world.trace(device.name() + " > " + name + " " + FrameText.sent(server, frame));
     }
     if (server == ServerRole.RELAY) {
       try {
-        device.onRequest(DeviceFrame.parseFrom(frame));
+        device.onRequest(DeviceFrame.parseFrom(frame), knownRevocations);
       } catch (InvalidProtocolBufferException e) {
         throw new UncheckedIOException(e);
       }

@@ -12,27 +12,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.chainmail.client.Alarm;
-import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
-import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
-import org.chainmail.client.content.Content;
 import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.chaos.devices.RecordingListener;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 
-/** Puts on record what a device tells its user, once that is on the device's disk. */
-public final class Recorder implements DeviceListener {
+/** A simulated device's events go on record once they are on its disk. */
+public final class Recorder extends RecordingListener {
   private static final int PAGE = 500;
   private static final int SCREEN = 60;
 
@@ -90,7 +87,9 @@ public final class Recorder implements DeviceListener {
   void onStart(DeviceCore core) {
     for (String name : List.copyOf(undecided)) {
       Optional<Outcome> outcome = core.outcome(Texts.idOf(name));
-      outcome.ifPresent(known -> onOutcome(name, known));
+      outcome
+          .filter(it -> !it.equals(Outcome.PENDING) || device.hasAbandoned(Texts.idOf(name)))
+          .ifPresent(known -> onOutcome(name, known));
       if (outcome.isEmpty()) {
         undecided.remove(name); // The checker knows whether a restore excuses that.
       }
@@ -132,15 +131,7 @@ public final class Recorder implements DeviceListener {
   }
 
   public void readHeads(DeviceCore core) {
-    for (Summary summary : core.conversations()) {
-      Head head = summary.head();
-      if (head.index() >= 0) {
-        String where = prefix(summary.id());
-        record(
-            at ->
-                new Observation.Read(at, device.name(), where, head.index(), prefix(head.hash())));
-      }
-    }
+    core.conversations().stream().filter(it -> it.head().index() >= 0).forEach(this::onRead);
   }
 
   /** At once, so that the record can end with no more time passing. */
@@ -190,83 +181,45 @@ public final class Recorder implements DeviceListener {
   }
 
   @Override
-  public void onMessage(Message message) {
-    show(message, true);
-  }
-
-  @Override
-  public void onSettled(ConversationId conversation, SendId send, Outcome outcome) {
-    Texts.nameOf(send).ifPresent(name -> onOutcome(name, outcome));
-  }
-
-  @Override
   public void onReceipt(Receipt receipt) {
     heardOf.add(receipt.conversation());
-    Head head = receipt.head();
-    String where = prefix(receipt.conversation());
-    String node = receipt.node().subject().name();
-    record(
-        at ->
-            new Observation.Receipted(
-                at, device.name(), where, head.index(), prefix(head.hash()), node));
+    super.onReceipt(receipt);
   }
 
   @Override
   public void onAlarm(ConversationId conversation, Alarm alarm) {
-    String detail =
-        alarm instanceof Alarm.Fork fork ? "Fork after " + fork.agreedAtMost() : alarm.toString();
+
     // At once, since a crash may lose this call though the alarm stays on the disk.
-    world()
-        .record(
-            new Observation.Alarm(world().millis(), device.name(), prefix(conversation), detail));
+    world().record(alarm(world().millis(), conversation, alarm));
   }
 
-  private void onOutcome(String name, Outcome outcome) {
-    if (outcome instanceof Outcome.Pending) {
-      return;
-    }
+  @Override
+  protected void onOutcome(String name, Outcome outcome) {
     device.onceDurable(() -> undecided.remove(name));
-    String refusal = outcome instanceof Outcome.Refused it ? it.reason().name() : "";
-    if (isChange.getOrDefault(name, false)) {
-      record(at -> new Observation.Changed(at, name, refusal.isEmpty() ? "saved" : refusal));
-    } else if (outcome instanceof Outcome.Saved saved) {
-      String where = prefix(saved.receipt().conversation());
-      record(at -> new Observation.Saved(at, name, where, saved.index(), prefix(saved.hash())));
+    if (isChange.getOrDefault(name, false) && !outcome.equals(Outcome.PENDING)) {
+      String word = outcome instanceof Outcome.Refused it ? it.reason().name() : "saved";
+      record(at -> new Observation.Changed(at, name, word));
     } else {
-      record(at -> new Observation.Refused(at, name, refusal));
+      super.onOutcome(name, outcome);
     }
   }
 
-  /** Gives false if the message waits for its key. */
-  private boolean show(Message message, boolean live) {
-    String where = prefix(message.conversation());
-    String hash = prefix(message.hash());
+  @Override
+  protected boolean show(Message message, boolean live) {
     // To a former member, who cannot see the order, an erased message is only unreadable.
-    boolean erased = message.letter().isEmpty() && device.lacksBodyOf(message);
-    if (erased || message.legibility() == Message.Legibility.AWAITING_KEY) {
-      record(at -> new Observation.Locked(at, device.name(), where, message.index(), hash));
-      return erased;
+    if (message.letter().isEmpty() && device.lacksBodyOf(message)) {
+      showLocked(message);
+      return true;
     }
     noteOldest(message.conversation());
-    String text = message.content().map(Content::text).orElse(message.legibility().name());
-    record(
-        at ->
-            new Observation.Shown(
-                at,
-                device.name(),
-                where,
-                message.index(),
-                hash,
-                message.author().name(),
-                Texts.sendOf(text),
-                Texts.digest(text),
-                message.crossed(),
-                live));
-    if (!live && device.authority().isRevoked(message.sender())) {
+    boolean shown = super.show(message, live);
+    if (shown && !live && device.authority().isRevoked(message.sender())) {
       record(
-          at -> new Observation.Marked(at, device.name(), Texts.sendOf(text), message.disowned()));
+          at ->
+              new Observation.Marked(
+                  at, name(), Texts.sendOf(textOf(message)), message.disowned()));
     }
-    return true;
+    return shown;
   }
 
   private void noteOldest(ConversationId id) {
@@ -277,7 +230,13 @@ public final class Recorder implements DeviceListener {
     }
   }
 
-  private void record(LongFunction<Observation> event) {
+  @Override
+  protected String name() {
+    return device.name();
+  }
+
+  @Override
+  protected void record(LongFunction<Observation> event) {
     device.onceDurable(() -> world().record(event.apply(world().millis())));
   }
 

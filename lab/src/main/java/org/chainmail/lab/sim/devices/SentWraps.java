@@ -1,7 +1,9 @@
 package org.chainmail.lab.sim.devices;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Protos;
@@ -10,19 +12,28 @@ import org.chainmail.wire.relay.Wrap;
 
 /** Every key that has left a device, whether or not the relay stored it: a liar would have. */
 public final class SentWraps {
-  private final SetMultimap<Hash, Hash> devicesByEpoch = LinkedHashMultimap.create();
+  /**
+   * The first time that an epoch's key was sent for a device.
+   *
+   * @param knowingly whether the sender then knew that device to be revoked
+   */
+  public record Sent(long atMillis, boolean knowingly) {}
 
-  void onSent(DeviceFrame frame) {
-    frame.getAppend().getWrapsList().forEach(this::add);
-    frame.getGrant().getWrapsList().forEach(this::add);
+  private final Table<Hash, Hash, Sent> byEpochAndDevice = HashBasedTable.create();
+
+  void onSent(DeviceFrame frame, long atMillis, Set<Hash> revoked) {
+    List<Wrap> wraps =
+        frame.hasGrant() ? frame.getGrant().getWrapsList() : frame.getAppend().getWrapsList();
+
+    for (Wrap wrap : wraps) {
+      Hash device = Protos.hash(wrap.getDevice());
+      byEpochAndDevice
+          .row(Protos.hash(wrap.getEpoch()))
+          .putIfAbsent(device, new Sent(atMillis, revoked.contains(device)));
+    }
   }
 
-  private void add(Wrap wrap) {
-    devicesByEpoch.put(Protos.hash(wrap.getEpoch()), Protos.hash(wrap.getDevice()));
-  }
-
-  /** The ids of the devices that could have an epoch's key. */
-  public Set<Hash> holdersOf(Hash epoch) {
-    return devicesByEpoch.get(epoch);
+  public Optional<Sent> first(Hash epoch, Hash device) {
+    return Optional.ofNullable(byEpochAndDevice.get(epoch, device));
   }
 }

@@ -13,9 +13,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.chainmail.client.Message;
+import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
@@ -124,6 +126,12 @@ public final class SimulatedDevice implements Program {
     return Optional.ofNullable(host).map(it -> it.store().view(conversation));
   }
 
+  /** Whether it has given the send up without knowing the outcome. */
+  boolean hasAbandoned(SendId id) {
+    Outgoing send = Objects.requireNonNull(host).store().outgoing(id);
+    return send != null && send.intent() instanceof Outgoing.Abandoned;
+  }
+
   boolean lacksBodyOf(Message message) {
     long index = message.index();
     return Objects.requireNonNull(host)
@@ -176,9 +184,9 @@ public final class SimulatedDevice implements Program {
     return requests;
   }
 
-  void onRequest(DeviceFrame frame) {
+  void onRequest(DeviceFrame frame, Set<Hash> knownRevocations) {
     requests += frame.hasPing() ? 0 : 1;
-    wraps.onSent(frame);
+    wraps.onSent(frame, world.millis(), knownRevocations);
   }
 
   SimulatedAuthority authority() {

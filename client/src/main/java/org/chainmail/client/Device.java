@@ -20,6 +20,7 @@ import org.chainmail.client.people.OnCall;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.protocol.Certificate;
@@ -137,6 +138,9 @@ public final class Device implements AutoCloseable {
                           if (outcome instanceof Outcome.Refused(Refusal reason)) {
                             throw new ChainmailException(
                                 "nothing was created, because " + reason.explanation());
+                          }
+                          if (outcome instanceof Outcome.Pending) {
+                            throw new ChainmailException(SendWatcher.UNKNOWN);
                           }
                           return send.conversation();
                         }));

@@ -69,7 +69,10 @@ public final class Send {
     return queued;
   }
 
-  /** Completes with saved or refused. It fails if the device closes while the send is pending. */
+  /**
+   * Completes with saved or refused, or with pending if that can never be known. It fails if the
+   * device closes while the send is pending.
+   */
   public CompletableFuture<Outcome> settled() {
     return settled;
   }

@@ -11,7 +11,7 @@ public record Notice(String id, Kind kind, String text, long atMillis) {
     NEW_DEVICE,
     /** The device's store was damaged, and has been set aside for a new one. */
     REBUILT,
-    /** A shared PC was locked while a message had no receipt. */
+    /** The device has stopped trying a send, and cannot tell whether it was saved. */
     UNSENT
   }
 }

@@ -7,7 +7,10 @@ import org.chainmail.protocol.Receipt;
 public sealed interface Outcome {
   Outcome PENDING = new Pending();
 
-  /** Not known yet. It may already be saved, so typing it again could post it twice. */
+  /**
+   * Not known yet. It may already be saved, so typing it again could post it twice. If it can never
+   * be known, the device stops trying and leaves a {@link Notice}.
+   */
   record Pending() implements Outcome {}
 
   /** It is at this index for good. The receipt is for a chain that passes through it. */

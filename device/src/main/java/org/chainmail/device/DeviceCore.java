@@ -98,7 +98,7 @@ public final class DeviceCore {
     if (parts.listeners.toldThrough().isEmpty()) {
       parts.firstFetch.begin();
     }
-    parts.newDevices.tell();
+    parts.listeners.tellNotices();
     parts.directory.onRevocations();
     parts.spareKeys.start();
 

@@ -98,8 +98,7 @@ final class DeviceParts {
     readiness = new Readiness(listeners, relay, nodes, sync, firstFetch, conversations);
     clock = new AuthorityClock(steps, store, this::authority, this::onClockChecked);
     revocations = new Revocations(setup.trust(), store, clock::onSigned);
-    newDevices =
-        new NewDevices(self, store, steps, notice -> listeners.tell(it -> it.onNotice(notice)));
+    newDevices = new NewDevices(self, store, steps, listeners);
     decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, this::onDecrees);
     directory =
         new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.Entropy;
 import org.chainmail.protocol.ConversationId;
@@ -192,12 +191,7 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public void put(Outgoing send) {
-    int state =
-        switch (send.outcome()) {
-          case Outcome.Pending _ -> PENDING;
-          case Outcome.Saved _ -> send.isSetback() ? SETBACK : SAVED;
-          case Outcome.Refused _ -> SETBACK;
-        };
+    int state = send.isPending() ? PENDING : send.isSetback() ? SETBACK : SAVED;
     byte[] id = send.id().bytes();
     db().run(
             """

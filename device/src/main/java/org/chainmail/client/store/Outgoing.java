@@ -58,8 +58,12 @@ public record Outgoing(
   /** It is sealed only as it leaves, since a removal may change the key first. */
   public record Retitle(String title) implements Intent {}
 
+  /** What is left of a send that is no longer tried, and whose outcome can never be known. */
+  public record Abandoned() implements Intent {}
+
+  /** Whether it is still in the queue. */
   public boolean isPending() {
-    return outcome instanceof Outcome.Pending;
+    return outcome instanceof Outcome.Pending && !(intent instanceof Abandoned);
   }
 
   /** Whether it landed although it had been cancelled or had expired. */
@@ -91,6 +95,18 @@ public record Outgoing(
   public Outgoing stoppedFor(@Nullable Refusal stopReason) {
     return new Outgoing(
         id, conversation, intent, writtenAtMillis, expiresAtMillis, exposed, stopReason, outcome);
+  }
+
+  public Outgoing abandoned() {
+    return new Outgoing(
+        id,
+        conversation,
+        new Abandoned(),
+        writtenAtMillis,
+        expiresAtMillis,
+        exposed,
+        null,
+        outcome);
   }
 
   public Outgoing settled(Outcome outcome) {

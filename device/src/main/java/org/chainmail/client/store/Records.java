@@ -29,6 +29,7 @@ public final class Records {
   private static final int POST_THAT_SKIPS = 2;
   private static final int RETITLE = 3;
   private static final int POST_THAT_LEFT = 4;
+  private static final int ABANDONED = 5;
 
   private Records() {}
 
@@ -117,6 +118,7 @@ public final class Records {
         }
         payload.write(out).u64(post.seen()).bool(post.strict()).hashes(post.chunks());
       }
+      case Outgoing.Abandoned _ -> out.u8(ABANDONED);
       case Outgoing.Retitle(String title) -> out.u8(RETITLE).blob(utf8(title));
       case Outgoing.Change(Control control) ->
           out.u8(CHANGE).name(control.kind().name()).blob(control.encode());
@@ -151,6 +153,7 @@ public final class Records {
   private static Outgoing.Intent intent(Decoder in) {
     return switch (in.u8()) {
       case CHANGE -> new Outgoing.Change(Control.decode(Kind.valueOf(in.name()), in.blob()));
+      case ABANDONED -> new Outgoing.Abandoned();
       case RETITLE -> new Outgoing.Retitle(text(in));
       case POST -> post(Spans.NONE, in);
       case POST_THAT_SKIPS -> post(Spans.read(in), in);

@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.chainmail.client.Notice;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Notices;
+import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
@@ -35,16 +35,14 @@ public final class NewDevices {
   private final Certificate self;
   private final DeviceStore store;
   private final Steps steps;
-  private final Consumer<Notice> listener;
+  private final Listeners listeners;
   private final Set<ByteString> expected = new HashSet<>(0);
-  private final Set<String> told = new HashSet<>(0);
 
-  /** The listener hears each undismissed notice once, whichever process of the device made it. */
-  public NewDevices(Certificate self, DeviceStore store, Steps steps, Consumer<Notice> listener) {
+  public NewDevices(Certificate self, DeviceStore store, Steps steps, Listeners listeners) {
     this.self = self;
     this.store = store;
     this.steps = steps;
-    this.listener = listener;
+    this.listeners = listeners;
   }
 
   /** The user's devices, oldest first. The first such list says which came before this one. */
@@ -58,7 +56,7 @@ public final class NewDevices {
 
   void onRevoked(List<Revocation> revocations) {
     own(revocations).forEach(id -> notice(id, ALREADY_REVOKED));
-    tell();
+    listeners.tellNotices();
   }
 
   private Stream<Hash> own(List<Revocation> revocations) {
@@ -73,17 +71,13 @@ public final class NewDevices {
       boolean ownWork =
           device.isSpareKey() && expected.contains(Protos.bytes(device.claims().encryptionKey()));
       notice(device.id(), ownWork ? "" : device.isSpareKey() ? SPARE_KEY : STILL_ENROLLED);
-      tell();
+      listeners.tellNotices();
     }
   }
 
   /** This device is about to add a spare key with this public key, which will be no news. */
   public void expect(byte[] encryptionKey) {
     expected.add(Protos.bytes(encryptionKey));
-  }
-
-  public void tell() {
-    Notices.in(store).stream().filter(notice -> told.add(notice.id())).forEach(listener);
   }
 
   /** With no wording, the device only becomes known. */

@@ -11,6 +11,7 @@ import org.chainmail.protocol.ConversationId;
  */
 public interface SendWatcher {
   SendWatcher NONE = new SendWatcher() {};
+  String UNKNOWN = "this device cannot tell whether that was saved: look before you try again";
 
   /** It is in the store, where it outlives the process. */
   default void onQueued(ConversationId conversation) {}
@@ -18,7 +19,7 @@ public interface SendWatcher {
   /** It has been signed for one more position. */
   default void onSigned() {}
 
-  /** Saved or refused. */
+  /** Saved or refused, or pending if the device has had to give up without knowing. */
   default void onSettled(Outcome outcome) {}
 
   /** It could not be queued. */
@@ -36,6 +37,8 @@ public interface SendWatcher {
           result.accept(saved.receipt().conversation());
         } else if (outcome instanceof Outcome.Refused(Refusal reason)) {
           result.fail(otherwise + ", because " + reason.explanation());
+        } else {
+          result.fail(UNKNOWN);
         }
       }
 

@@ -73,6 +73,11 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     return connector.isOnline();
   }
 
+  /** By the word of the node that the device is connected to. */
+  public boolean lacksShard(int shard) {
+    return isOnline() && shard >= nodes.shards();
+  }
+
   /** Whether this connection took over from one that was alive a moment before. */
   public boolean isSeamless() {
     return seamless;

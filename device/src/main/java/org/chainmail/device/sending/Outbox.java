@@ -1,5 +1,6 @@
 package org.chainmail.device.sending;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -46,6 +47,9 @@ public final class Outbox {
     void carryOn();
   }
 
+  /** A node may hear of a new shard a little later than the others. */
+  private static final long NEW_SHARD_MILLIS = 3000;
+
   private final ConversationState state;
   private final Gap gap;
   private final Waiters waiters;
@@ -64,6 +68,7 @@ public final class Outbox {
   private @Nullable SendId firstAtLastPoll;
   private boolean mustReview;
   private long nextExpiryMillis = Long.MAX_VALUE;
+  private long shardMissedAtMillis = Long.MAX_VALUE;
   private long membershipCheck;
   private long launchedSeq;
   private boolean busy;
@@ -269,6 +274,9 @@ public final class Outbox {
     if (flight != null && state.view().chain().lastSeq(state.device()) >= flight.run.firstSeq()) {
       conclude(flight);
     }
+    if (isShardMissing()) {
+      return;
+    }
     if (flight == null || mustReview || !isStillWanted(flight.run)) {
       List<Outgoing> sends = pending();
       if (sends.isEmpty() && !hasChores()) {
@@ -299,6 +307,25 @@ public final class Outbox {
       task.in(nextExpiryMillis - steps.wallMillis());
     }
     busy = true;
+  }
+
+  /** A node that lies can have a conversation founded in a shard that does not exist. */
+  private boolean isShardMissing() {
+    if (!services.relay().lacksShard(state.id().shard())
+        || pending().stream().noneMatch(SendOutcomes::isFounding)) {
+      shardMissedAtMillis = Long.MAX_VALUE;
+      return false;
+    }
+    shardMissedAtMillis = Math.min(shardMissedAtMillis, steps.nowMillis());
+    if (steps.nowMillis() < shardMissedAtMillis + NEW_SHARD_MILLIS) {
+      task.at(shardMissedAtMillis + NEW_SHARD_MILLIS);
+    } else {
+      flight = null;
+      window.onEnded(state.id(), steps.nowMillis());
+      outcomes.onShardMissing();
+    }
+    busy = true;
+    return true;
   }
 
   /** Nothing more can land here, so sends only wait, or expire, until they can move on. */
@@ -412,11 +439,24 @@ public final class Outbox {
     } else if (flight == null
         && drives
         && gap.maySeal()
-        && isListFreshFor(sends)
+        && isListFreshFor(inTurn(sends))
         && window.admits(state.id(), steps.nowMillis())) {
       membershipCheck = 0;
-      launch(sealer().seal(sends));
+      launch(sealer().seal(inTurn(sends)));
     }
+  }
+
+  /**
+   * A strict send passes cancelled ones that never left, whose void would take its one position.
+   */
+  private static List<Outgoing> inTurn(List<Outgoing> sends) {
+    int next = Iterables.indexOf(sends, send -> send.stopReason() == null || send.exposed());
+    return next > 0
+            && sends.get(next).stopReason() == null
+            && sends.get(next).intent() instanceof Outgoing.Post post
+            && post.strict()
+        ? sends.subList(next, sends.size())
+        : sends;
   }
 
   /** A removal or a cancellation must not wait for the list, since neither seals anything. */

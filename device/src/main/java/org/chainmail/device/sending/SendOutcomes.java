@@ -4,18 +4,19 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Legible;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
@@ -27,8 +28,8 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Receipt;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class SendOutcomes {
   private static final int MOST_WAITING = 100_000;
   private static final Duration OWN_EXPIRY = Duration.ofDays(365);
+  private static final Hash UNKNOWN_BODY = Hash.ZERO;
 
   /**
    * @param original whether this process queued the send, and so knows all that has happened to it
@@ -52,7 +54,6 @@ final class SendOutcomes {
   private final DeviceStore store;
   private final Wakes.Posted onPosted;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
-  private @Nullable SendId lastTrace;
 
   SendOutcomes(
       ConversationState state,
@@ -108,10 +109,7 @@ final class SendOutcomes {
         new Outgoing(
             id, state.id(), intent, now, now + expiry.toMillis(), false, null, Outcome.PENDING);
     store.put(send);
-    // A trace ahead of a strict send would take its one position.
-    if (intent instanceof Outgoing.Post post && post.strict() && dropTraces()) {
-      lastTrace = queue(new Control.Voided());
-    }
+
     state.markChanged();
     if (tickets.size() > MOST_WAITING) {
       refuse(send, Refusal.OUTBOX_FULL);
@@ -140,30 +138,26 @@ final class SendOutcomes {
   }
 
   /**
-   * A send that never left is refused at once, but a copy of the store may still hold it. So a void
-   * follows as its trace: a copy that finds one on the chain sends nothing that it had queued.
+   * Even a send that never left is refused only after a void. A rollback of the disk could bring it
+   * back, and only the chain can then tell the device not to send it.
    */
   void cancel(Outgoing send) {
-    if (send.outcome() instanceof Outcome.Saved) {
+    if (isFounding(send)) {
+      stop(send, Refusal.CANCELLED);
+    } else if (send.outcome() instanceof Outcome.Saved
+        || (send.isPending() && send.stopReason() == null)) {
       store.put(
-          send.stoppedFor(Refusal.CANCELLED)); // A moment too late, which its author must hear.
+          send.stoppedFor(Refusal.CANCELLED)); // If it is too late, its author must hear that.
       state.markChanged();
-      return;
-    }
-    boolean unseen = !send.exposed() && !isInherited(send);
-    if (stop(send, Refusal.CANCELLED) && unseen && !isFounding(send)) {
-      dropTraces();
-      lastTrace = queue(new Control.Voided());
     }
   }
 
   /** For a change that the device makes by itself. */
-  SendId queue(Control control) {
-    SendId id = SendId.random(steps.secrets());
+  void queue(Control control) {
     long now = steps.wallMillis();
     store.put(
         new Outgoing(
-            id,
+            SendId.random(steps.secrets()),
             state.id(),
             new Outgoing.Change(control),
             now,
@@ -171,21 +165,9 @@ final class SendOutcomes {
             false,
             null,
             Outcome.PENDING));
-    return id;
   }
 
-  /** Drops the traces that cannot have left. False if there are none. */
-  private boolean dropTraces() {
-    Map<SendId, Outgoing> traces = new LinkedHashMap<>();
-    store.pending(state.id(), Limits.RUN_ENTRIES).forEach(send -> traces.put(send.id(), send));
-    Optional.ofNullable(lastTrace)
-        .map(store::outgoing)
-        .ifPresent(send -> traces.put(send.id(), send));
-    traces.values().removeIf(send -> !isTrace(send) || send.exposed() || send.stopReason() != null);
-    traces.values().forEach(trace -> refuse(trace, Refusal.CANCELLED));
-    return !traces.isEmpty();
-  }
-
+  /** Release 0.1.0 queued a void of its own after a cancellation. */
   private static boolean isTrace(Outgoing send) {
     return send.intent() instanceof Outgoing.Change(Control.Voided _);
   }
@@ -243,7 +225,7 @@ final class SendOutcomes {
     }
     Outgoing landed = first;
     if (!isCarriedBy(first, entry)) {
-      landed = supersedeUpTo(entry);
+      landed = supersedeUpTo(stored);
     }
     if (landed != null) {
       settle(landed, new Outcome.Saved(stored.index(), stored.hash(), receipt));
@@ -258,20 +240,36 @@ final class SendOutcomes {
    * Sends land in order, so another copy of this device wrote this entry. What it had queued
    * earlier must not now land after it. Gives the send that the entry carries, if it is here.
    */
-  private @Nullable Outgoing supersedeUpTo(Entry entry) {
+  private @Nullable Outgoing supersedeUpTo(StoredEntry stored) {
+    Entry entry = stored.entry();
     for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
       if (isCarriedBy(send, entry)) {
         return send;
       }
       if (isInherited(send)) {
-        stop(send, Refusal.SUPERSEDED);
+        Outgoing known = mayBeErasedAs(send, stored) ? send.asExposedIn(UNKNOWN_BODY) : send;
+        store.put(known);
+        stop(known, Refusal.SUPERSEDED);
       }
     }
     return null;
   }
 
+  /** The other copy chose the body, and nothing but the body names its send. */
+  private static boolean mayBeErasedAs(Outgoing send, StoredEntry stored) {
+    return stored.entry().isErased()
+        && send.intent() instanceof Outgoing.Post post
+        && post.seen() < stored.index()
+        && !hasUnknownBody(send);
+  }
+
+  private static boolean hasUnknownBody(Outgoing send) {
+    return send.intent() instanceof Outgoing.Post post && post.bodies().contains(UNKNOWN_BODY);
+  }
+
   private boolean isCarriedBy(Outgoing send, Entry entry) {
     return switch (send.intent()) {
+      case Outgoing.Abandoned _ -> false;
       case Outgoing.Retitle _ ->
           (send.exposed() || isInherited(send)) && entry.header().kind() == Kind.RENAME;
       case Outgoing.Post post ->
@@ -341,7 +339,42 @@ final class SendOutcomes {
     }
   }
 
+  /** No relay can take these sends. But only its word says that none took those that have left. */
+  void onShardMissing() {
+    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
+      if (send.exposed() || isInherited(send)) {
+        abandon(send);
+      } else {
+        settle(send, new Outcome.Refused(Refusal.NO_SUCH_SHARD));
+      }
+    }
+    state.forget();
+  }
+
+  /** It will not be tried again, and nothing can show whether it landed. So its author is told. */
+  private void abandon(Outgoing send) {
+    String what =
+        send.intent() instanceof Outgoing.Post post
+            ? "this message, or any that waited behind it: "
+                + Content.in(post.payload())
+                    .map(Content::describe)
+                    .orElse(post.payload().toString())
+            : "its founding, or any message that waited behind that.";
+    String text =
+        "This device cannot tell what was saved in “%s”. Look there before you repeat %s"
+            .formatted(state.view().title(), what);
+    listeners.notice(
+        new Notice(
+            "abandoned-" + state.id(), Notice.Kind.UNSENT, Legible.line(text), steps.wallMillis()));
+    store.put(send.abandoned());
+    report(send.abandoned());
+  }
+
   private void settle(Outgoing send, Outcome outcome) {
+    if (outcome instanceof Outcome.Refused && hasUnknownBody(send)) {
+      abandon(send);
+      return;
+    }
     Outgoing settled = send.settled(outcome);
     store.put(settled);
     if (isTrace(send)) {

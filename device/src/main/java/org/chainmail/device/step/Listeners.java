@@ -1,14 +1,18 @@
 package org.chainmail.device.step;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Notice;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Notices;
 import org.chainmail.protocol.ConversationId;
 
 /** A process's listeners, and how much of each conversation they have been told. */
@@ -16,6 +20,7 @@ public final class Listeners {
   private final Steps steps;
   private final DeviceStore store;
   private final List<DeviceListener> listeners = new CopyOnWriteArrayList<>();
+  private final Set<String> noticesTold = new HashSet<>(0);
   private long startedAtMillis;
 
   // These are kept only for a shared store, whose views another process may move on.
@@ -47,6 +52,24 @@ public final class Listeners {
   public void tell(Consumer<DeviceListener> news) {
     for (DeviceListener listener : listeners) {
       steps.afterCommit(() -> news.accept(listener));
+    }
+  }
+
+  /** Keeps it until it is dismissed, unless one with its id is kept already. */
+  public void notice(Notice notice) {
+    if (Notices.in(store).stream().noneMatch(it -> it.id().equals(notice.id()))) {
+      Notices.add(store, notice);
+      noticesTold.remove(notice.id());
+    }
+    tellNotices();
+  }
+
+  /** Each once, whichever process of the device made it. */
+  public void tellNotices() {
+    for (Notice notice : Notices.in(store)) {
+      if (noticesTold.add(notice.id())) {
+        tell(listener -> listener.onNotice(notice));
+      }
     }
   }
 

@@ -159,12 +159,19 @@ public final class EventIndex {
    * was restored from one, or it was opened anew before it had caught up with a restore.
    */
   boolean mayBeCopied(Sending sending, long by) {
-    boolean reopened = all(Opened.class).anyMatch(it -> it.device().equals(sending.device()) && it.at() >= sending.at() && it.at() <= by);
+    boolean reopened =
+        all(Opened.class)
+            .anyMatch(
+                it ->
+                    it.device().equals(sending.device())
+                        && it.at() >= sending.at()
+                        && it.at() <= by);
     return restores.stream()
         .filter(restored -> restored.device().equals(sending.device()) && restored.at() <= by)
-        .anyMatch(restored -> sending.at() <= restored.copiedAt() || (restored.at() <= sending.at() && reopened));
+        .anyMatch(
+            restored ->
+                sending.at() <= restored.copiedAt() || (restored.at() <= sending.at() && reopened));
   }
-
 
   /** Whether the device went back to a copy of its folder that may not have held the send. */
   boolean isForgotten(Sending sending) {

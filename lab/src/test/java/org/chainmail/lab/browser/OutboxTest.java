@@ -21,9 +21,10 @@ class OutboxTest extends WardTest {
     for (String order : List.of("give 50 mg", "give 5 mg")) {
       tab.send(order);
       tab.press("Cancel", tab.message(order));
-      assertThat(tab.message(order)).containsText("You cancelled it");
+      assertThat(tab.message(order)).containsText("Stopping");
     }
     nadia.comeBack();
+    assertThat(tab.message("give 5 mg")).containsText("You cancelled it");
     assertThat(tab.find(".banner")).hasCount(0);
     tab.screenshot("two-cancelled");
 

@@ -79,9 +79,7 @@ class SendingTest extends BrowserTest {
     assertThat(elif.find(".alarm")).hasCount(0);
     elif.screenshot("offline");
     elif.press("Cancel", elif.message("Wrong ward"));
-    assertThat(elif.message("Wrong ward")).containsText("You cancelled it");
-    elif.press("Discard");
-    assertThat(elif.message("Wrong ward")).hasCount(0);
+    assertThat(elif.message("Wrong ward")).containsText("Stopping");
 
     URI oldLink = nurse.link();
     nurse.restart(DeviceBuilder::suspended);
@@ -93,6 +91,9 @@ class SendingTest extends BrowserTest {
     nurse.comeBack();
 
     assertThat(elif.message("Settled")).containsText("Saved as #2");
+    assertThat(elif.message("Wrong ward")).containsText("You cancelled it");
+    elif.press("Discard");
+    assertThat(elif.message("Wrong ward")).hasCount(0);
     assertThat(elif.find(".banner")).hasCount(0);
     assertThat(browse(doctor).open("Ward 9").texts())
         .hasText(new String[] {"How is bed 1?", "Settled overnight"});

@@ -166,7 +166,8 @@ class CrashTest {
     get(give.queued());
     Path backup = copy(home);
     give.cancel();
-    assertThat(get(give.settled())).isEqualTo(refused(Refusal.CANCELLED));
+    // A rollback could still bring it back, so nobody is told that it never can land.
+    assertThat(get(ann.outcome(give.id()))).contains(Outcome.PENDING);
     ann.close();
 
     Device restored = hospital.open(Device.at(backup));
@@ -204,7 +205,7 @@ class CrashTest {
   }
 
   @Test
-  void traceOfACancellationDoesNotTakeAStrictSendsPosition() {
+  void voidOfACancellationDoesNotTakeAStrictSendsPosition() {
     Device ann = hospital.device("ann");
     Conversation ward = found(ann);
     ann.suspend();

@@ -7,12 +7,19 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.sim.devices.SentWraps;
@@ -124,6 +131,71 @@ class FoundBySimulationTest {
     settle();
 
     assertThat(outcomes).isNotEmpty().allMatch(Outcome.Saved.class::isInstance);
+  }
+
+  @Test
+  void aCopyNeverCallsASendRefusedThatMayHaveBeenErased() {
+    SendId id = new SendId(1, 1);
+    doctor.run(DeviceCore::suspend);
+    doctor.run(
+        it ->
+            it.conversation(ward)
+                .send(
+                    Payload.ofText("give dose"), SendOptions.DEFAULT.withId(id), SendWatcher.NONE));
+    settle();
+    doctor.backUp();
+    doctor.run(DeviceCore::resume);
+    settle();
+    change(sister, new Control.Erase(2));
+    doctor.machine().kill();
+    doctor.restoreAtNextStart();
+    doctor.start();
+    settle();
+    send(doctor, "stop dose");
+
+    Optional<Outcome> outcome = ask(doctor, it -> it.outcome(id));
+    assertThat(outcome).contains(Outcome.PENDING);
+    List<Notice> notices = ask(doctor, DeviceCore::notices);
+    assertThat(notices).singleElement().matches(it -> it.text().endsWith("give dose"));
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    assertThat(messagesOn(nurse)).hasSize(2);
+  }
+
+  @Test
+  void aFoundingInAShardThatANodeInventedIsRefused() {
+    doctor.setLie(
+        ServerRole.RELAY,
+        bytes -> {
+          RelayFrame.Builder frame = parse(bytes).toBuilder();
+          if (frame.hasWelcome()) {
+            int real = frame.getWelcome().getShards();
+            frame
+                .getWelcomeBuilder()
+                .setShards(real + 1)
+                .addAllClosedShards(IntStream.range(0, real).boxed().toList());
+          }
+          return List.of(frame.build().toByteArray());
+        });
+    doctor.cutFrom(ServerRole.RELAY);
+    settle();
+    SendId id = new SendId(1, 1);
+    doctor.run(it -> it.found(NewConversation.of("Ward 8", List.of()), id, SendWatcher.NONE));
+    settle();
+    doctor.setLie(ServerRole.RELAY, List::of);
+    doctor.cutFrom(ServerRole.RELAY);
+    settle();
+
+    Optional<Outcome> outcome = ask(doctor, it -> it.outcome(id));
+    assertThat(outcome).contains(new Outcome.Refused(Refusal.NO_SUCH_SHARD));
+    List<ConversationId> all = ask(doctor, DeviceCore::conversationIds);
+    assertThat(all).containsExactly(ward);
+  }
+
+  private <T> T ask(SimulatedDevice device, Function<DeviceCore, T> query) {
+    List<T> answer = new ArrayList<>();
+    device.run(it -> answer.add(query.apply(it)));
+    settle();
+    return answer.getFirst();
   }
 
   private SimulatedDevice enrol(String user) {

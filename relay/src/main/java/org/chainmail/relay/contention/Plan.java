@@ -1,13 +1,16 @@
 package org.chainmail.relay.contention;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.UserId;
 import org.chainmail.relay.store.Extension;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.relay.Failure;
@@ -39,16 +42,17 @@ public final class Plan implements Contention {
   private static final class Place {
     final Head previous;
     final Extension.Fits fits;
-    final long deadlineNanos;
+    final long offeredNanos;
+    long deadlineNanos;
     Hold hold;
     ProposedRun run;
 
-    Place(ProposedRun run, Head previous, Extension.Fits fits, Hold hold, long deadlineNanos) {
+    Place(ProposedRun run, Head previous, Extension.Fits fits, Hold hold, long offeredNanos) {
       this.run = run;
       this.previous = previous;
       this.fits = fits;
       this.hold = hold;
-      this.deadlineNanos = deadlineNanos;
+      this.offeredNanos = offeredNanos;
     }
 
     boolean isFirm() {
@@ -97,7 +101,7 @@ public final class Plan implements Contention {
       }
       return;
     }
-    punctuality.onRun(run, tail.state().access().members().size(), clockNanos);
+    punctuality.onRun(run, membersOf(tail), clockNanos);
     if (place != null && relinked) {
       place.run = run;
       appendSigned(tail);
@@ -115,7 +119,7 @@ public final class Plan implements Contention {
   public void onTick(Tail tail, long nowNanos) {
     advanceClock(nowNanos);
     if (clockNanos >= firstDeadlineNanos) {
-      cutOverdue();
+      cutOverdue(tail);
     }
     for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && hasRoom(tail); left--) {
       admit(tail, waiting.pollFirstEntry().getValue());
@@ -193,7 +197,8 @@ public final class Plan implements Contention {
               case SLOW_TURN -> SlowTurns.allowNanos(racer, patience);
               case LOOSE -> patience + racer.expectedNanos();
             };
-    Place place = new Place(run, planned.head(), fits, hold, deadline);
+    Place place = new Place(run, planned.head(), fits, hold, clockNanos);
+    place.deadlineNanos = deadline;
     places.put(run.device(), place);
     if (!place.isSigned()) {
       firstDeadlineNanos = Math.min(firstDeadlineNanos, deadline);
@@ -238,8 +243,9 @@ public final class Plan implements Contention {
     slowTurns.leave(run);
   }
 
-  private void cutOverdue() {
+  private void cutOverdue(Tail tail) {
     List<Place> unsigned = places.values().stream().filter(p -> !p.isSigned()).toList();
+    extendDeadlines(tail, unsigned);
     List<Place> late = unsigned.stream().filter(p -> p.deadlineNanos <= clockNanos).toList();
     if (!late.isEmpty()) {
       late.forEach(this::blame);
@@ -251,6 +257,28 @@ public final class Plan implements Contention {
             .filter(deadline -> deadline > clockNanos)
             .min()
             .orElse(Long.MAX_VALUE);
+  }
+
+  /** A deadline was set by the answers before it, which knew nothing of a queue that came since. */
+  private void extendDeadlines(Tail tail, List<Place> unsigned) {
+    Map<UserId, Long> waited = new HashMap<>();
+    for (Place place : unsigned) {
+      if (place.hold == Hold.FIRM) {
+        waited.merge(punctuality.of(place.run).user, clockNanos - place.offeredNanos, Math::max);
+      }
+    }
+    long patience =
+        punctuality.patienceNanos(waited, places.size(), membersOf(tail)) + graceNanos(tail);
+    for (Place place : places.values()) {
+      if (place.hold == Hold.FIRM) {
+        long deadline = place.offeredNanos + patience + punctuality.of(place.run).transferNanos();
+        place.deadlineNanos = Math.max(place.deadlineNanos, deadline);
+      }
+    }
+  }
+
+  private static int membersOf(Tail tail) {
+    return tail.state().access().members().size();
   }
 
   private void blame(Place place) {

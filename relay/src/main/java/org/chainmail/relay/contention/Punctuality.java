@@ -21,6 +21,9 @@ final class Punctuality {
   /** The slowest tenth have no say, nor have this many in a large group, however few race. */
   private static final int FEW = 8;
 
+  /** Even in a small group, this many may be silent at once by chance. */
+  private static final int UNLUCKY = 2;
+
   /** No minority can make others wait longer than a slow turn does. */
   private static final long MINORITY_NANOS = SlowTurns.USUAL_LIMIT_NANOS * 4 / 5;
 
@@ -49,10 +52,14 @@ final class Punctuality {
     Map<UserId, Long> byUser = new HashMap<>();
     racers.values().forEach(racer -> byUser.merge(racer.user, racer.answerNanos(), Math::max));
     long[] answers = byUser.values().stream().mapToLong(Long::longValue).sorted().toArray();
-    int few = Math.min(FEW, members / 4);
+    int few = fewOf(members);
     long ofNearlyAll = slowestBut(Math.max(few, answers.length / 10), answers);
     long ofMost = slowestBut(Math.max(few, answers.length / 2), answers);
     return Math.max(ofMost, Math.min(ofNearlyAll, MINORITY_NANOS));
+  }
+
+  private static int fewOf(int members) {
+    return Math.min(FEW, members / 4);
   }
 
   private static long slowestBut(int unheard, long[] sorted) {
@@ -65,6 +72,20 @@ final class Punctuality {
 
   /** How long an answer may take while others wait for it. */
   long patienceNanos() {
-    return typicalNanos + typicalNanos / 4 + SLACK_NANOS;
+    return withSlack(typicalNanos);
+  }
+
+  /**
+   * The same, given how long each user's open offer has waited. When many are slow together, they
+   * share a queue, and a cut would send all behind them through it again.
+   */
+  long patienceNanos(Map<UserId, Long> waitedNanos, int places, int members) {
+    long[] waits = waitedNanos.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    long ofMany = slowestBut(Math.max(Math.max(UNLUCKY, fewOf(members)), places / 10), waits);
+    return withSlack(Math.max(typicalNanos, Math.min(ofMany, MINORITY_NANOS)));
+  }
+
+  private static long withSlack(long answerNanos) {
+    return answerNanos + answerNanos / 4 + SLACK_NANOS;
   }
 }

@@ -43,6 +43,18 @@ class ContentionTest {
     assertThat(racers).allSatisfy(racer -> assertThat(racer.signatures).isBetween(1, 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 0.5, 1, 3})
+  void aCrowdThatQueuesForItsOffersIsNotSentThroughTheQueueAgain(double millisEach) {
+    var ward = new SimulatedWard(2);
+    ward.narrowPath(millisEach);
+    List<Member> racers = ward.members.subList(0, 300);
+    racers.forEach(Member::send);
+    ward.runFor(20);
+    assertThat(ward.state().head().index()).isEqualTo(300);
+    assertThat(quantileMs(racers, 1)).isLessThan(1.2 * 300 * millisEach + 60);
+  }
+
   @Test
   void aLoneSendIsSignedOnce() {
     var ward = new SimulatedWard(3);

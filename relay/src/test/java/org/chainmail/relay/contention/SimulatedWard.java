@@ -127,7 +127,7 @@ final class SimulatedWard implements Tail {
               Stream.concat(Stream.of(entry), rest.stream()).toList(),
               frame,
               ProposedRun.CHECKED,
-              answer -> after(trip(), () -> hear(answer)));
+              answer -> after(queueing() + trip(), () -> hear(answer)));
       after(trip(), () -> inbox.add(run));
     }
 
@@ -186,6 +186,8 @@ final class SimulatedWard implements Tail {
   private long now;
   private long stalledUntil;
   private long scheduled;
+  private long pathNanosEach;
+  private long pathFreeAt;
 
   SimulatedWard(long seed) {
     contention = Contention.Policy.OFFERS.create();
@@ -243,6 +245,16 @@ final class SimulatedWard implements Tail {
   /** As in a collector's pause: the clock is looked at before the sockets are read again. */
   void stallLeader(long millis) {
     stalledUntil = now + millis * MS;
+  }
+
+  /** From now on all answers share a path that takes this long for each. */
+  void narrowPath(double millisEach) {
+    pathNanosEach = (long) (millisEach * MS);
+  }
+
+  private long queueing() {
+    pathFreeAt = Math.max(pathFreeAt, now) + pathNanosEach;
+    return pathFreeAt - now;
   }
 
   private void tick() {

@@ -163,6 +163,9 @@ public final class Plan implements Contention {
       run.reject(Failures.of(Failure.Reason.LOST_RACE, "the next position is promised"));
       return;
     }
+    if (run.repeatsEpochOf(plannedState(tail))) {
+      punctuality.of(run).doubt(); // A device drops its epoch when it sees a rival's.
+    }
     boolean firm = punctuality.isReliable(run, graceNanos(tail), clockNanos);
     if (firm) {
       slowTurns.leave(run);

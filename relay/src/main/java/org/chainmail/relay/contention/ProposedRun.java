@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Trust;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
@@ -81,6 +83,13 @@ public record ProposedRun(
   boolean isRelinkOf(ProposedRun fitting) {
     return headerDigests().equals(fitting.headerDigests())
         && entries.stream().noneMatch(Entry::isErased);
+  }
+
+  /** Whether it opens an epoch, and its sender had not seen that another has been opened. */
+  boolean repeatsEpochOf(ChainState state) {
+    Header first = firstHeader();
+    return first.kind() == Kind.EPOCH
+        && state.access().openEpochs().values().stream().anyMatch(at -> at > first.base().index());
   }
 
   List<Hash> headerDigests() {

@@ -46,7 +46,7 @@ final class Racer {
   private long answerNanos;
   private long transferNanos;
   private boolean answered;
-  private boolean ignoredOffer;
+  private boolean doubted;
   private long seenAtNanos;
   private int misses;
   private long missedAtNanos;
@@ -78,7 +78,7 @@ final class Racer {
         offer != null
             && run.previous().equals(offer.head)
             && run.headerDigests().equals(offer.headers);
-    ignoredOffer = offer != null && !answered;
+    doubted = offer != null && !answered;
     if (offer != null && !answered) {
       overtaken.add(offer.head);
     }
@@ -93,6 +93,12 @@ final class Racer {
     answerNanos = Math.clamp(answerNanos, 0, LONGEST_ANSWER_NANOS);
     offer = null;
     seenAtNanos = nowNanos;
+  }
+
+  /** Its run will probably be dropped, so nobody waits for it unless it has answered an offer. */
+  void doubt() {
+    doubted = !answered;
+    keptTurn = false;
   }
 
   void onOffer(ProposedRun run, Head head, long nowNanos, long deadlineNanos) {
@@ -121,7 +127,7 @@ final class Racer {
   boolean isReliable(long patienceNanos, long nowNanos) {
     int excess = misses(nowNanos) - FREE_MISSES;
     long penalty = excess <= 0 ? 0 : FIRST_PENALTY_NANOS << (2 * (excess - 1));
-    return !ignoredOffer
+    return !doubted
         && answerNanos <= patienceNanos
         && (excess <= 0 || (answered && nowNanos - missedAtNanos >= penalty));
   }

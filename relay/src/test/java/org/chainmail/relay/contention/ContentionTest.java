@@ -333,6 +333,22 @@ class ContentionTest {
   }
 
   @Test
+  void nobodyWaitsForAnEpochThatItsSenderDropsOnSeeingARivals() {
+    var ward = new SimulatedWard(6);
+    ward.members.getFirst().openEpoch();
+    ward.runFor(0.005);
+    Member rival = ward.members.getLast();
+    rival.habits = new Habits(20, 0, false);
+    rival.padding = ByteString.copyFrom(new byte[135_000]);
+    rival.openEpoch();
+    ward.runFor(0.005);
+    List<Member> senders = ward.members.subList(1, 20);
+    senders.forEach(Member::send);
+    ward.runFor(1);
+    assertThat(quantileMs(senders, 1)).isLessThan(60);
+  }
+
+  @Test
   void aRemovalInMidRaceTurnsAwayThoseBehindItAndStallsNobody() {
     var ward = new SimulatedWard(6);
     List<Member> racers = ward.members.subList(1, 200);

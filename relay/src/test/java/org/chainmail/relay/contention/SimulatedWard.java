@@ -106,6 +106,14 @@ final class SimulatedWard implements Tail {
       since = first;
     }
 
+    void openEpoch() {
+      Hash key = Hash.digest(Longs.toByteArray(random.nextLong()));
+      send(
+          seen ->
+              STAFF.control(
+                  name, seen, new Control.Epoch(key, seen.access().closings(), new byte[0])));
+    }
+
     /** Sends again and again from now on. */
     void insist(Habits newHabits) {
       habits = newHabits;

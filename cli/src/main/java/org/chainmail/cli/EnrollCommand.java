@@ -1,5 +1,8 @@
 package org.chainmail.cli;
 
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import org.chainmail.client.Device;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -16,6 +19,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "enroll", description = "Make a new device for a user.")
 final class EnrollCommand extends Action {
+  private static final Duration FIRST_FETCH = Duration.ofSeconds(3);
+
   @Parameters(arity = "0..1", paramLabel = "USER", description = "Optional with an invitation.")
   @Nullable UserId user;
 
@@ -42,7 +47,7 @@ final class EnrollCommand extends Action {
   @Nullable String label;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     if (DeviceFolder.isEnrolled(home.path)) {
       throw new CommandFailure(
           "%s already holds a device. Give the new one a folder of its own with --home."
@@ -55,6 +60,7 @@ final class EnrollCommand extends Action {
     }
     Certificate device =
         DeviceFolder.enrol(home.path, granted.toText(), label == null ? machineName() : label);
+    askForKeys();
     print(
         "Enrolled a device for %s in %s.".formatted(device.subject(), home.path),
         new JsonObject()
@@ -62,6 +68,13 @@ final class EnrollCommand extends Action {
             .put("device", device.id())
             .put("home", home.path.toAbsolutePath()));
     return Exit.DONE;
+  }
+
+  /** The relay keeps its wishes, so any colleague's next command grants them. */
+  private void askForKeys() throws InterruptedException, ExecutionException {
+    try (Device device = home.open()) {
+      var _ = DeviceAction.finishes(device.catchUp(), FIRST_FETCH);
+    }
   }
 
   private static String machineName() {

@@ -21,6 +21,11 @@ the first could have passed the messages on anyway. No member can do the opposit
 
 The dates are found by reading every message. A binary search would be far quicker, but one sender with a wrong clock would send it to the wrong place.
 
+## At 100,000 conversations
+
+Searching grew in step with the job, and memory hardly at all. The first fetch sorted all that still waited for each round, which took four fifths
+of the keeper's processor time. It now keeps them in order.
+
 ## Left open
 
 One user's device cannot keep a whole hospital's records at the peak. A keeper for each shard, or devices that each follow some shards, would be the next step.

@@ -57,3 +57,14 @@ that a keeper who extracts a year does not push out what it sent today. Sealing 
 
 **The send that was on its way.** Nobody can know whether it landed until every member's device has been heard. Leaving it pending keeps the letter of "lands once", but a busy bot
 always has one such send, and would wait for ever again. So it moves once the hand-back has caught up with the witness, and readers drop whichever copy they meet second.
+No rule can do better: to the sender, a send that never landed looks the same as one whose only copy is on a phone in a drawer. Refusing it instead would be false in the
+second case, and its author would type it again, which makes a copy that readers cannot recognise.
+
+**A false successor** still costs a manual `continue`. One that left everybody else out used to be worse: nobody saw it, and sends waited without a word. The relay now
+turns away a later founding, which the device reports.
+
+| To recover without an admin | What goes wrong |
+|---|---|
+| One successor for each list of members | Two honest founders, of whom one knows of a removal, get one each |
+| Numbered attempts, and the lowest sound one wins | A device that is left out of the first cannot judge it, and follows the second alone |
+| A founding that carries the false one, for everyone to judge | Sound on paper, and not built. It changes the founding's format, and needs a limit of one attempt for each user |

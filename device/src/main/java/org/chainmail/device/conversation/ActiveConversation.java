@@ -1,5 +1,6 @@
 package org.chainmail.device.conversation;
 
+import org.chainmail.device.chain.Sequel;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -187,6 +188,22 @@ public final class ActiveConversation
     if (entries.getLast().changesRoster()) {
       inspect();
     }
+  }
+
+  /**
+   * Whether the one successor that the relay allows has the wrong members. If it leaves this user
+   * out, all that the device sees is that its own founding is turned away.
+   */
+  boolean hasFalseSuccessor() {
+    Sequel sequel = Sequel.of(state.id(), state.store());
+    boolean turnedAway =
+        sequel.claims().isEmpty()
+            && sequel
+                .founding()
+                .flatMap(own -> all.get(own).outboxInUse())
+                .filter(Outbox::isFrozen)
+                .isPresent();
+    return sequel.successor().isEmpty() && (sequel.refuted() || turnedAway);
   }
 
   /** Has whatever the authority's word calls for posted, without waiting for a send. */

@@ -21,12 +21,6 @@ public record Sequels(KnownDecrees decrees, DeviceStore store) {
     return decrees.notice(id).flatMap(_ -> Sequel.of(id, store).successor());
   }
 
-  /** Whether the one successor that the relay allows has the wrong members. */
-  boolean isRefuted(ConversationId id) {
-    Sequel sequel = Sequel.of(id, store);
-    return sequel.refuted() && sequel.successor().isEmpty();
-  }
-
   /** The conversation, and those that have continued it in turn. */
   public List<ConversationId> line(ConversationId first) {
     return Stream.iterate(

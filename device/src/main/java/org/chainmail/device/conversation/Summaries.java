@@ -153,7 +153,7 @@ public record Summaries(
         outbox.filter(Outbox::isFrozen).isPresent()
             || conversation.gap.isRolledBack()
             || nodes.isClosed(state.id().shard());
-    if (sequels.noticeFor(view).isPresent() ? sequels.isRefuted(view.id()) : closed) {
+    if (sequels.noticeFor(view).isPresent() ? conversation.hasFalseSuccessor() : closed) {
       waits.add(Status.Wait.SUCCESSOR);
     }
     return Collections.unmodifiableSet(waits);

@@ -79,7 +79,8 @@ class RestoreTest {
             new SendInFlight(),
             new LostAltogether(),
             new LostFiles(),
-            new FalseSuccessor());
+            new FalseSuccessor(true),
+            new FalseSuccessor(false));
     LocalCluster cluster = hospital.cluster();
     try (ClusterAdmin admin = new ClusterAdmin(cluster.operator())) {
       for (Server node : cluster.nodes()) {
@@ -394,11 +395,19 @@ class RestoreTest {
     }
   }
 
-  /** A plain member founds the one successor with herself as its admin. */
+  /** A plain member founds the one successor with herself as its admin, or all by herself. */
   private final class FalseSuccessor implements Story {
-    private final Device admin = hospital.device("f-admin");
-    private final Device eve = hospital.device("f-eve");
-    private final Conversation ward = get(admin.create("Ward 11", List.of(eve.user())));
+    private final boolean seatsAdmin;
+    private final Device admin;
+    private final Device eve;
+    private final Conversation ward;
+
+    FalseSuccessor(boolean seatsAdmin) {
+      this.seatsAdmin = seatsAdmin;
+      admin = hospital.device("f-admin-" + seatsAdmin);
+      eve = hospital.device("f-eve-" + seatsAdmin);
+      ward = get(admin.create("Ward 11", List.of(eve.user())));
+    }
 
     @Override
     public void afterTheBackup() {}
@@ -410,8 +419,9 @@ class RestoreTest {
           new Control.Predecessor(
               ward.id(), summary(eve, ward).head(), Hash.ZERO, summary(eve, ward).restore());
       List<Control.Seat> seats =
-          List.of(new Control.Seat(eve.user(), true), new Control.Seat(admin.user(), false));
+          List.of(new Control.Seat(eve.user(), true), new Control.Seat(admin.user(), false)).subList(0, seatsAdmin ? 2 : 1);
       saved(get(eve.found(new NewConversation("Ward 11", seats, Optional.of(cited)))));
+      ward.send("who is there?", PATIENT);
       eventually(() -> summary(admin, ward).status().waitingFor().contains(Status.Wait.SUCCESSOR));
       assertThat(summary(admin, ward).successor()).isEmpty();
       saved(get(ward.continueInSuccessor()));

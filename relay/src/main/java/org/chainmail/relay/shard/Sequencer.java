@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.store.Successions;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -309,6 +310,8 @@ final class Sequencer {
           Failures.of(
               Failure.Reason.FROZEN,
               "the relay may have lost saved entries here; it can go on in a successor"));
+    } else if (Successions.comesTooLate(store, run.entries().getFirst())) {
+      run.reject(Failures.of(Failure.Reason.FROZEN, "that conversation has a successor already"));
     } else if (first.kind() != Kind.FOUND && !state.access().isMember(sender(run))) {
       run.reject(RequestRefused.noSuchConversation().failure());
     } else if (run.frame().getChunksCount() > 0 && discarding.contains(first.conversation())) {

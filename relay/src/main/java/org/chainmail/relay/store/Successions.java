@@ -1,5 +1,8 @@
 package org.chainmail.relay.store;
 
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Kind;
 import java.util.HashSet;
 import java.util.Set;
 import org.chainmail.protocol.ChainState;
@@ -8,7 +11,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.storage.Changes;
 
 /** Lets one successor of each restored conversation be founded. For one transaction. */
-final class Successions {
+public final class Successions {
   private final ChainStore store;
   private final Set<ConversationId> claimed = new HashSet<>(0);
 
@@ -22,12 +25,27 @@ final class Successions {
     if (restored == null) {
       return true;
     }
-    byte[] key = Table.SUCCESSOR.key(restored.predecessor()).toBytes();
-    if (store.database().get(Table.SUCCESSOR, key) != null
-        || !claimed.add(restored.predecessor())) {
+    ConversationId old = restored.predecessor();
+    if (hasSuccessor(store, old) || !claimed.add(old)) {
       return false;
     }
-    changes.put(Table.SUCCESSOR, key, founded.conversation().encode());
+    changes.put(Table.SUCCESSOR, key(old), founded.conversation().encode());
     return true;
+  }
+
+  /** Whether this founds the successor of a conversation that has one already. */
+  public static boolean comesTooLate(ChainStore store, Entry entry) {
+    return entry.header().kind() == Kind.FOUND
+        && Control.of(entry) instanceof Control.Found found
+        && found.notice().isPresent()
+        && hasSuccessor(store, found.predecessor().orElseThrow().conversation());
+  }
+
+  private static boolean hasSuccessor(ChainStore store, ConversationId old) {
+    return store.database().get(Table.SUCCESSOR, key(old)) != null;
+  }
+
+  private static byte[] key(ConversationId old) {
+    return Table.SUCCESSOR.key(old).toBytes();
   }
 }

@@ -1,16 +1,14 @@
 package org.chainmail.cli;
 
-import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 import static java.util.stream.Collectors.joining;
+import static org.chainmail.cli.ClusterHealth.replicaNodes;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
@@ -19,7 +17,6 @@ import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.admin.ShardStatus;
-import org.chainmail.consensus.placement.Groups;
 
 /**
  * A cluster's status, for people and for scripts.
@@ -74,8 +71,8 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
           node.spec.getZone(),
           job(node),
           node.spec.getHost() + ":" + node.spec.getDevicePort(),
-          count(shard -> shard.getLeader().equals(name)),
-          count(shard -> replicaNodes(shard).contains(name)),
+          health().count(shard -> shard.getLeader().equals(name)),
+          health().count(shard -> replicaNodes(shard).contains(name)),
           node.local.map(ClusterReport::pid).orElse(""));
     }
     services()
@@ -105,6 +102,10 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
         + (status.getShardsCount() == 0 ? "" : "\n\n" + shards);
   }
 
+  private ClusterHealth health() {
+    return new ClusterHealth(status);
+  }
+
   private String remedy() {
     return status.getAwaitedList().stream()
         .map(
@@ -129,21 +130,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
     }
     return shard.getMoving()
         ? "moving"
-        : zoneWithMajority(shard).map(zone -> "would stop with zone " + zone).orElse("");
-  }
-
-  /** Placement avoids this while it can, but not once a zone is gone or has no room. */
-  private Optional<String> zoneWithMajority(ShardStatus shard) {
-    List<String> replicas = replicaNodes(shard);
-    Multiset<String> zones =
-        status.getNodesList().stream()
-            .map(NodeStatus::getSpec)
-            .filter(node -> replicas.contains(node.getName()) && !node.getZone().isEmpty())
-            .map(NodeSpec::getZone)
-            .collect(toImmutableMultiset());
-    return zones.stream()
-        .filter(zone -> replicas.size() > 1 && zones.count(zone) > replicas.size() / 2)
-        .findAny();
+        : health().zoneWithMajority(shard).map(zone -> "would stop with zone " + zone).orElse("");
   }
 
   private String verdict() {
@@ -152,22 +139,6 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
     }
     if (!status.getCreated()) {
       return "NOT CREATED: the nodes wait for 'chainmail cluster init'.";
-    }
-    String health;
-    if (!status.getReady() && gatewaysDown() == gateways().count()) {
-      health = "UNAVAILABLE: every gateway is down, so no device can connect";
-    } else if (!status.getReady()) {
-      health =
-          "UNAVAILABLE: %d of %d shards have no leader, so their conversations wait"
-              .formatted(count(shard -> shard.getLeader().isEmpty()), status.getShardsCount());
-    } else if (status.getShardsList().stream().anyMatch(ShardStatus::getMayHaveLostData)) {
-      health =
-          "DATA LOST: %d of %d shards may lack saved entries, so their conversations go on only in successors: see 'cluster resume'"
-              .formatted(count(ShardStatus::getMayHaveLostData), status.getShardsCount());
-    } else if (status.getSettled()) {
-      health = "Healthy: every shard has a leader and all its replicas";
-    } else {
-      health = "Serving: every shard has a leader, but " + shortfall();
     }
     String placement =
         status.getMetaLeader().isEmpty() ? " Placement has no leader, so nothing can move." : "";
@@ -181,39 +152,14 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
             .map(
                 problem -> " %s serves nobody: %s.".formatted(problem.getKey(), problem.getValue()))
             .collect(joining());
-    long exposed = count(shard -> zoneWithMajority(shard).isPresent());
+    long exposed = health().count(shard -> health().zoneWithMajority(shard).isPresent());
     String zones =
         exposed == 0
             ? ""
             : " %d of %d shards would not survive the loss of a zone."
                 .formatted(exposed, status.getShardsCount());
     return "%s (as %s sees it).%s%s%s"
-        .formatted(health, status.getReportedBy(), zones, placement, stopped + idle);
-  }
-
-  /** Why a cluster that serves has not settled. */
-  private String shortfall() {
-    String replica = "a replica is down, catching up or moving";
-    if (gateways().allMatch(node -> node.getUp() || Groups.stores(node.getSpec()))) {
-      return replica;
-    }
-    String gateways = "%d of %d gateways are down".formatted(gatewaysDown(), gateways().count());
-    return count(ClusterReport::isUnsettled) == 0 ? gateways : gateways + ", and " + replica;
-  }
-
-  private static boolean isUnsettled(ShardStatus shard) {
-    return shard.getMoving()
-        || shard.getReplicasList().stream()
-            .map(ReplicaStatus::getState)
-            .anyMatch(s -> s != ReplicaStatus.State.LEADER && s != ReplicaStatus.State.FOLLOWER);
-  }
-
-  private Stream<NodeStatus> gateways() {
-    return status.getNodesList().stream().filter(node -> Groups.takesDevices(node.getSpec()));
-  }
-
-  private long gatewaysDown() {
-    return gateways().filter(node -> !node.getUp()).count();
+        .formatted(health().describe(), status.getReportedBy(), zones, placement, stopped + idle);
   }
 
   /**
@@ -246,10 +192,6 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
     return servers.stream().filter(server -> server.kind() != Server.Kind.NODE && server.isLocal());
   }
 
-  private long count(Predicate<ShardStatus> which) {
-    return status.getShardsList().stream().filter(which).count();
-  }
-
   private static String replicas(ShardStatus shard) {
     long newest =
         shard.getReplicasList().stream()
@@ -268,10 +210,6 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
                           " (" + Wording.name(replica.getState()) + ")";
                     })
         .collect(joining(", "));
-  }
-
-  private static List<String> replicaNodes(ShardStatus shard) {
-    return shard.getReplicasList().stream().map(ReplicaStatus::getNode).toList();
   }
 
   private static String job(Node node) {

@@ -1,12 +1,12 @@
 package org.chainmail.cli;
 
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import org.chainmail.client.Device;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import org.chainmail.client.Device;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.UserId;

@@ -1,6 +1,5 @@
 package org.chainmail.device.conversation;
 
-import org.chainmail.device.chain.Sequel;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,6 +10,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
+import org.chainmail.device.chain.Sequel;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.content.Timeline;
 import org.chainmail.device.history.Backfill;

@@ -419,7 +419,8 @@ class RestoreTest {
           new Control.Predecessor(
               ward.id(), summary(eve, ward).head(), Hash.ZERO, summary(eve, ward).restore());
       List<Control.Seat> seats =
-          List.of(new Control.Seat(eve.user(), true), new Control.Seat(admin.user(), false)).subList(0, seatsAdmin ? 2 : 1);
+          List.of(new Control.Seat(eve.user(), true), new Control.Seat(admin.user(), false))
+              .subList(0, seatsAdmin ? 2 : 1);
       saved(get(eve.found(new NewConversation("Ward 11", seats, Optional.of(cited)))));
       ward.send("who is there?", PATIENT);
       eventually(() -> summary(admin, ward).status().waitingFor().contains(Status.Wait.SUCCESSOR));

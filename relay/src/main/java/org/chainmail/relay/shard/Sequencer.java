@@ -1,6 +1,5 @@
 package org.chainmail.relay.shard;
 
-import org.chainmail.relay.store.Successions;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -39,6 +38,7 @@ import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.CommittedChain;
 import org.chainmail.relay.store.JudgedRun;
 import org.chainmail.relay.store.ParsedCommand;
+import org.chainmail.relay.store.Successions;
 import org.chainmail.wire.Failures;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Append;

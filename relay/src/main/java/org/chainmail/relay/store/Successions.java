@@ -1,13 +1,13 @@
 package org.chainmail.relay.store;
 
-import org.chainmail.protocol.Control;
-import org.chainmail.protocol.Entry;
-import org.chainmail.protocol.Kind;
 import java.util.HashSet;
 import java.util.Set;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Charter;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Kind;
 import org.chainmail.storage.Changes;
 
 /** Lets one successor of each restored conversation be founded. For one transaction. */

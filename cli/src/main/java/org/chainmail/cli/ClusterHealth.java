@@ -1,0 +1,83 @@
+package org.chainmail.cli;
+
+import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
+
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.chainmail.consensus.admin.ClusterStatus;
+import org.chainmail.consensus.admin.NodeSpec;
+import org.chainmail.consensus.admin.NodeStatus;
+import org.chainmail.consensus.admin.ReplicaStatus;
+import org.chainmail.consensus.admin.ShardStatus;
+import org.chainmail.consensus.placement.Groups;
+
+/** Judges how well a cluster serves, from one node's account of it. */
+record ClusterHealth(ClusterStatus status) {
+  String describe() {
+    if (!status.getReady() && gatewaysDown() == gateways().count()) {
+      return "UNAVAILABLE: every gateway is down, so no device can connect";
+    }
+    if (!status.getReady()) {
+      return "UNAVAILABLE: %d of %d shards have no leader, so their conversations wait"
+          .formatted(count(shard -> shard.getLeader().isEmpty()), status.getShardsCount());
+    }
+    if (status.getShardsList().stream().anyMatch(ShardStatus::getMayHaveLostData)) {
+      return "DATA LOST: %d of %d shards may lack saved entries, so their conversations go on only in successors: see 'cluster resume'"
+          .formatted(count(ShardStatus::getMayHaveLostData), status.getShardsCount());
+    }
+    if (status.getSettled()) {
+      return "Healthy: every shard has a leader and all its replicas";
+    }
+    return "Serving: every shard has a leader, but " + shortfall();
+  }
+
+  /** Placement avoids this while it can, but not once a zone is gone or has no room. */
+  Optional<String> zoneWithMajority(ShardStatus shard) {
+    List<String> replicas = replicaNodes(shard);
+    Multiset<String> zones =
+        status.getNodesList().stream()
+            .map(NodeStatus::getSpec)
+            .filter(node -> replicas.contains(node.getName()) && !node.getZone().isEmpty())
+            .map(NodeSpec::getZone)
+            .collect(toImmutableMultiset());
+    return zones.stream()
+        .filter(zone -> replicas.size() > 1 && zones.count(zone) > replicas.size() / 2)
+        .findAny();
+  }
+
+  long count(Predicate<ShardStatus> which) {
+    return status.getShardsList().stream().filter(which).count();
+  }
+
+  static List<String> replicaNodes(ShardStatus shard) {
+    return shard.getReplicasList().stream().map(ReplicaStatus::getNode).toList();
+  }
+
+  /** Why a cluster that serves has not settled. */
+  private String shortfall() {
+    String replica = "a replica is down, catching up or moving";
+    if (gateways().allMatch(node -> node.getUp() || Groups.stores(node.getSpec()))) {
+      return replica;
+    }
+    String gateways = "%d of %d gateways are down".formatted(gatewaysDown(), gateways().count());
+    return count(ClusterHealth::isUnsettled) == 0 ? gateways : gateways + ", and " + replica;
+  }
+
+  private static boolean isUnsettled(ShardStatus shard) {
+    return shard.getMoving()
+        || shard.getReplicasList().stream()
+            .map(ReplicaStatus::getState)
+            .anyMatch(s -> s != ReplicaStatus.State.LEADER && s != ReplicaStatus.State.FOLLOWER);
+  }
+
+  private Stream<NodeStatus> gateways() {
+    return status.getNodesList().stream().filter(node -> Groups.takesDevices(node.getSpec()));
+  }
+
+  private long gatewaysDown() {
+    return gateways().filter(node -> !node.getUp()).count();
+  }
+}

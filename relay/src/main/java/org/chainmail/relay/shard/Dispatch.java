@@ -2,30 +2,47 @@ package org.chainmail.relay.shard;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.chainmail.protocol.UserId;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Push;
 import org.chainmail.relay.peer.Pushes;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts pushes by the gateways of their recipients, so that each gateway gets one message. */
 final class Dispatch {
-  private final Whereabouts whereabouts;
-  private final Map<String, Pushes.Builder> byGateway = new HashMap<>();
+  /** One gateway's share. Its last push stays open for more recipients of the same frame. */
+  private static final class Share {
+    final Pushes.Builder pushes = Pushes.newBuilder();
+    Push.@Nullable Builder open;
+    int openFrame;
 
-  Dispatch(Whereabouts whereabouts) {
-    this.whereabouts = whereabouts;
+    Pushes.Builder closed() {
+      if (open != null) {
+        pushes.addPushes(open);
+        open = null;
+      }
+      return pushes;
+    }
   }
 
-  void add(ByteString frame, Iterable<UserId> recipients) {
-    Map<String, Push.Builder> pushes = new HashMap<>();
-    for (UserId user : recipients) {
-      for (Whereabouts.Place at = whereabouts.of(user); at != null; at = at.next()) {
-        pushes.computeIfAbsent(at.gateway(), _ -> Push.newBuilder()).addUsers(at.number());
+  private final Map<String, Share> byGateway = new HashMap<>();
+  private int frames;
+
+  void add(ByteString frame, List<Whereabouts.User> recipients) {
+    frames++;
+    for (Whereabouts.User user : recipients) {
+      for (Whereabouts.Place at = user.places; at != null; at = at.next()) {
+        Share share = shareOf(at.gateway());
+        if (share.open == null || share.openFrame != frames) {
+          share.closed();
+          share.open = Push.newBuilder().setFrame(frame);
+          share.openFrame = frames;
+        }
+        share.open.addUsers(at.number());
       }
     }
-    pushes.forEach((gateway, push) -> pushesFor(gateway).addPushes(push.setFrame(frame)));
   }
 
   Set<String> gateways() {
@@ -34,11 +51,11 @@ final class Dispatch {
 
   /** A position of 0 leaves the gateway's cursor where it is. */
   byte[] messageFor(String gateway, int shard, long position) {
-    Pushes.Builder pushes = pushesFor(gateway).setPosition(position);
+    Pushes.Builder pushes = shareOf(gateway).closed().setPosition(position);
     return PeerMessage.newBuilder().setShard(shard).setPushes(pushes).build().toByteArray();
   }
 
-  private Pushes.Builder pushesFor(String gateway) {
-    return byGateway.computeIfAbsent(gateway, _ -> Pushes.newBuilder());
+  private Share shareOf(String gateway) {
+    return byGateway.computeIfAbsent(gateway, _ -> new Share());
   }
 }

@@ -11,7 +11,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Receipt;
@@ -46,6 +45,7 @@ final class Feed {
   private final int shard;
   private final ShardServices services;
   private final Whereabouts whereabouts;
+  private final Audiences audiences;
   private final Trails trails;
   private final Set<String> followers = new HashSet<>();
   private final Deque<Change> recent = new ArrayDeque<>();
@@ -56,6 +56,7 @@ final class Feed {
   Feed(int shard, ShardServices services, Whereabouts whereabouts, PushMemory memory) {
     trails = new Trails(memory, whereabouts);
     this.whereabouts = whereabouts;
+    audiences = new Audiences(whereabouts);
     cursorsSentNanos = services.scheduler().nanoTime();
     this.shard = shard;
     this.services = services;
@@ -103,14 +104,14 @@ final class Feed {
   private void push(List<Landed> landed, long afterPosition) {
     List<Receipt> receipts =
         Receipt.signAll(Lists.transform(landed, l -> l.state().statement()), services.signer());
-    Dispatch dispatch = new Dispatch(whereabouts);
+    Dispatch dispatch = new Dispatch();
     for (int i = 0; i < landed.size(); i++) {
       Landed each = landed.get(i);
       Receipt receipt = receipts.get(i);
       ByteString frame =
           Reads.delivery(each.previous(), each.entries(), receipt, receipt.head().index())
               .toByteString();
-      Iterable<UserId> recipients = recipients(each.state(), each.removed());
+      List<Whereabouts.User> recipients = audiences.of(each.state(), each.removed());
       dispatch.add(frame, recipients);
       trails.add(each, frame, recipients, afterPosition);
     }
@@ -128,8 +129,8 @@ final class Feed {
 
   /** Pushes something that is not on a chain, and that its recipient will ask for if it is lost. */
   void notify(RelayFrame frame, Collection<UserId> users) {
-    Dispatch dispatch = new Dispatch(whereabouts);
-    dispatch.add(frame.toByteString(), users);
+    Dispatch dispatch = new Dispatch();
+    dispatch.add(frame.toByteString(), whereabouts.find(users));
     for (String gateway : dispatch.gateways()) {
       services.cluster().send(gateway, dispatch.messageFor(gateway, shard, 0));
     }
@@ -150,17 +151,18 @@ final class Feed {
 
   /** Gives up before it would overflow the link, which would only start the replay again. */
   private boolean replay(String gateway, List<Change> changes, ChainStore store) {
+    Audiences replayed = new Audiences(whereabouts);
     Reads reads = new Reads(store, services.signer());
     for (Iterator<Change> rest = changes.iterator(); rest.hasNext(); ) {
       if (services.cluster().unsentBytes(gateway) > REPLAY_UNSENT_BYTES) {
         return false;
       }
-      Dispatch dispatch = new Dispatch(whereabouts);
+      Dispatch dispatch = new Dispatch();
       for (long bytes = 0; bytes < REPLAY_BATCH_BYTES && rest.hasNext(); ) {
         Change change = rest.next();
         ChainState state = store.chain(change.conversation).state();
-        Iterable<UserId> recipients = recipients(state, change.removed);
-        if (Iterables.any(recipients, user -> whereabouts.isOn(user, gateway))) {
+        List<Whereabouts.User> recipients = replayed.of(state, change.removed);
+        if (Iterables.any(recipients, user -> user.isOn(gateway))) {
           RelayFrame delivery = reads.delivery(state, change.index, 1, change.index);
           dispatch.add(delivery.toByteString(), recipients);
           bytes += delivery.getSerializedSize();
@@ -169,12 +171,6 @@ final class Feed {
       services.cluster().send(gateway, dispatch.messageFor(gateway, shard, 0));
     }
     return true;
-  }
-
-  private static Iterable<UserId> recipients(ChainState state, List<UserId> removed) {
-    Access access = state.access();
-    return Iterables.concat(
-        access.members().keySet(), Iterables.filter(removed, user -> !access.isMember(user)));
   }
 
   synchronized void unfollow(String gateway) {

@@ -4,14 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.store.Landed;
 import org.chainmail.wire.HeadDigests;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one shard's leader has lately pushed to each user, so that a device that comes back costs
@@ -24,6 +23,8 @@ import org.chainmail.wire.HeadDigests;
 final class Trails {
   /** A race of a whole ward fits. */
   private static final int MOST_PUSHES = 512;
+
+  private static final int TRIM_EVERY = 4;
 
   /** The answers of many shards must fit a connection's buffer together. */
   private static final int MOST_REPLAYED_BYTES = 192 << 10;
@@ -80,8 +81,8 @@ final class Trails {
   private final PushMemory memory;
   private final Whereabouts whereabouts;
 
-  /** Only of users who have been online: a member list may hold any name. */
-  private final Map<UserId, Trail> byUser = new HashMap<>();
+  /** By {@link Whereabouts.User#number}. */
+  private final List<@Nullable Trail> byUser = new ArrayList<>();
 
   Trails(PushMemory memory, Whereabouts whereabouts) {
     this.memory = memory;
@@ -90,24 +91,24 @@ final class Trails {
 
   /** {@code afterPosition} is that of the transaction before the one that landed it. */
   synchronized void add(
-      Landed landed, ByteString frame, Iterable<UserId> recipients, long afterPosition) {
+      Landed landed, ByteString frame, List<Whereabouts.User> recipients, long afterPosition) {
     Push push =
         new Push(
             landed.state().conversation(),
             landed.previous().index(),
             landed.state().head().index());
     memory.keep(push, frame);
-    for (UserId user : recipients) {
-      Trail trail = byUser.get(user);
-      if (trail != null || whereabouts.of(user) != null) {
-        add(trail == null ? trailOf(user) : trail, push, afterPosition);
-      }
+    for (Whereabouts.User user : recipients) {
+      add(trailOf(user), push, afterPosition);
     }
   }
 
   private static void add(Trail trail, Push push, long afterPosition) {
     Deque<Push> pushes = trail.pushes;
-    while (pushes.size() >= MOST_PUSHES || (!pushes.isEmpty() && pushes.element().frame == null)) {
+    // Only now and then, since a look at the oldest is a wait for memory.
+    while (trail.changes % TRIM_EVERY == 0
+        && (pushes.size() >= MOST_PUSHES
+            || (!pushes.isEmpty() && pushes.element().frame == null))) {
       pushes.remove();
     }
     pushes.add(push);
@@ -119,13 +120,15 @@ final class Trails {
 
   /** Something that pushes do not tell has changed for these users. */
   synchronized void forget(Iterable<UserId> users) {
-    users.forEach(byUser::remove);
+    for (Whereabouts.User user : whereabouts.find(users)) {
+      if (user.number < byUser.size()) {
+        byUser.set(user.number, null);
+      }
+    }
   }
 
   synchronized void forgetAll() {
-    if (!byUser.isEmpty()) {
-      byUser.clear();
-    }
+    byUser.clear();
   }
 
   synchronized Scan beginScan(UserId user) {
@@ -134,8 +137,8 @@ final class Trails {
 
   /** What takes a device from the digest that it holds to the user's heads, without the store. */
   synchronized Optional<List<ByteString>> missed(UserId user, long held) {
-    Trail trail = byUser.get(user);
-    return trail != null && trail.known ? between(user, held, trail.digest) : Optional.empty();
+    Trail trail = trailOf(user);
+    return trail.known ? between(user, held, trail.digest) : Optional.empty();
   }
 
   /** The user's newest pushes, oldest first, if they lead from one digest to another. */
@@ -165,6 +168,18 @@ final class Trails {
   }
 
   private Trail trailOf(UserId user) {
-    return byUser.computeIfAbsent(user, _ -> new Trail());
+    return trailOf(whereabouts.enrol(user.name()));
+  }
+
+  private Trail trailOf(Whereabouts.User user) {
+    while (byUser.size() <= user.number) {
+      byUser.add(null);
+    }
+    Trail trail = byUser.get(user.number);
+    if (trail == null) {
+      trail = new Trail();
+      byUser.set(user.number, trail);
+    }
+    return trail;
   }
 }

@@ -39,7 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 class HeadListTest {
   private static final UserId BOB = new UserId("bob");
 
-  private final Trails trails = new Trails(new PushMemory(64 << 10), new Whereabouts());
+  private final Whereabouts whereabouts = new Whereabouts();
+  private final Trails trails = new Trails(new PushMemory(64 << 10), whereabouts);
   private final List<ByteString> pushed = new ArrayList<>();
   private final Staff staff = new Staff();
   private final Map<ConversationId, Long> held = new HashMap<>();
@@ -198,7 +199,8 @@ class HeadListTest {
   private void publish(Transaction.Outcome outcome) {
     for (Landed landed : outcome.landed()) {
       pushed.add(landed.entries().getFirst());
-      trails.add(landed, pushed.getLast(), List.of(BOB), store.appliedPosition() - 1);
+      trails.add(
+          landed, pushed.getLast(), whereabouts.find(List.of(BOB)), store.appliedPosition() - 1);
     }
     trails.forget(outcome.unsettled());
   }

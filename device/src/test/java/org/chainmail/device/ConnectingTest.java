@@ -1,5 +1,9 @@
 package org.chainmail.device;
 
+import org.chainmail.wire.relay.Done;
+import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.Resync;
+import org.chainmail.wire.relay.RelayFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -55,6 +59,66 @@ class ConnectingTest {
     nurse.reachable = true;
     ward.pass(Duration.ofSeconds(1));
     assertThat(nurse.texts).containsExactly("stop dose", "done").isEqualTo(doctor.texts);
+  }
+
+  @Test
+  void aDeviceThatStaysInTouchSendsWhileItsSyncWaits() {
+    ward.relay.loses = DeviceFrame::hasSync;
+    doctor.inbox.add(RelayFrame.newBuilder().setResync(Resync.getDefaultInstance()).build());
+    ward.pass(Duration.ofSeconds(20));
+    doctor.send(id, "stop dose");
+    ward.settle();
+    assertThat(nurse.texts).containsExactly("stop dose");
+
+    doctor.cutOff();
+    ward.pass(Duration.ofSeconds(30));
+    doctor.reachable = true;
+    doctor.send(id, "give dose");
+    ward.pass(Duration.ofSeconds(3));
+    assertThat(nurse.texts).as("after a long absence").containsExactly("stop dose");
+  }
+
+  @Test
+  void whatIsMissedInAChangeOfNodeIsNotReadWhileTheSyncMayBringIt() {
+    nurse.cutOff();
+    doctor.send(id, "stop dose");
+    ward.settle();
+    ward.relay.loses = DeviceFrame::hasSync;
+    nurse.reachable = true;
+    ward.pass(Duration.ofSeconds(1));
+    ward.relay.received.clear();
+    doctor.send(id, "give dose");
+    ward.pass(Duration.ofSeconds(1));
+    assertThat(ward.relay.received).noneMatch(DeviceFrame::hasRead);
+
+    ward.relay.loses = _ -> false;
+    ward.pass(Duration.ofSeconds(10));
+    assertThat(nurse.texts).containsExactly("stop dose", "give dose");
+  }
+
+  @Test
+  void aRunIsNotRepeatedWhileItWaitsItsTurnAtTheNode() {
+    ward.relay.received.clear();
+    ward.relay.loses = frame -> frame.hasAppend() || frame.getPing().getBehindRequests();
+    doctor.send(id, "stop dose");
+    ward.pass(Duration.ofSeconds(1));
+    RelayFrame.Builder answer =
+        RelayFrame.newBuilder()
+            .setRequest(
+                ward.relay.received.stream()
+                    .filter(frame -> frame.getPing().getBehindRequests())
+                    .findFirst()
+                    .orElseThrow()
+                    .getRequest());
+    Failure.Builder busy = Failure.newBuilder().setReason(Failure.Reason.BUSY);
+    doctor.inbox.add(answer.setFailure(busy.setRetryAfterMs(15_000)).build());
+    ward.pass(Duration.ofSeconds(10));
+    assertThat(ward.relay.received).filteredOn(ward.relay.loses).hasSize(2);
+
+    ward.relay.loses = _ -> false;
+    doctor.inbox.add(answer.setDone(Done.getDefaultInstance()).build());
+    ward.pass(Duration.ofSeconds(1));
+    assertThat(nurse.texts).containsExactly("stop dose");
   }
 
   @Test

@@ -22,7 +22,7 @@ public final class Gap {
   public interface Listings {
     boolean isSynced(int shard);
 
-    /** Whether the shard is synced, or was until a moment ago. */
+    /** Whether the shard is synced, or was and the device has been in touch since. */
     boolean isInStep(int shard);
 
     /** The conversations of which the relay lacks entries that it gave this device receipts for. */
@@ -118,6 +118,11 @@ public final class Gap {
         && isLevel()
         && !state.view().standing().isForked()
         && state.view().isTrusted();
+  }
+
+  /** Whether a sync is under way that is likely to bring the missed pushes themselves. */
+  public boolean awaitsReplay() {
+    return listings.isInStep(state.id().shard()) && !listings.isSynced(state.id().shard());
   }
 
   public boolean isRolledBack() {

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /**
  * Tells when the connection has drained both ways, by a ping that all who wait share. Before then
- * an answer may only be late, behind a stalled link or the device's own backlog, and to repeat the
+ * an answer may only be late, behind a stalled link, a queue at the node or the device's own backlog, and to repeat the
  * request would have the relay do its work twice just when the device can least use it.
  */
 final class DrainCheck {
@@ -19,7 +19,7 @@ final class DrainCheck {
     this.ping = ping;
   }
 
-  /** Runs once the node has read all that was sent before this call, and has been heard since. */
+  /** Runs once the node has passed on all that was sent before this call, and has said so. */
   void afterDraining(Runnable then) {
     waiting = waiting.isEmpty() ? new ArrayList<>(1) : waiting;
     waiting.add(then);

@@ -198,8 +198,8 @@ public final class Requests {
   }
 
   private void ping(Runnable onAnswer) {
-    DeviceFrame.Builder ping = DeviceFrame.newBuilder().setPing(Ping.getDefaultInstance());
-    ask(NO_SHARD, ping, _ -> onAnswer.run());
+    Ping.Builder ping = Ping.newBuilder().setBehindRequests(true);
+    ask(NO_SHARD, DeviceFrame.newBuilder().setPing(ping), _ -> onAnswer.run());
   }
 
   private void leaveWindow(Request request) {
@@ -216,7 +216,7 @@ public final class Requests {
     }
   }
 
-  /** Runs once the node has read all that was sent before this call, and has been heard since. */
+  /** Runs once the node has passed on all that was sent before this call, and has said so. */
   public void afterDraining(Runnable then) {
     drainCheck.afterDraining(then);
   }

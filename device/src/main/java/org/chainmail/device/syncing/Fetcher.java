@@ -60,7 +60,7 @@ public final class Fetcher {
       rest();
       return;
     }
-    if (reading == null && gap.mayTry()) {
+    if (reading == null && (!gap.awaitsReplay() || waiters.isAwaited()) && gap.mayTry()) {
       fetch();
     }
     if (reading != null && (waiters.isAwaited() || (intake.hasEarlyPushes() && !mustYield()))) {

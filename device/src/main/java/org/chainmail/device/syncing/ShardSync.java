@@ -31,9 +31,6 @@ public final class ShardSync implements Gap.Listings {
   /** About 90 KB, so that a page from each of many shards still fits a connection's buffer. */
   private static final int PAGE_HEADS = 2048;
 
-  /** How long after a seamless change of node sends may go ahead of the sync. */
-  private static final long GRACE_MILLIS = 3000;
-
   /**
    * The page that a shard owes.
    *
@@ -54,7 +51,13 @@ public final class ShardSync implements Gap.Listings {
   private final Map<Integer, Wanted> unsynced = new HashMap<>();
   private int knownShards;
   private int retries;
-  private long graceUntilMillis;
+
+  /** Whether all shards have been synced, and the device has been in touch ever since. */
+  private boolean inStep;
+
+  /** Whether the last request may still be waiting its turn at the node. */
+  private boolean mayBeQueued;
+
   private final Set<ConversationId> rolledBack = new HashSet<>(0);
 
   /** {@code heads} gives the index through which each conversation needs no more word. */
@@ -69,7 +72,7 @@ public final class ShardSync implements Gap.Listings {
     this.relay = relay;
     this.requests = requests;
     this.nodes = nodes;
-    this.timer = steps.task(this::ask);
+    this.timer = steps.task(this::onTimer);
     repeats = new Backoff(timer, 4000, 8000);
   }
 
@@ -84,12 +87,13 @@ public final class ShardSync implements Gap.Listings {
   }
 
   /**
-   * Whether the shard is synced, or was until a moment ago. What the device missed in that moment
-   * is no different from pushes that are still on their way: a run sealed without it loses a race.
+   * Whether the shard is synced, or was and the device has been in touch since. What it missed is no
+   * different from pushes that are still on their way: a run sealed without it loses a race. So no
+   * send waits while a crowd of devices syncs.
    */
   @Override
   public boolean isInStep(int shard) {
-    return isSynced(shard) || (relay.isOnline() && steps.nowMillis() < graceUntilMillis);
+    return isSynced(shard) || (relay.isOnline() && inStep);
   }
 
   public boolean isComplete() {
@@ -97,8 +101,7 @@ public final class ShardSync implements Gap.Listings {
   }
 
   public void onConnected() {
-    boolean wasInStep = relay.isSeamless() && unsynced.isEmpty();
-    graceUntilMillis = steps.nowMillis() + (wasInStep ? GRACE_MILLIS : 0);
+    inStep &= relay.isSeamless();
     knownShards = 0;
     retries = 0;
     unsynced.clear();
@@ -115,7 +118,6 @@ public final class ShardSync implements Gap.Listings {
 
   /** No shards means all of them. */
   public void onResync(List<Integer> shards) {
-    graceUntilMillis = steps.nowMillis();
     for (int shard = 0; shard < knownShards; shard++) {
       if (shards.isEmpty() || shards.contains(shard)) {
         want(shard, ByteString.EMPTY);
@@ -143,6 +145,7 @@ public final class ShardSync implements Gap.Listings {
     }
     unsynced.remove(shard);
     if (unsynced.isEmpty()) {
+      inStep = true;
       timer.cancel();
       repeats.reset();
       retries = 0;
@@ -155,9 +158,25 @@ public final class ShardSync implements Gap.Listings {
 
   /** An overloaded node answers with a retry too, so each wait is longer than the last. */
   private void askSoon() {
+    mayBeQueued = false;
     repeats.reset();
     long spread = RETRY_SPREAD_MILLIS << Math.min(retries, 6);
     timer.in(spread / 2 + steps.chance().nextLong(spread));
+  }
+
+  private void onTimer() {
+    int asked = retries;
+    if (mayBeQueued && relay.isOnline()) {
+      requests.afterDraining(
+          () -> {
+            if (retries == asked) {
+              mayBeQueued = false;
+              timer.in(Requests.SERVING_MILLIS);
+            }
+          });
+    } else {
+      ask();
+    }
   }
 
   private void ask() {
@@ -168,6 +187,7 @@ public final class ShardSync implements Gap.Listings {
         .collect(Collectors.groupingBy(shard -> Objects.requireNonNull(unsynced.get(shard)).from))
         .forEach((from, shards) -> ask(shards, from));
     retries++;
+    mayBeQueued = true;
     repeats.fail();
     boolean _ = repeats.isReady();
   }

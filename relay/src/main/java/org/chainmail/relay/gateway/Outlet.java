@@ -17,11 +17,15 @@ import org.chainmail.wire.transport.Disconnect;
  * socket write hardly depends on its size, so all that waits for a connection leaves in one.
  */
 final class Outlet {
+  private static final long RELEASE_MILLIS = 10;
+
   private final EventLoop loop;
   private final Turnstiles turnstiles;
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final Set<Session> lagging = new LinkedHashSet<>();
   private final Runnable drain = this::drain;
+  private final HeldPushes<Session> held = new HeldPushes<>();
+  private boolean releasePlanned;
 
   // Those with frames to flush. A race's entries take long to send to a whole ward, and its senders
   // wait for their receipts, so they go first.
@@ -82,17 +86,35 @@ final class Outlet {
       awake = false;
     }
     long nowNanos = nanoTime();
+    held.onQueueing(turnstiles.usualWaitNanos());
     boolean complete =
         frames.drainTo(
             (session, frame, push) -> {
-              if (session.write(frame, push)) {
+              boolean first = session.write(frame, push);
+              if (push && first && held.isHolding()) {
+                held.add(session, nowNanos);
+              } else if (first || !push) {
                 (session.hasJustAppended(nowNanos) ? senders : readers).add(session);
               }
             });
     flush(senders);
     flush(readers);
+    releaseHeld();
     if (!complete) {
       List.copyOf(sessions).forEach(Session::onSkipped);
+    }
+  }
+
+  private void releaseHeld() {
+    held.releaseDue(nanoTime(), Session::flush);
+    if (!held.isEmpty() && !releasePlanned) {
+      releasePlanned = true;
+      Runnable again =
+          () -> {
+            releasePlanned = false;
+            drain();
+          };
+      var _ = loop.schedule(again, RELEASE_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers what this node can answer itself, and forwards the rest to the shards' leaders. */
 final class RequestRouter {
+  /** The true answer follows unasked, so the time is only for one that is lost. */
+  private static final Failure STILL_WAITING =
+      Failure.newBuilder().setReason(Failure.Reason.BUSY).setRetryAfterMs(15_000).build();
+
   private final Cluster cluster;
   private final Screening screening;
   private final Roster roster;
@@ -59,7 +63,7 @@ final class RequestRouter {
     boolean forOperators = frame.hasImportRuns() || frame.hasClusterCommand();
     try {
       if (frame.hasPing()) {
-        answer(session, frame, RelayFrame.newBuilder().setDone(Done.getDefaultInstance()));
+        ping(session, frame);
       } else if (forOperators != (session.peer().role() == Role.OPERATOR)) {
         String role = forOperators ? "an operator's" : "a device's";
         fail(
@@ -71,6 +75,17 @@ final class RequestRouter {
       }
     } catch (MalformedException e) {
       fail(session, frame, e);
+    }
+  }
+
+  private static void ping(Session session, DeviceFrame frame) {
+    Runnable pong =
+        () -> answer(session, frame, RelayFrame.newBuilder().setDone(Done.getDefaultInstance()));
+    if (frame.getPing().getBehindRequests()
+        && session.outlet().turnstiles().afterWaiting(session, pong)) {
+      fail(session, frame, STILL_WAITING);
+    } else {
+      pong.run();
     }
   }
 

@@ -56,6 +56,8 @@ final class Session implements FrameHandler {
   private int gatheredBytes;
   private boolean skipped;
   private boolean throttled;
+  private boolean reading;
+  private boolean answered;
 
   Session(
       long id,
@@ -94,7 +96,18 @@ final class Session implements FrameHandler {
     int size = bytes.readableBytes();
     DeviceFrame frame = KNOWN_FIELDS.parseFrom(bytes.nioBuffer());
     charge(Allowance.tokensFor(frame), size);
+    reading = true;
     requests.accept(this, frame);
+  }
+
+  /** The answers to what came in one packet leave in one. */
+  @Override
+  public void onReadComplete() {
+    reading = false;
+    if (answered) {
+      answered = false;
+      flush();
+    }
   }
 
   /** A device over its allowance is slowed by not being read, which loses nothing. */
@@ -159,7 +172,11 @@ final class Session implements FrameHandler {
 
   void send(RelayFrame frame) {
     write(frame.toByteString(), false);
-    flush();
+    if (reading) {
+      answered = true;
+    } else {
+      flush();
+    }
   }
 
   /** What the kernel has had no room for. */

@@ -1,5 +1,6 @@
 package org.chainmail.relay.gateway;
 
+import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -45,6 +46,16 @@ final class Turnstile<S> {
   private static final class Waiting {
     final SequencedMap<Object, Request> requests = new LinkedHashMap<>(2);
     long bytes;
+    long sinceNanos;
+
+    /** Runs once this request has had its turn. */
+    @Nullable Object lastAwaited;
+
+    Runnable then = () -> {};
+
+    Waiting(long nowNanos) {
+      sinceNanos = nowNanos;
+    }
   }
 
   private final Budget budget;
@@ -66,7 +77,7 @@ final class Turnstile<S> {
       pass(request);
       return true;
     }
-    Waiting waiting = turns.getOrDefault(sender, new Waiting());
+    Waiting waiting = turns.getOrDefault(sender, new Waiting(clock.getAsLong()));
     if (waiting.requests.size() >= MOST_WAITING_OF_ONE
         || waiting.bytes >= MOST_BYTES_OF_ONE
         || budget.freeBytes <= 0) {
@@ -76,6 +87,24 @@ final class Turnstile<S> {
     charge(waiting, weight(request) - (earlier == null ? 0 : weight(earlier)));
     turns.put(sender, waiting);
     return true;
+  }
+
+  /**
+   * Runs once all that the sender has waiting now has had its turn, in place of an earlier such
+   * task. Gives false, and does not run it, if nothing waits.
+   */
+  boolean afterWaiting(S sender, Runnable then) {
+    Waiting waiting = turns.get(sender);
+    if (waiting != null) {
+      waiting.lastAwaited = waiting.requests.lastEntry().getKey();
+      waiting.then = then;
+    }
+    return waiting != null;
+  }
+
+  /** How long the next sender has waited for its turn. One sender's backlog does not count. */
+  long waitNanos() {
+    return turns.isEmpty() ? 0 : clock.getAsLong() - turns.firstEntry().getValue().sinceNanos;
   }
 
   /** Ahead of those who wait, though it counts against them. */
@@ -104,12 +133,17 @@ final class Turnstile<S> {
     while (!turns.isEmpty() && window.hasRoom()) {
       Map.Entry<S, Waiting> turn = turns.pollFirstEntry();
       Waiting waiting = turn.getValue();
-      Request request = waiting.requests.pollFirstEntry().getValue();
-      charge(waiting, -weight(request));
+      Map.Entry<Object, Request> next = waiting.requests.pollFirstEntry();
+      charge(waiting, -weight(next.getValue()));
       if (!waiting.requests.isEmpty()) {
+        waiting.sinceNanos = clock.getAsLong();
         turns.putLast(turn.getKey(), waiting);
       }
-      pass(request);
+      pass(next.getValue());
+      if (next.getKey().equals(waiting.lastAwaited)) {
+        waiting.lastAwaited = null;
+        waiting.then.run();
+      }
     }
   }
 

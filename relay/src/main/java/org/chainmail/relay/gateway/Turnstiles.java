@@ -1,5 +1,9 @@
 package org.chainmail.relay.gateway;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import io.netty.util.concurrent.Ticker;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,6 +25,7 @@ final class Turnstiles {
   private final IntFunction<ShardRoute> routes;
   private final Turnstile.Budget budget = new Turnstile.Budget(WAITING_BYTES);
   private final Map<Way, Turnstile<Session>> byWay = new LinkedHashMap<>();
+  private final List<Turnstile<Session>> appends = new ArrayList<>();
 
   Turnstiles(int loop, IntFunction<ShardRoute> routes, Ticker clock) {
     this.loop = loop;
@@ -29,14 +34,44 @@ final class Turnstiles {
   }
 
   Turnstile<Session> of(int shard, Traffic traffic) {
-    return byWay.computeIfAbsent(
-        new Way(shard, traffic),
-        way -> new Turnstile<>(budget, number -> probe(way, number), clock::nanoTime));
+    return byWay.computeIfAbsent(new Way(shard, traffic), this::open);
+  }
+
+  private Turnstile<Session> open(Way way) {
+    Turnstile<Session> turnstile =
+        new Turnstile<>(budget, number -> probe(way, number), clock::nanoTime);
+    if (way.traffic == Traffic.APPENDS) {
+      appends.add(turnstile);
+    }
+    return turnstile;
   }
 
   private void probe(Way way, long number) {
     Probe.Builder probe = Probe.newBuilder().setLoop(loop).setTraffic(way.traffic);
     routes.apply(way.shard).probe(probe.setNumber(number).build());
+  }
+
+  /** As {@link Turnstile#afterWaiting}, for all of them. */
+  boolean afterWaiting(Session session, Runnable then) {
+    AtomicInteger left = new AtomicInteger();
+    Runnable countDown =
+        () -> {
+          if (left.decrementAndGet() == 0) {
+            then.run();
+          }
+        };
+    for (Turnstile<Session> turnstile : byWay.values()) {
+      left.addAndGet(turnstile.afterWaiting(session, countDown) ? 1 : 0);
+    }
+    return left.get() > 0;
+  }
+
+  /** How long appends wait for most shards, so that one slow shard does not pass for a surge. */
+  long usualWaitNanos() {
+    long[] waits = new long[appends.size()];
+    Arrays.setAll(waits, i -> appends.get(i).waitNanos());
+    Arrays.sort(waits);
+    return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
   }
 
   void onNewLeader(int shard) {

@@ -87,6 +87,44 @@ class TurnstileTest {
   }
 
   @Test
+  void aSenderHearsWhenWhatItHadWaitingHasLeftWhateverItSendsLater() {
+    Turnstile<String> gateway = fullGateway();
+    assertThat(gateway.afterWaiting("feed", () -> served.add("nothing waited"))).isFalse();
+    enter(gateway, "feed", "result 1");
+    enter(gateway, "feed", "result 2");
+    gateway.afterWaiting("feed", () -> shard.add(new Job(0, () -> served.add("pong"))));
+    enter(gateway, "feed", "result 3");
+    run(1000);
+    assertThat(served).endsWith("result 1", "result 2", "pong", "result 3");
+  }
+
+  @Test
+  void pushesAreHeldInASurgeAndLetGoAsItEnds() {
+    Turnstile<String> gateway = newGateway();
+    HeldPushes<String> held = new HeldPushes<>();
+    List<String> flushed = new ArrayList<>();
+    offerEachMilli(2 * servedEachMilli, 2000);
+    held.onQueueing(gateway.waitNanos());
+    held.add("nurse", 0);
+    held.releaseDue(100_000_000, flushed::add);
+    assertThat(flushed).isEmpty();
+
+    run(5000);
+    held.onQueueing(gateway.waitNanos());
+    held.releaseDue(100_000_000, flushed::add);
+    assertThat(flushed).containsExactly("nurse");
+  }
+
+  @Test
+  void oneSendersBacklogIsNoSurge() {
+    Turnstile<String> gateway = newGateway();
+    IntStream.range(0, Turnstile.MOST_WAITING_OF_ONE).forEach(i -> enter(gateway, "feed", i));
+    run(30);
+    assertThat(served.size()).isLessThan(Turnstile.MOST_WAITING_OF_ONE);
+    assertThat(gateway.waitNanos()).isLessThanOrEqualTo(2 * pathMillis * 1_000_000);
+  }
+
+  @Test
   void whatWaitsGoesToTheNextLeader() {
     Turnstile<String> gateway = fullGateway();
     enter(gateway, "doctor", "stop dose");

@@ -1,9 +1,5 @@
 package org.chainmail.device;
 
-import org.chainmail.wire.relay.Done;
-import org.chainmail.wire.relay.Failure;
-import org.chainmail.wire.relay.Resync;
-import org.chainmail.wire.relay.RelayFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,6 +14,10 @@ import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.identity.ServerRole;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Done;
+import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.wire.relay.Resync;
 import org.junit.jupiter.api.Test;
 
 class ConnectingTest {

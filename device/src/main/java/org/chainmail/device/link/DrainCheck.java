@@ -6,8 +6,9 @@ import java.util.function.Consumer;
 
 /**
  * Tells when the connection has drained both ways, by a ping that all who wait share. Before then
- * an answer may only be late, behind a stalled link, a queue at the node or the device's own backlog, and to repeat the
- * request would have the relay do its work twice just when the device can least use it.
+ * an answer may only be late, behind a stalled link, a queue at the node or the device's own
+ * backlog, and to repeat the request would have the relay do its work twice just when the device
+ * can least use it.
  */
 final class DrainCheck {
   private final Consumer<Runnable> ping;

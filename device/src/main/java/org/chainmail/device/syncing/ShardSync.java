@@ -87,9 +87,9 @@ public final class ShardSync implements Gap.Listings {
   }
 
   /**
-   * Whether the shard is synced, or was and the device has been in touch since. What it missed is no
-   * different from pushes that are still on their way: a run sealed without it loses a race. So no
-   * send waits while a crowd of devices syncs.
+   * Whether the shard is synced, or was and the device has been in touch since. What it missed is
+   * no different from pushes that are still on their way: a run sealed without it loses a race. So
+   * no send waits while a crowd of devices syncs.
    */
   @Override
   public boolean isInStep(int shard) {

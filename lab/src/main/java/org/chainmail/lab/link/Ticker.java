@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timer that all links on one event loop share. It rounds deadlines up to a tick, so the loop
@@ -21,11 +23,17 @@ public final class Ticker {
   /** About how late the system ends a sleep. */
   private static final long WAKING_NANOS = 80_000;
 
+  /** A turn that has waited this long goes first, or a busy loop would never come to it. */
+  static final long OVERDUE_NANOS = 1_000_000_000;
+
+  private record Waiting(long sinceNanos, Runnable task) {}
+
   private final EventLoop loop;
   private final LongObjectHashMap<List<Runnable>> due = new LongObjectHashMap<>(128);
-  private final Map<Turn, Queue<Runnable>> waiting = new EnumMap<>(Turn.class);
+  private final Map<Turn, Queue<Waiting>> waiting = new EnumMap<>(Turn.class);
   private final SharedReads reads = new SharedReads();
   private boolean dealing;
+  private LongConsumer onOverdue = _ -> {};
 
   public Ticker(EventLoop loop) {
     this.loop = loop;
@@ -33,6 +41,11 @@ public final class Ticker {
 
   public EventLoop loop() {
     return loop;
+  }
+
+  /** Is told how many nanoseconds each overdue turn has waited. Call it on the loop. */
+  public void onOverdue(LongConsumer listener) {
+    onOverdue = listener;
   }
 
   SharedReads reads() {
@@ -75,7 +88,9 @@ public final class Ticker {
       task.run();
       return;
     }
-    waiting.computeIfAbsent(turn, _ -> new ArrayDeque<>()).add(task);
+    waiting
+        .computeIfAbsent(turn, _ -> new ArrayDeque<>())
+        .add(new Waiting(System.nanoTime(), task));
     if (!dealing) {
       dealLater();
     }
@@ -91,18 +106,33 @@ public final class Ticker {
   }
 
   private void deal(long untilNanos) {
-    for (Queue<Runnable> queue : waiting.values()) {
-      if (!queue.isEmpty()) {
-        try {
-          queue.remove().run();
-        } finally {
-          // The device has queued its step by now, which is thus part of its turn.
-          loop.execute(() -> dealOn(untilNanos));
-        }
-        return;
+    Waiting next = takeNext(System.nanoTime());
+    dealing = next != null;
+    if (next != null) {
+      try {
+        next.task.run();
+      } finally {
+        // The device has queued its step by now, which is thus part of its turn.
+        loop.execute(() -> dealOn(untilNanos));
       }
     }
-    dealing = false;
+  }
+
+  /** The oldest if it is overdue, and otherwise the most urgent. */
+  private @Nullable Waiting takeNext(long nowNanos) {
+    Queue<Waiting> chosen = null;
+    long longestNanos = OVERDUE_NANOS;
+    for (Queue<Waiting> queue : waiting.values()) {
+      long waitedNanos = queue.isEmpty() ? -1 : nowNanos - queue.element().sinceNanos;
+      if (waitedNanos > longestNanos || (chosen == null && !queue.isEmpty())) {
+        chosen = queue;
+        longestNanos = Math.max(longestNanos, waitedNanos);
+      }
+    }
+    if (longestNanos > OVERDUE_NANOS) {
+      onOverdue.accept(longestNanos);
+    }
+    return chosen == null ? null : chosen.remove();
   }
 
   private void dealOn(long untilNanos) {

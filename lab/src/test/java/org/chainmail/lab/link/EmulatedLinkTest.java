@@ -140,6 +140,32 @@ class EmulatedLinkTest {
   }
 
   @Test
+  void endlessUrgentTurnsDoNotStarveADial() {
+    Ticker ticker = new Ticker(group.next());
+    CompletableFuture<Long> reported = new CompletableFuture<>();
+    CompletableFuture<Boolean> dialled = new CompletableFuture<>();
+    Runnable urgent =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (!dialled.isDone()) {
+              ticker.inTurn(Turn.AWAITED, this);
+            }
+          }
+        };
+    ticker
+        .loop()
+        .execute(
+            () -> {
+              ticker.onOverdue(reported::complete);
+              urgent.run();
+              ticker.inTurn(Turn.DIAL, () -> dialled.complete(true));
+            });
+    await().until(dialled::isDone);
+    assertThat(reported.getNow(0L)).isGreaterThan(Ticker.OVERDUE_NANOS);
+  }
+
+  @Test
   void timersRunWhileTurnsAreWaiting() {
     Ticker ticker = new Ticker(group.next());
     CompletableFuture<Void> timer = new CompletableFuture<>();

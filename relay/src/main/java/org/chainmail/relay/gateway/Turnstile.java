@@ -1,11 +1,11 @@
 package org.chainmail.relay.gateway;
 
-import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets requests on to a shard as fast as it serves them. The rest wait here, before anything has

@@ -1,12 +1,12 @@
 package org.chainmail.relay.gateway;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import io.netty.util.concurrent.Ticker;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.relay.peer.Traffic;

@@ -25,6 +25,7 @@ import org.chainmail.lab.bench.control.Latencies;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.bench.preload.Stamp;
 import org.chainmail.lab.link.EmulatedLink;
+import org.chainmail.lab.link.Ticker;
 import org.chainmail.lab.workload.Draws;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.protocol.ConversationId;
@@ -49,6 +50,7 @@ final class Actor implements DeviceListener {
 
   final int number;
   final EventLoop loop;
+  final Ticker ticker;
   final EmulatedLink link;
   final DeviceStore store;
   final List<Comeback> comebacks = Collections.synchronizedList(new ArrayList<>(0));
@@ -72,6 +74,7 @@ final class Actor implements DeviceListener {
     this.stage = stage;
     this.store = store;
     loop = lane.loop();
+    ticker = lane.ticker();
     sightings = lane.sightings();
     link =
         new EmulatedLink(

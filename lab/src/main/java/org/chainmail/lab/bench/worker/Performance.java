@@ -1,6 +1,5 @@
 package org.chainmail.lab.bench.worker;
 
-import io.netty.channel.EventLoop;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.chainmail.lab.bench.control.Latencies;
 import org.chainmail.lab.bench.control.Outcomes;
 import org.chainmail.lab.bench.control.Progress;
 import org.chainmail.lab.bench.control.Tally;
+import org.chainmail.lab.link.Ticker;
 import org.chainmail.lab.workload.Event;
 
 /** The timed part of one worker's run, from time 0 to its tally. */
@@ -24,7 +24,7 @@ final class Performance {
   private final Joins joins;
   private final Replacements replacements;
   private final Readers readers;
-  private final Map<EventLoop, Player> players = new HashMap<>();
+  private final Map<Ticker, Player> players = new HashMap<>();
   private final Figures figures = new Figures();
   private final Tally.Builder tally = Tally.newBuilder();
   private final BitSet dudSends = new BitSet();
@@ -40,7 +40,7 @@ final class Performance {
     for (Event event : stage.script.own()) {
       players
           .computeIfAbsent(
-              fleet.actor(event.device()).loop, loop -> new Player(loop, stage, this::play))
+              fleet.actor(event.device()).ticker, ticker -> new Player(ticker, stage, this::play))
           .add(event);
     }
   }

@@ -8,11 +8,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Latencies;
+import org.chainmail.lab.link.Ticker;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Workload;
 
 /** Fires one event loop's events at their scheduled moments, whatever became of earlier ones. */
 final class Player implements Runnable {
+  private final Ticker ticker;
   private final EventLoop loop;
   private final WorkerContext stage;
   private final Consumer<Event> action;
@@ -20,8 +22,9 @@ final class Player implements Runnable {
   private final Figures lateness = new Figures();
   private int next;
 
-  Player(EventLoop loop, WorkerContext stage, Consumer<Event> action) {
-    this.loop = loop;
+  Player(Ticker ticker, WorkerContext stage, Consumer<Event> action) {
+    this.ticker = ticker;
+    loop = ticker.loop();
     this.stage = stage;
     this.action = action;
   }
@@ -31,6 +34,7 @@ final class Player implements Runnable {
   }
 
   void start() {
+    loop.execute(() -> ticker.onOverdue(this::onOverdueTurn));
     loop.execute(this);
   }
 
@@ -53,6 +57,15 @@ final class Player implements Runnable {
       // As a task of its own, so that the library's work on one event comes before the next.
       var _ =
           CompletableFuture.runAsync(() -> action.accept(event), loop).exceptionally(stage::crash);
+    }
+  }
+
+  /** A device has waited this long for the loop, which a real one would have had to itself. */
+  private void onOverdueTurn(long waitedNanos) {
+    long now = stage.clock.nowMicros();
+    long due = now - waitedNanos / 1000;
+    if (due >= 0) {
+      noteLateness(due, now);
     }
   }
 

@@ -107,7 +107,7 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
     if (!mistakes.isEmpty()) {
       List<String> shown = mistakes.subList(0, Math.min(mistakes.size(), MISTAKES_SHOWN));
       throw new IOException(
-          "Nobody was invited, and nothing was changed. Rows to correct in %s: %d\n  %s"
+          "Nothing was changed. Rows to correct in %s: %d\n  %s"
               .formatted(file, mistakes.size(), String.join("\n  ", shown)));
     }
   }

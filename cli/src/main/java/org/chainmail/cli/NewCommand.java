@@ -10,7 +10,6 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
 import org.chainmail.client.Summary;
-import org.chainmail.client.people.Chats;
 import org.chainmail.client.people.Person;
 import org.chainmail.protocol.UserId;
 import picocli.CommandLine.Command;
@@ -37,7 +36,7 @@ final class NewCommand extends DeviceAction {
         allAdmins ? NewConversation.ofAdmins(title, members) : NewConversation.of(title, members);
     awaitConnection(device);
     boolean _ = finishes(device.catchUp(), GLANCE);
-    for (Summary same : Chats.titledLike(device.user(), title, device.conversations().get())) {
+    for (Summary same : device.conversationsTitledLike(title).get()) {
       tell(
           "You are already in a conversation with that title, %s. Name either by its id from now on."
               .formatted(Wording.shortId(same.id())));

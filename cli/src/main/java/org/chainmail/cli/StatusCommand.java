@@ -70,7 +70,7 @@ final class StatusCommand extends DeviceAction {
   }
 
   private void checkWithWitness(Device device) {
-    List<ConversationId> asked = device.conversations().join().stream().map(Summary::id).toList();
+    List<ConversationId> asked = device.conversationIds().join();
     if (asked.size() > MOST_CONFIRMED) {
       tell(
           "With over %d conversations, only forks and missing entries are looked for. 'chainmail status CONV' shows who has confirmed one."

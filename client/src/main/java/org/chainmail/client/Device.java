@@ -122,6 +122,11 @@ public final class Device implements AutoCloseable {
     return thread.call(core -> core.conversationsNamed(name));
   }
 
+  /** Those of the user's conversations that a new one with this title would be mistaken for. */
+  public CompletableFuture<List<Summary>> conversationsTitledLike(String title) {
+    return thread.call(core -> core.conversationsTitledLike(title));
+  }
+
   /** Completes once the device is connected and has verified all that the relay lists. */
   public CompletableFuture<Void> catchUp() {
     return thread.await(DeviceCore::catchUp);

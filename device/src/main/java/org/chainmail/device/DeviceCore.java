@@ -14,12 +14,10 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
-import org.chainmail.client.people.Chats;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoreFailure;
-import org.chainmail.device.content.NameSearch;
 import org.chainmail.device.directory.AddressBook;
 import org.chainmail.device.directory.ColleagueLookups;
 import org.chainmail.device.heads.HeadChecks;
@@ -212,7 +210,17 @@ public final class DeviceCore {
   }
 
   public List<Summary> conversationsNamed(String name) {
-    return parts.conversations.summaries(NameSearch.find(parts.store, name));
+    return parts.conversations.search().named(name);
+  }
+
+  /** Those of the user's conversations that a new one with this title would be mistaken for. */
+  public List<Summary> conversationsTitledLike(String title) {
+    return parts.conversations.search().titledLike(parts.user(), title);
+  }
+
+  /** The one that {@link #chatWith} would go on in. */
+  public Optional<Summary> chat(UserId colleague) {
+    return parts.conversations.search().chat(parts.user(), colleague);
   }
 
   /** Once the device is connected and has verified all that the relay lists. */
@@ -237,10 +245,9 @@ public final class DeviceCore {
 
   /** The user's one chat with a colleague, which is started if there is none. */
   public void chatWith(UserId colleague, Callback<ConversationId> result) {
-    UserId self = parts.user();
-    Optional<Summary> chat = Chats.current(self, colleague, conversations());
+    Optional<Summary> chat = chat(colleague);
     SendWatcher saved = SendWatcher.untilSaved("no chat was opened", result);
-    if (colleague.equals(self)) {
+    if (colleague.equals(parts.user())) {
       result.fail("a chat needs a colleague");
     } else if (chat.isEmpty()) {
       // In a chat of two, neither is in charge of the other.

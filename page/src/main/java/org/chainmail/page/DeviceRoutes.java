@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.content.Legible;
-import org.chainmail.client.people.Chats;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
@@ -141,9 +140,7 @@ final class DeviceRoutes {
       throw Problem.badRequest("Choose a colleague, or give the conversation a title.");
     }
     UserId partner = others.getFirst();
-    if (Chats.current(session.user(), partner, device.conversations())
-        .filter(chat -> chat.members().containsKey(partner))
-        .isEmpty()) {
+    if (device.chat(partner).filter(chat -> chat.members().containsKey(partner)).isEmpty()) {
       session.requireOnline();
     }
     device.chatWith(partner, call.whenSaved(id -> call.answer(id.toString())));
@@ -151,7 +148,7 @@ final class DeviceRoutes {
 
   private void group(String title, List<UserId> others, boolean again, Call call) {
     session.requireOnline();
-    if (!again && !Chats.titledLike(session.user(), title, device.conversations()).isEmpty()) {
+    if (!again && !device.conversationsTitledLike(title).isEmpty()) {
       throw Problem.needsConfirming(
           "You are already in a conversation called \"%s\". Messages could go to the wrong one."
               .formatted(Legible.line(title)));

@@ -149,15 +149,16 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
-  public List<ConversationId> titledOrSucceeding(String title) {
-    return new Labels(db(), views::get, this::labelSecret).titledOrSucceeding(title);
+
+  public List<ConversationId> labelled(String label) {
+    return new LabelIndex(db(), views, labelSecret()).find(label);
+
   }
 
   private byte[] labelSecret() {
     byte[] secret = note(LABEL_SECRET);
     if (secret == null) {
-      secret = new byte[Hash.BYTES];
-      Entropy.SOURCE.nextBytes(secret);
+      secret = Entropy.bytes(Hash.BYTES);
       putNote(LABEL_SECRET, secret);
     }
     return secret;

@@ -169,7 +169,7 @@ final class ViewTable {
     if (before == null || before.roster() != view.roster()) {
       putPart(id, ROSTER, view.roster().encode());
     }
-    if (before == null || Labels.differ(before, view)) {
+    if (before == null || Labels.mayDiffer(before, view)) {
       db.run("DELETE FROM parts WHERE id = ? AND name = 'label'", id);
     }
     if (heads != null) {

@@ -2,12 +2,10 @@ package org.chainmail.client.people;
 
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.directory.Names;
 
 /**
  * Two people have one chat. They may have more conversations, since both can start one at the same
@@ -27,15 +25,8 @@ public final class Chats {
                 .thenComparing(chat -> chat.id().toString()));
   }
 
-  /** Those of the user's conversations that a new one with this title would be mistaken for. */
-  public static List<Summary> titledLike(UserId self, String title, Collection<Summary> known) {
-    return known.stream()
-        .filter(it -> !title.isBlank() && Names.same(it.title(), title))
-        .filter(it -> it.members().containsKey(self) && isOpen(it))
-        .toList();
-  }
-
-  private static boolean isOpen(Summary summary) {
+  /** Whether messages can still be written there. */
+  public static boolean isOpen(Summary summary) {
     return summary.successor().isEmpty()
         && summary.status().state() != Status.State.FORKED
         && !summary.status().waitingFor().contains(Status.Wait.SUCCESSOR);

@@ -43,8 +43,8 @@ public interface DeviceStore extends AutoCloseable {
     return conversations();
   }
 
-  /** At least those that have this title, and those that name a predecessor. */
-  default List<ConversationId> titledOrSucceeding(String title) {
+  /** At least those that have this {@linkplain Labels label}. */
+  default List<ConversationId> labelled(String label) {
     return conversations();
   }
 

@@ -1,6 +1,7 @@
 package org.chainmail.client.store;
 
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.device.roster.RosterLog;
 import org.chainmail.protocol.Access;
@@ -9,6 +10,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +58,12 @@ public record View(
 
   /** Whether it has no title and two members at most, besides a records keeper. */
   public boolean isChat() {
-    int guests = access().charter().guest().isPresent() ? 1 : 0;
-    return access().members().size() - guests <= 2 && title().isEmpty();
+    return chosenMembers().size() <= 2 && title().isEmpty();
+  }
+
+  /** Without a records keeper who is there only as that. */
+  public Set<UserId> chosenMembers() {
+    return access().members().minusAll(access().charter().guest().stream().toList()).keySet();
   }
 
   public Access access() {

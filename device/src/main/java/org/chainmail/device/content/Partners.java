@@ -16,11 +16,7 @@ public final class Partners {
   /** The other user, if it has no title and nobody but the two has ever been a member. */
   public static Optional<UserId> in(ConversationState state) {
     View view = state.view();
-    Set<UserId> members =
-        view.access()
-            .members()
-            .minusAll(view.access().charter().guest().stream().toList())
-            .keySet();
+    Set<UserId> members = view.chosenMembers();
     // Without a key there is no knowing the title. Without the beginning, none who has left.
     if (view.keyring().keys().isEmpty()
         || !view.isChat()

@@ -64,6 +64,10 @@ public final class ActiveConversations {
     return store.conversations();
   }
 
+  public ConversationSearch search() {
+    return new ConversationSearch(store, this);
+  }
+
   /** Leaves out those of which there is nothing to show. */
   public List<Summary> summaries(Collection<ConversationId> ids) {
     return ids.stream()

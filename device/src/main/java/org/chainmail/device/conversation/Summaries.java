@@ -65,7 +65,7 @@ public record Summaries(
   }
 
   private static List<UserId> lastLeavers(View view) {
-    if (view.access().members().size() > (view.access().charter().guest().isPresent() ? 2 : 1)) {
+    if (view.chosenMembers().size() > 1) {
       return List.of();
     }
     return view.roster().steps().reversed().stream()

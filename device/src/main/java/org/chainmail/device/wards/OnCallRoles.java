@@ -8,6 +8,7 @@ import java.util.Set;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
+import org.chainmail.client.store.Labels;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Founder;
 import org.chainmail.device.conversation.Sequels;
@@ -63,7 +64,7 @@ public record OnCallRoles(
   /** The user's one conversation with a role, which is started if there is none. */
   public void writeTo(UserId role, Callback<ConversationId> result) {
     Optional<Summary> known =
-        conversations.summaries(conversations.stored()).stream()
+        conversations.search().labelled(Labels.with(role)).stream()
             .filter(it -> it.duty().map(Duty::role).equals(Optional.of(role)) && isOwn(it))
             .min(Comparator.comparing(it -> it.id().toString()));
     if (known.isPresent()) {

@@ -234,15 +234,9 @@ public final class Conversation
    * with {@link SendOptions#withChunks}: a shard takes only 4,096 uncited chunks from one user.
    */
   public CompletableFuture<Hash> putChunk(byte[] data) {
-    return putChunk(data.clone(), /* draft= */ false);
-  }
-
-  /**
-   * Like {@link #putChunk}, but the relay discards the chunk unless a message cites it within 30
-   * days. It saves no message that cites it after that.
-   */
-  public CompletableFuture<Hash> putDraftChunk(byte[] data) {
-    return putChunk(data.clone(), /* draft= */ true);
+    byte[] copy = data.clone();
+    Chunks.requireValid(copy);
+    return ask((core, result) -> core.chunks().put(copy, /* draft= */ false, result));
   }
 
   /** Fails unless the relay supplies bytes with this digest. */
@@ -289,11 +283,6 @@ public final class Conversation
   @Override
   public CompletableFuture<byte[]> piece(Attachment file, int number) {
     return ask((core, result) -> core.chunks().piece(file, number, result));
-  }
-
-  private CompletableFuture<Hash> putChunk(byte[] data, boolean draft) {
-    Chunks.requireValid(data);
-    return ask((core, result) -> core.chunks().put(data, draft, result));
   }
 
   private <T> CompletableFuture<T> call(Function<ConversationCore, T> query) {

@@ -104,9 +104,7 @@ public final class ConversationCore {
   /** Posts an entry that is no message. */
   public void change(Control control, SendId send, SendWatcher watcher) {
     Seats.requireValid(control);
-    active()
-        .outbox()
-        .enqueue(send, new Outgoing.Change(control), SendOptions.DEFAULT.expiry(), watcher);
+    enqueue(new Outgoing.Change(control), send, watcher);
   }
 
   /** For an admin. Only members from now on can read the new title. */
@@ -115,9 +113,11 @@ public final class ConversationCore {
     if (title.isBlank()) {
       throw new MalformedException("a new title cannot be blank");
     }
-    active()
-        .outbox()
-        .enqueue(send, new Outgoing.Retitle(title), SendOptions.DEFAULT.expiry(), watcher);
+    enqueue(new Outgoing.Retitle(title), send, watcher);
+  }
+
+  private void enqueue(Outgoing.Intent intent, SendId send, SendWatcher watcher) {
+    active().outbox().enqueue(send, intent, SendOptions.DEFAULT.expiry(), watcher);
   }
 
   /** The messages of some dates and their files, in a form that {@code Audit} checks. */

@@ -236,9 +236,7 @@ public final class DeviceCore {
     parts.founder().found(conversation, send, watcher);
   }
 
-  /**
-   * It is queued once the device has been connected. The watcher then hears the conversation's id.
-   */
+  /** It is queued once the device has been connected. The watcher then hears its id. */
   public void found(Founding founding, SendId send, SendWatcher watcher) {
     parts.founder().found(founding, send, watcher);
   }

@@ -127,12 +127,7 @@ final class DeviceParts {
         new RunWindow(id -> conversations.get(id).outboxInUse().ifPresent(Outbox::wake), steps);
     SendingServices sending =
         new SendingServices(
-            steps,
-            store,
             setup.signer(),
-            listeners,
-            relay,
-            requests,
             window,
             directory,
             revocations,
@@ -169,9 +164,6 @@ final class DeviceParts {
         new DeviceServices(
             setup.wrappingKey(),
             setup.verified(),
-            steps,
-            listeners,
-            relay,
             verifier,
             sync,
             firstFetch,

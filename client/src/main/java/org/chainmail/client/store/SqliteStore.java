@@ -149,10 +149,8 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
-
   public List<ConversationId> labelled(String label) {
     return new LabelIndex(db(), views, labelSecret()).find(label);
-
   }
 
   private byte[] labelSecret() {

@@ -50,11 +50,8 @@ public record Content(
     if (!payload.type().equals(TYPE)) {
       return payload.text().map(Content::of);
     }
-    try {
-      return Optional.of(Decoder.whole(payload.bytes(), "post", Content::read));
-    } catch (MalformedException e) {
-      return Optional.empty();
-    }
+    return MalformedException.orEmpty(
+        () -> Optional.of(Decoder.whole(payload.bytes(), "post", Content::read)));
   }
 
   /** The chunks of the file that a payload carries, if any. */
@@ -120,10 +117,7 @@ public record Content(
       return Payload.ofText(text);
     }
     Encoder out = new Encoder().blob(text.getBytes(StandardCharsets.UTF_8)).bool(urgent);
-    out.bool(cites.isPresent());
-    cites.ifPresent(citation -> citation.write(out));
-    out.bool(file.isPresent());
-    file.ifPresent(attachment -> attachment.write(out));
+    out.optional(cites, Citation::write).optional(file, Attachment::write);
     return new Payload(TYPE, out.toBytes());
   }
 
@@ -156,8 +150,8 @@ public record Content(
     return new Content(
         new String(in.blob(), StandardCharsets.UTF_8),
         in.bool(),
-        in.bool() ? Optional.of(Citation.read(in)) : Optional.empty(),
-        in.bool() ? Optional.of(Attachment.read(in)) : Optional.empty());
+        in.optional(Citation::read),
+        in.optional(Attachment::read));
   }
 
   /** Leaves the text out, so that logs cannot leak it. */

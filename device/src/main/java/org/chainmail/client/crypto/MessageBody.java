@@ -168,11 +168,9 @@ public final class MessageBody {
   }
 
   private static Optional<Letter> parse(SendId id, byte[] plain) {
-    try {
-      return Optional.of(Decoder.whole(plain, "plaintext", in -> read(id, in)));
-    } catch (MalformedException e) {
-      return Optional.empty(); // A member's nonsense is unreadable, and nothing worse.
-    }
+    // A member's nonsense is unreadable, and nothing worse.
+    return MalformedException.orEmpty(
+        () -> Optional.of(Decoder.whole(plain, "plaintext", in -> read(id, in))));
   }
 
   private static Letter read(SendId id, Decoder in) {

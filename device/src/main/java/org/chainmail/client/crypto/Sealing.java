@@ -46,12 +46,11 @@ public final class Sealing {
   }
 
   public static Optional<EpochSecrets> openEpoch(EpochKey key, byte[] sealed) {
-    try {
-      return Aead.open(key.secret(), EPOCH, sealed)
-          .map(plain -> Decoder.whole(plain, "plaintext", Sealing::secrets));
-    } catch (MalformedException e) {
-      return Optional.empty(); // A member's nonsense is unreadable, and nothing worse.
-    }
+    // A member's nonsense is unreadable, and nothing worse.
+    return MalformedException.orEmpty(
+        () ->
+            Aead.open(key.secret(), EPOCH, sealed)
+                .map(plain -> Decoder.whole(plain, "plaintext", Sealing::secrets)));
   }
 
   private static EpochSecrets secrets(Decoder in) {
@@ -75,13 +74,11 @@ public final class Sealing {
   }
 
   public static Optional<String> openTitle(Map<Hash, EpochKey> keys, Control.Rename rename) {
-    try {
-      return Optional.ofNullable(keys.get(rename.epoch()))
-          .flatMap(key -> Aead.open(key.secret(), TITLE, rename.sealed()))
-          .map(plain -> Decoder.whole(plain, "plaintext", Sealing::title));
-    } catch (MalformedException e) {
-      return Optional.empty();
-    }
+    return MalformedException.orEmpty(
+        () ->
+            Optional.ofNullable(keys.get(rename.epoch()))
+                .flatMap(key -> Aead.open(key.secret(), TITLE, rename.sealed()))
+                .map(plain -> Decoder.whole(plain, "plaintext", Sealing::title)));
   }
 
   /** A read mark: the key's commitment, then a box. */

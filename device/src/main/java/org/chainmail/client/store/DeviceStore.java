@@ -2,10 +2,13 @@ package org.chainmail.client.store;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.chainmail.client.SendId;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Link;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +112,12 @@ public interface DeviceStore extends AutoCloseable {
   }
 
   byte @Nullable [] note(String name);
+
+  /** One that an {@link org.chainmail.protocol.Encoder} wrote. */
+  default <T> Optional<T> note(String name, Function<Decoder, T> read) {
+    return Optional.ofNullable(note(name))
+        .map(stored -> Decoder.whole(stored, "a stored note", read));
+  }
 
   void putNote(String name, byte[] value);
 

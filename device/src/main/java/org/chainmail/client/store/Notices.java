@@ -14,8 +14,7 @@ public final class Notices {
   private Notices() {}
 
   public static List<Notice> in(DeviceStore store) {
-    byte[] stored = store.note(NOTE);
-    return stored == null ? List.of() : Decoder.whole(stored, NOTE, in -> in.list(Notices::read));
+    return store.note(NOTE, in -> in.list(Notices::read)).orElse(List.of());
   }
 
   public static void add(DeviceStore store, Notice notice) {

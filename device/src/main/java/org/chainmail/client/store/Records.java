@@ -3,7 +3,7 @@ package org.chainmail.client.store;
 import com.google.common.collect.ImmutableSet;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Optional;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
@@ -39,7 +39,7 @@ public final class Records {
 
   public static byte[] encodeParticulars(View view) {
     Encoder out = new Encoder(1024);
-    optional(out, view.receipt(), Receipt::write);
+    out.optional(Optional.ofNullable(view.receipt()), Receipt::write);
     out.u64(view.shown() + 1);
     write(view.standing(), out);
     write(view.origin(), out);
@@ -57,9 +57,8 @@ public final class Records {
 
   private static void write(Standing standing, Encoder out) {
     out.list(standing.alarms(), Records::write).u32(standing.acknowledged());
-    optional(
-        out,
-        standing.owed(),
+    out.optional(
+        Optional.ofNullable(standing.owed()),
         (owed, o) -> owed.receipt().write(o).u64(owed.through()).u64(owed.sinceMillis()));
     out.bool(standing.provisional());
   }
@@ -124,7 +123,8 @@ public final class Records {
           out.u8(CHANGE).name(control.kind().name()).blob(control.encode());
     }
     out.u64(send.writtenAtMillis()).u64(send.expiresAtMillis()).bool(send.exposed());
-    optional(out, send.stopReason(), (stopReason, o) -> o.name(stopReason.name()));
+    out.optional(
+        Optional.ofNullable(send.stopReason()), (stopReason, o) -> o.name(stopReason.name()));
     switch (send.outcome()) {
       case Outcome.Pending _ -> out.u8(0);
       case Outcome.Saved saved ->
@@ -176,13 +176,6 @@ public final class Records {
       case 2 -> new Outcome.Refused(Refusal.valueOf(in.name()));
       default -> throw in.malformed("has an unknown outcome");
     };
-  }
-
-  private static <T> void optional(Encoder out, @Nullable T value, BiConsumer<T, Encoder> write) {
-    out.bool(value != null);
-    if (value != null) {
-      write.accept(value, out);
-    }
   }
 
   private static byte[] utf8(String text) {

@@ -196,14 +196,6 @@ public final class ConversationState {
     return !shared.store.pending(id, 1).isEmpty();
   }
 
-  public byte @Nullable [] note(String prefix) {
-    return shared.store.note(prefix + id);
-  }
-
-  public void putNote(String prefix, byte[] value) {
-    shared.store.putNote(prefix + id, value);
-  }
-
   /** For the founding record, however it was verified. */
   public void onFounded(Control.Found found) {
     Sequel.onFounded(id, found, shared.store);
@@ -291,5 +283,21 @@ public final class ConversationState {
   public void onChangedElsewhere() {
     shared.listeners.tellAlarms(id, view().standing().alarms(), false);
     markChanged();
+  }
+
+  public Steps steps() {
+    return shared.steps;
+  }
+
+  public RelayConnection relay() {
+    return shared.relay;
+  }
+
+  public Listeners listeners() {
+    return shared.listeners;
+  }
+
+  public Requests requests() {
+    return shared.requests;
   }
 }

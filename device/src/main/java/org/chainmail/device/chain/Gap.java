@@ -2,7 +2,6 @@ package org.chainmail.device.chain;
 
 import java.util.Set;
 import org.chainmail.client.store.View;
-import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
@@ -10,7 +9,7 @@ import org.chainmail.protocol.Limits;
 
 /** What the relay has of a conversation and the device lacks, and how the fetching of it goes. */
 public final class Gap {
-  private static final int PAGE_ENTRIES = 2048;
+  public static final int PAGE_ENTRIES = 2048;
 
   /** A lagging replica may deny what another mentioned, so a hint outlives a few empty answers. */
   private static final int FAILURES_PER_HINT = 3;
@@ -32,7 +31,6 @@ public final class Gap {
   private final ConversationState state;
   private final Task catchUp;
   private final Listings listings;
-  private final RelayConnection relay;
   private final Backoff failures;
 
   /** The highest index that the relay has mentioned. Nobody signed it, so it can be withdrawn. */
@@ -44,11 +42,10 @@ public final class Gap {
   private int pageEntries = PAGE_ENTRIES;
   private boolean joinAbandoned;
 
-  public Gap(ConversationState state, Task catchUp, Listings listings, RelayConnection relay) {
+  public Gap(ConversationState state, Task catchUp, Listings listings) {
     this.state = state;
     this.catchUp = catchUp;
     this.listings = listings;
-    this.relay = relay;
     failures = new Backoff(catchUp, 100, 5000);
   }
 
@@ -184,7 +181,7 @@ public final class Gap {
   public void fail() {
     failures.fail();
     if (failures.failures() == FAILURES_PER_NODE || failures.failures() == 2 * FAILURES_PER_NODE) {
-      relay.tryAnotherNode();
+      state.relay().tryAnotherNode();
     }
   }
 

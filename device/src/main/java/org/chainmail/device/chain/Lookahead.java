@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies a stretch of chain to learn its outcome, keeping only the hashes that bases need. */
 public final class Lookahead {
-  public static final int PAGE_ENTRIES = 2048;
 
   private final LongFunction<@Nullable Hash> earlier;
   private final NavigableMap<Long, Hash> recent = new TreeMap<>();

@@ -40,8 +40,7 @@ public record Sequel(
   public record Claim(ConversationId id, Head lastAgreed, List<Control.Seat> seats) {}
 
   public static Sequel of(ConversationId old, DeviceStore store) {
-    byte[] note = store.note(NOTE + old);
-    return note == null ? UNKNOWN : Decoder.whole(note, "sequel", Sequel::read);
+    return store.note(NOTE + old, Sequel::read).orElse(UNKNOWN);
   }
 
   /** For every founding that the device verifies. */

@@ -25,35 +25,14 @@ import org.chainmail.wire.relay.Delivery;
 import org.jspecify.annotations.Nullable;
 
 /** Checks signatures and receipts, and turns a clash of receipts into evidence if it can. */
-public final class Verifier {
-  private final Trust trust;
-  private final Steps steps;
-  private final Revocations revocations;
-  private final RelayConnection relay;
-  private final Requests requests;
-  private final Listeners listeners;
-  private final Consumer<Evidence> onFork;
-
-  public Verifier(
-      Trust trust,
-      Steps steps,
-      Revocations revocations,
-      RelayConnection relay,
-      Requests requests,
-      Listeners listeners,
-      Consumer<Evidence> onFork) {
-    this.trust = trust;
-    this.steps = steps;
-    this.revocations = revocations;
-    this.relay = relay;
-    this.requests = requests;
-    this.listeners = listeners;
-    this.onFork = onFork;
-  }
-
-  public Trust trust() {
-    return trust;
-  }
+public record Verifier(
+    Trust trust,
+    Steps steps,
+    Revocations revocations,
+    RelayConnection relay,
+    Requests requests,
+    Listeners listeners,
+    Consumer<Evidence> onFork) {
 
   public boolean isRevoked(Hash certificate) {
     return revocations.isRevoked(certificate);

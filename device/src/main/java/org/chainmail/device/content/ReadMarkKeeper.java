@@ -41,21 +41,20 @@ public record ReadMarkKeeper(DeviceStore store, SealedMarks relay) {
 
   /** Takes in what the user read on other devices, and gives whether that was news. */
   public void takeIn(Callback<Boolean> news) {
-    fetchOwn(relay.steps().deferred(news).from(this::add));
+    fetchOwn(news.from(this::add));
   }
 
   /** As {@link #takeIn}, and then tells those devices and the other members. */
   public void share(Callback<Boolean> news) {
-    Callback<Boolean> caller = relay.steps().deferred(news);
     fetchOwn(
-        caller.after(
+        news.after(
             shared -> {
               boolean added = add(shared);
               ReadMark own = own().shortened();
               if (own.equals(shared)) {
-                caller.accept(added);
+                news.accept(added);
               } else {
-                relay.put(own.encode(), caller.from(_ -> added));
+                relay.put(own.encode(), news.from(_ -> added));
               }
             }));
   }
@@ -63,15 +62,12 @@ public record ReadMarkKeeper(DeviceStore store, SealedMarks relay) {
   /** Every member's, as the relay has them. */
   public void fetchAll(Callback<Map<UserId, ReadMark>> all) {
     relay.getAll(
-        relay
-            .steps()
-            .deferred(all)
-            .from(
-                marks ->
-                    marks.stream()
-                        .collect(
-                            ImmutableMap.toImmutableMap(
-                                Mark::user, mark -> ReadMark.decode(mark.bytes())))));
+        all.from(
+            marks ->
+                marks.stream()
+                    .collect(
+                        ImmutableMap.toImmutableMap(
+                            Mark::user, mark -> ReadMark.decode(mark.bytes())))));
   }
 
   private void fetchOwn(Callback<ReadMark> result) {

@@ -15,42 +15,20 @@ import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.history.Backfill;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.keys.KeyFinder;
-import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.receiving.Announcer;
-import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Kind;
 
 /** Reads of a conversation's history, which fetch what the device lacks. */
-public final class Timeline {
+public record Timeline(
+    ConversationState state,
+    Waiters waiters,
+    Backfill backfill,
+    Announcer announcer,
+    KeyFinder keys) {
   private static final int SCAN_ENTRIES = 1024;
 
   /** Fetched beyond the count of messages that is wanted, for the entries that are not messages. */
   private static final int SPARE_ENTRIES = 8;
-
-  private final ConversationState state;
-  private final Steps steps;
-  private final Waiters waiters;
-  private final Backfill backfill;
-  private final Announcer announcer;
-  private final KeyFinder keys;
-  private final RelayConnection relay;
-
-  public Timeline(
-      ConversationState state,
-      Steps steps,
-      Waiters waiters,
-      Backfill backfill,
-      Announcer announcer,
-      KeyFinder keys,
-      RelayConnection relay) {
-    this.state = state;
-    this.steps = steps;
-    this.waiters = waiters;
-    this.backfill = backfill;
-    this.announcer = announcer;
-    this.keys = keys;
-    this.relay = relay;
-  }
 
   public void before(long index, int count, Callback<List<Item>> result) {
     long through = Math.min(index - 1, state.view().shown());
@@ -114,7 +92,7 @@ public final class Timeline {
           }
           List<Item> items = items(state.entries(scan.next, through));
           if (!awaitsKey(items)) {
-            steps.afterCommit(() -> give(items, reader, open));
+            state.steps().afterCommit(() -> give(items, reader, open));
             scan.next = through + 1;
             if (through < view.shown()) {
               waiters.wakeInNextStep();
@@ -180,7 +158,7 @@ public final class Timeline {
 
   private boolean awaitsKey(List<Item> items) {
     return keys.isWorthAwaiting()
-        && relay.isOnline()
+        && state.relay().isOnline()
         && items.stream()
             .anyMatch(
                 item ->

@@ -86,21 +86,13 @@ public final class ActiveConversation
 
     state = new ConversationState(id, device.shared(), () -> all.onUse(this));
     catchUp = state.task(this::catchUp);
-    gap = new Gap(state, catchUp, device.sync(), device.relay());
+    gap = new Gap(state, catchUp, device.sync());
     waiters = new Waiters(state, catchUp, all.sending());
     keys =
         new KeyFinder(
-            state,
-            catchUp,
-            device.steps(),
-            gap,
-            waiters,
-            device.wrappingKey(),
-            device.verifier().trust(),
-            this);
-    intake =
-        new Intake(state, catchUp, device.steps(), gap, device.verifier(), device.verified(), this);
-    announcer = new Announcer(state, intake, keys, device.listeners(), this);
+            state, catchUp, gap, waiters, device.wrappingKey(), device.verifier().trust(), this);
+    intake = new Intake(state, catchUp, gap, device.verifier(), device.verified(), this);
+    announcer = new Announcer(state, intake, keys, this);
   }
 
   public void onPush(Delivery delivery) {
@@ -149,8 +141,7 @@ public final class ActiveConversation
 
   private boolean verifyRoster() {
     if (rosterCheck == null && RosterCheck.isNeeded(state)) {
-      rosterCheck =
-          new RosterCheck(state, catchUp, device.steps(), device.verifier(), this::considerUpkeep);
+      rosterCheck = new RosterCheck(state, catchUp, device.verifier(), this::considerUpkeep);
     }
     return rosterCheck != null && rosterCheck.verify();
   }
@@ -344,8 +335,7 @@ public final class ActiveConversation
   }
 
   public Timeline timeline() {
-    return new Timeline(
-        state, device.steps(), waiters, backfill(), announcer, keys, device.relay());
+    return new Timeline(state, waiters, backfill(), announcer, keys);
   }
 
   public Grants grants() {
@@ -366,7 +356,7 @@ public final class ActiveConversation
   @Override
   public Backfill backfill() {
     if (backfill == null) {
-      backfill = new Backfill(state, catchUp, gap, waiters, device.verifier(), device.relay());
+      backfill = new Backfill(state, catchUp, gap, waiters, device.verifier());
     }
     return backfill;
   }
@@ -379,19 +369,11 @@ public final class ActiveConversation
   @Override
   public Join newJoin() {
     return new Join(
-        state,
-        catchUp,
-        device.steps(),
-        gap,
-        device.verifier(),
-        intake,
-        keys,
-        () -> outbox().hasInherited());
+        state, catchUp, gap, device.verifier(), intake, keys, () -> outbox().hasInherited());
   }
 
   @Override
   public JoinBacklog newBacklog(long checkpoint) {
-    return new JoinBacklog(
-        state, catchUp, waiters, backfill(), device.foreground(), device.listeners(), checkpoint);
+    return new JoinBacklog(state, catchUp, waiters, backfill(), device.foreground(), checkpoint);
   }
 }

@@ -7,10 +7,7 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.VerifiedDeliveries;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.history.Foreground;
-import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.sending.SendingServices;
-import org.chainmail.device.step.Listeners;
-import org.chainmail.device.step.Steps;
 import org.chainmail.device.syncing.ShardSync;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public record DeviceServices(
     WrappingKey wrappingKey,
     @Nullable VerifiedDeliveries verified,
-    Steps steps,
-    Listeners listeners,
-    RelayConnection relay,
     Verifier verifier,
     ShardSync sync,
     FirstFetch firstFetch,

@@ -74,7 +74,7 @@ public final class ExportParts implements Parts {
   @Override
   public void next(Callback<byte[]> part) {
     ActiveConversation active = conversation.get();
-    Callback<byte[]> caller = device.steps().deferred(part);
+    Callback<byte[]> caller = device.shared().steps().deferred(part);
     if (level == null) {
       isLevel(
           active,
@@ -97,14 +97,14 @@ public final class ExportParts implements Parts {
           .entries(
               next,
               PAGE_ENTRIES,
-              device.steps().deferred(part.after(page -> write(page, through, part))));
+              device.shared().steps().deferred(part.after(page -> write(page, through, part))));
     }
   }
 
   /** Whether the device has all that the relay has, and nothing is amiss. */
   private void isLevel(ActiveConversation active, Callback<Boolean> result) {
-    Consumer<Boolean> first = device.steps().within(PATIENCE, false, result::accept);
-    if (device.relay().isOnline()) {
+    Consumer<Boolean> first = device.shared().steps().within(PATIENCE, false, result::accept);
+    if (device.shared().relay().isOnline()) {
       active.whenCaughtUp(
           Callback.of(
               it -> first.accept(it.status().missing().isEmpty() && !it.status().isStopped()),

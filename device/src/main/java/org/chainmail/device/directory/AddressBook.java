@@ -107,11 +107,11 @@ public final class AddressBook {
         .toBytes();
   }
 
-  public synchronized void load(byte[] encoded) {
-    Decoder.whole(encoded, "address book", in -> in.list(AddressBook::read)).forEach(this::put);
+  synchronized void load(List<Known> stored) {
+    stored.forEach(this::put);
   }
 
-  private static Known read(Decoder in) {
+  static Known read(Decoder in) {
     return new Known(
         new Person(
             UserId.read(in), in.name(), in.name(), in.bool(), Person.Reach.valueOf(in.name())),

@@ -19,7 +19,6 @@ import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Directory;
@@ -71,7 +70,7 @@ public final class ColleagueLookups {
   public void load() {
     if (!loaded) {
       loaded = true;
-      Optional.ofNullable(store.note(NOTE)).ifPresent(book::load);
+      store.note(NOTE, in -> in.list(AddressBook::read)).ifPresent(book::load);
       directory.onRevoked(
           user -> {
             if (book.expire(user)) {
@@ -146,10 +145,10 @@ public final class ColleagueLookups {
 
   /** The users' unrevoked devices. */
   public void devicesOf(Set<UserId> users, Callback<List<Certificate>> result) {
-    Callback<List<Certificate>> caller = steps.deferred(result);
+
     requests.<Optional<List<Certificate>>>limited(
         onReply -> directory.lookUp(users, onReply),
-        caller.after(found -> CallerRequests.settle(found, caller)));
+        result.after(found -> CallerRequests.settle(found, result)));
   }
 
   private <T> void ask(
@@ -158,14 +157,8 @@ public final class ColleagueLookups {
         Requests.NO_SHARD,
         request,
         RelayFrame.KindCase.DIRECTORY,
-        reply -> {
-          try {
-            return Optional.of(read.apply(reply.getDirectory()));
-          } catch (MalformedException e) {
-            return Optional.empty();
-          }
-        },
-        steps.deferred(result));
+        reply -> Optional.of(read.apply(reply.getDirectory())),
+        result);
   }
 
   /** Gives those who were asked about and are in the answer, in the order asked. */

@@ -185,25 +185,22 @@ public final class DirectoryLookups {
   }
 
   private Optional<Listing> listing(Card card) {
-    try {
-      return Optional.of(card.getListing())
-          .filter(encoded -> !encoded.isEmpty())
-          .map(encoded -> Listing.decode(encoded.toByteArray()))
-          .filter(it -> it.user().name().equals(card.getUser()) && it.isAuthentic(trust));
-    } catch (MalformedException e) {
-      return Optional.empty();
-    }
+    return MalformedException.orEmpty(
+        () ->
+            Optional.of(card.getListing())
+                .filter(encoded -> !encoded.isEmpty())
+                .map(encoded -> Listing.decode(encoded.toByteArray()))
+                .filter(it -> it.user().name().equals(card.getUser()) && it.isAuthentic(trust)));
   }
 
   /** Empty unless the bytes are the certificate of a device that is not known to be revoked. */
   public Optional<Certificate> device(ByteString encoded) {
-    try {
-      return Optional.of(Certificate.decode(encoded.toByteArray()))
-          .filter(
-              device ->
-                  trust.certifies(device, Role.DEVICE) && !revocations.isRevoked(device.id()));
-    } catch (MalformedException e) {
-      return Optional.empty();
-    }
+    return MalformedException.orEmpty(
+        () ->
+            Optional.of(Certificate.decode(encoded.toByteArray()))
+                .filter(
+                    device ->
+                        trust.certifies(device, Role.DEVICE)
+                            && !revocations.isRevoked(device.id())));
   }
 }

@@ -1,7 +1,6 @@
 package org.chainmail.device.directory;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -82,20 +81,14 @@ public final class NewDevices {
 
   /** With no wording, the device only becomes known. */
   private void notice(Hash device, String wording) {
-    byte[] stored = store.note(NOTE);
-    if (stored == null || device.equals(self.id())) {
-      return;
-    }
-    List<Hash> known = new ArrayList<>(Decoder.whole(stored, NOTE, Decoder::hashes));
-    if (!known.contains(device)) {
-      known.add(device);
-      remember(known);
-      if (wording.isEmpty()) {
-        return;
+    List<Hash> known = store.note(NOTE, Decoder::hashes).orElse(null);
+    if (known != null && !known.contains(device) && !device.equals(self.id())) {
+      remember(Stream.concat(known.stream(), Stream.of(device)).toList());
+      if (!wording.isEmpty()) {
+        String text = wording.formatted(OwnDevice.fingerprint(device));
+        Notices.add(
+            store, new Notice(device.toString(), Notice.Kind.NEW_DEVICE, text, steps.wallMillis()));
       }
-      String text = wording.formatted(OwnDevice.fingerprint(device));
-      Notices.add(
-          store, new Notice(device.toString(), Notice.Kind.NEW_DEVICE, text, steps.wallMillis()));
     }
   }
 

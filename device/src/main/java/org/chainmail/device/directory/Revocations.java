@@ -16,7 +16,6 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.roster.RevocationNews;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
-import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
@@ -211,9 +210,6 @@ public final class Revocations {
   }
 
   private List<Revocation> stored() {
-    byte[] note = store.note(NOTE);
-    return note == null
-        ? List.of()
-        : Decoder.whole(note, "revocation list", in -> in.list(Revocation::read));
+    return store.note(NOTE, in -> in.list(Revocation::read)).orElse(List.of());
   }
 }

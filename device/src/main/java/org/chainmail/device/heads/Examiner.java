@@ -219,13 +219,12 @@ final class Examiner {
   }
 
   private Optional<RosterChange> changeProvedBy(RosterProof proof, ConversationId conversation) {
-    try {
-      return isCredible(Receipt.decode(proof.getReceipt().toByteArray()))
-          ? Optional.of(RosterChange.provedBy(proof, conversation))
-          : Optional.empty();
-    } catch (MalformedException _) {
-      return Optional.empty(); // As if withheld: a witness must not be able to block a successor.
-    }
+    // As if withheld: a witness must not be able to block a successor.
+    return MalformedException.orEmpty(
+        () ->
+            isCredible(Receipt.decode(proof.getReceipt().toByteArray()))
+                ? Optional.of(RosterChange.provedBy(proof, conversation))
+                : Optional.empty());
   }
 
   private Optional<RosterChange> seatIn(ConversationId conversation, Dossier dossier) {

@@ -83,11 +83,7 @@ public final class HeadChecks {
 
   /** Exchanges this conversation's head with the witness now. It ends within five seconds. */
   public void check(ConversationId conversation, Callback<Optional<Confirmation>> result) {
-    dossier(
-        conversation,
-        false,
-        PATIENCE,
-        _ -> steps.deferred(result).accept(confirmation(conversation)));
+    dossier(conversation, false, PATIENCE, _ -> result.accept(confirmation(conversation)));
   }
 
   /**
@@ -127,7 +123,7 @@ public final class HeadChecks {
   }
 
   private Runnable patiently(Callback<Done> result) {
-    Consumer<Done> once = steps.within(PATIENCE, Done.DONE, steps.deferred(result)::accept);
+    Consumer<Done> once = steps.within(PATIENCE, Done.DONE, result::accept);
     return () -> once.accept(Done.DONE);
   }
 
@@ -144,8 +140,7 @@ public final class HeadChecks {
     HeadCode code = HeadCode.parse(text);
     Chain chain = chain(code.conversation());
     comparer.requireAnothers(code);
-    Consumer<Optional<PrefixProof>> conclude =
-        proof -> conclude(chain, code, proof, steps.deferred(result));
+    Consumer<Optional<PrefixProof>> conclude = proof -> conclude(chain, code, proof, result);
     if (Comparer.needsRelay(chain, code)) {
       // The proof will be under today's receipt, whatever arrives meanwhile.
       chains.askRelayForProof(

@@ -27,12 +27,11 @@ public record KeptHeads(Certificate device, List<Receipt> receipts) {
 
   /** Empty unless a device of the user signed it. Whether that is revoked is checked later. */
   public static Optional<KeptHeads> ofOwnDevice(byte[] signed, UserId user, Trust trust) {
-    try {
-      return Decoder.whole(signed, "kept heads", in -> read(in, trust))
-          .filter(kept -> kept.device.subject().equals(user));
-    } catch (MalformedException e) {
-      return Optional.empty(); // A stolen device must not be able to stop its user signing in.
-    }
+    // A stolen device must not be able to stop its user signing in.
+    return MalformedException.orEmpty(
+        () ->
+            Decoder.whole(signed, "kept heads", in -> read(in, trust))
+                .filter(kept -> kept.device.subject().equals(user)));
   }
 
   private static Optional<KeptHeads> read(Decoder in, Trust trust) {

@@ -12,7 +12,6 @@ import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.keys.Epochs;
-import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Fault;
@@ -33,7 +32,6 @@ public final class Backfill {
   private final Gap gap;
   private final Waiters waiters;
   private final Verifier verifier;
-  private final RelayConnection relay;
   private final Backoff failures;
 
   /** Pages that have arrived, by last index. */
@@ -44,19 +42,12 @@ public final class Backfill {
   private int pending;
   private boolean failed;
 
-  public Backfill(
-      ConversationState state,
-      Task task,
-      Gap gap,
-      Waiters waiters,
-      Verifier verifier,
-      RelayConnection relay) {
+  public Backfill(ConversationState state, Task task, Gap gap, Waiters waiters, Verifier verifier) {
     this.state = state;
     this.task = task;
     this.gap = gap;
     this.waiters = waiters;
     this.verifier = verifier;
-    this.relay = relay;
     failures = new Backoff(task, 200, 5000);
   }
 
@@ -69,12 +60,12 @@ public final class Backfill {
 
   /** Whether the relay has been given a fair chance to supply what is wanted. */
   public boolean isStuck() {
-    return isRefused() || !relay.isOnline();
+    return isRefused() || !state.relay().isOnline();
   }
 
   /** Whether it is stuck although there is a relay to ask. */
   public boolean isRefused() {
-    return failures.failures() > 3 && relay.isOnline();
+    return failures.failures() > 3 && state.relay().isOnline();
   }
 
   /** Stores what has arrived, and asks for more. False if no more is wanted. */

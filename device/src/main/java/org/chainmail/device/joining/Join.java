@@ -25,7 +25,6 @@ import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.roster.RosterLog;
-import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
@@ -61,7 +60,6 @@ public final class Join {
 
   private final ConversationState state;
   private final Task task;
-  private final Steps steps;
   private final Gap gap;
   private final Verifier verifier;
   private final Intake intake;
@@ -84,7 +82,6 @@ public final class Join {
   public Join(
       ConversationState state,
       Task task,
-      Steps steps,
       Gap gap,
       Verifier verifier,
       Intake intake,
@@ -92,7 +89,6 @@ public final class Join {
       BooleanSupplier hasInheritedSends) {
     this.state = state;
     this.task = task;
-    this.steps = steps;
     this.gap = gap;
     this.verifier = verifier;
     this.intake = intake;
@@ -284,7 +280,8 @@ public final class Join {
             founding.get().predecessor());
     state.store(result.older());
     Keyring keyring =
-        Epochs.afterJoining(view.keyring(), start.access(), founding.get(), steps.wallMillis());
+        Epochs.afterJoining(
+            view.keyring(), start.access(), founding.get(), state.steps().wallMillis());
     state.put(
         view.with(origin)
             .with(RosterLog.joinedAt(start, founding.get(), state.revocationNews()))

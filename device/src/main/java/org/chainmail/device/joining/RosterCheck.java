@@ -7,13 +7,13 @@ import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.EntryProof;
+import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.Lookahead;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.roster.RosterLog;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.device.step.Backoff;
-import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ChainState;
@@ -47,7 +47,6 @@ public final class RosterCheck {
 
   private final ConversationState state;
   private final Task task;
-  private final Steps steps;
   private final long startAtMillis;
   private final Verifier verifier;
   private final Runnable onVerified;
@@ -67,14 +66,12 @@ public final class RosterCheck {
     void take(RelayFrame reply) throws BrokenChain;
   }
 
-  public RosterCheck(
-      ConversationState state, Task task, Steps steps, Verifier verifier, Runnable onVerified) {
+  public RosterCheck(ConversationState state, Task task, Verifier verifier, Runnable onVerified) {
     this.state = state;
     this.task = task;
-    this.steps = steps;
     boolean justJoined = state.shownBeforeStep() < state.view().origin().joined().size();
     startAtMillis =
-        steps.nowMillis()
+        state.steps().nowMillis()
             + (justJoined && state.view().access().closings() > MANY_CLOSINGS
                 ? FIRST_SCREEN_MILLIS
                 : 0);
@@ -95,7 +92,7 @@ public final class RosterCheck {
     if (asking || !isNeeded(state)) {
       return asking;
     }
-    if (steps.nowMillis() < startAtMillis && !state.hasPendingSends()) {
+    if (state.steps().nowMillis() < startAtMillis && !state.hasPendingSends()) {
       task.at(startAtMillis);
       return true;
     }
@@ -192,8 +189,7 @@ public final class RosterCheck {
     Head reached = chain.state().head();
     long left = target.head().index() - reached.index();
     ask(
-        RangeFetch.read(
-            state.id(), reached.index() + 1, (int) Math.min(left, Lookahead.PAGE_ENTRIES)),
+        RangeFetch.read(state.id(), reached.index() + 1, (int) Math.min(left, Gap.PAGE_ENTRIES)),
         reply -> {
           if (reply.getDelivery().getEntriesCount() == 0
               || reply.getDelivery().getIndex() != reached.index() + 1) {

@@ -16,7 +16,6 @@ import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Backoff;
-import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Trust;
@@ -61,7 +60,6 @@ public final class KeyFinder {
 
   private final ConversationState state;
   private final Task task;
-  private final Steps steps;
   private final Gap gap;
   private final Waiters waiters;
   private final WrappingKey own;
@@ -82,7 +80,6 @@ public final class KeyFinder {
   public KeyFinder(
       ConversationState state,
       Task task,
-      Steps steps,
       Gap gap,
       Waiters waiters,
       WrappingKey own,
@@ -90,7 +87,6 @@ public final class KeyFinder {
       Events events) {
     this.state = state;
     this.task = task;
-    this.steps = steps;
     this.gap = gap;
     this.waiters = waiters;
     this.own = own;
@@ -148,7 +144,7 @@ public final class KeyFinder {
     }
     Map<Hash, Long> missing = ImmutableMap.copyOf(Epochs.newest(unopened, ASKED_AT_ONCE));
     newestMissing = Collections.max(missing.values());
-    if (steps.nowMillis() >= patientUntilMillis) {
+    if (state.steps().nowMillis() >= patientUntilMillis) {
       givenUpThrough = Math.max(givenUpThrough, newestWished);
     } else if (patientUntilMillis != Long.MAX_VALUE) {
       task.at(patientUntilMillis);
@@ -169,7 +165,7 @@ public final class KeyFinder {
    * device that waits in thousands of conversations would otherwise do nothing else.
    */
   private boolean isTurnToRepeat() {
-    if (steps.nowMillis() >= quietUntilMillis || waiters.isAwaited()) {
+    if (state.steps().nowMillis() >= quietUntilMillis || waiters.isAwaited()) {
       return true;
     }
     task.at(quietUntilMillis);
@@ -212,9 +208,9 @@ public final class KeyFinder {
     wishes = wishes == null ? new Backoff(task, 500, 30_000) : wishes;
     wishes.fail();
     long spread = Math.max(0, events.busyConversations() - FEW_CONVERSATIONS) * SPREAD_MILLIS_EACH;
-    quietUntilMillis = steps.nowMillis() + steps.chance().nextLong(spread + 1);
+    quietUntilMillis = state.steps().nowMillis() + state.steps().chance().nextLong(spread + 1);
     long patience = mayBeMember() ? PATIENCE_MILLIS : 0;
-    patientUntilMillis = Math.min(patientUntilMillis, steps.nowMillis() + patience);
+    patientUntilMillis = Math.min(patientUntilMillis, state.steps().nowMillis() + patience);
     if (mayBeMember()) {
       askMembers(missing.keySet());
     }

@@ -9,6 +9,7 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.RelayFrame;
@@ -17,7 +18,7 @@ import org.chainmail.wire.relay.RelayFrame;
 public record CallerRequests(Steps steps, RelayConnection relay, Requests requests) {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** {@code check} gives nothing if the reply is wrong. */
+  /** {@code check} gives nothing, or throws a {@code MalformedException}, if the reply is wrong. */
   public <T> void ask(
       int shard,
       DeviceFrame.Builder frame,
@@ -29,7 +30,7 @@ public record CallerRequests(Steps steps, RelayConnection relay, Requests reques
         result.after(
             reply -> {
               if (reply.getKindCase() == expected) {
-                settle(check.apply(reply), result);
+                settle(MalformedException.orEmpty(() -> check.apply(reply)), result);
               } else {
                 result.fail(refusal(frame, reply.getFailure().getReason()));
               }

@@ -9,7 +9,6 @@ import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.keys.KeyFinder;
-import org.chainmail.device.step.Listeners;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
@@ -40,18 +39,15 @@ public final class Announcer {
   private final ConversationState state;
   private final Intake intake;
   private final KeyFinder keys;
-  private final Listeners listeners;
   private final Events events;
   private List<StoredEntry> justVerified = List.of();
   private @Nullable JoinBacklog skipped;
   private boolean paused;
 
-  public Announcer(
-      ConversationState state, Intake intake, KeyFinder keys, Listeners listeners, Events events) {
+  public Announcer(ConversationState state, Intake intake, KeyFinder keys, Events events) {
     this.state = state;
     this.intake = intake;
     this.keys = keys;
-    this.listeners = listeners;
     this.events = events;
   }
 
@@ -81,7 +77,7 @@ public final class Announcer {
     if (paused) {
       return;
     }
-    long told = listeners.toldThrough(state.id(), state.view().shown());
+    long told = state.listeners().toldThrough(state.id(), state.view().shown());
     long checkpoint = state.view().origin().joined().size() - 1;
     if (told < checkpoint) {
       skipped = events.newBacklog(checkpoint);
@@ -95,7 +91,7 @@ public final class Announcer {
     long shown = state.view().shown();
     long through = pass(told + 1, state.view().head().index(), shown, skipped == null);
     justVerified = List.of();
-    listeners.setToldThrough(state.id(), through);
+    state.listeners().setToldThrough(state.id(), through);
     if (through > shown) {
       state.put(state.view().withShown(through));
     } else if (through > told) {
@@ -140,10 +136,10 @@ public final class Announcer {
     switch (item) {
       case Message message -> {
         events.onMessage(message);
-        listeners.tell(listener -> listener.onMessage(message));
+        state.listeners().tell(listener -> listener.onMessage(message));
       }
       case MembershipChange change ->
-          listeners.tell(listener -> listener.onMembershipChange(change));
+          state.listeners().tell(listener -> listener.onMembershipChange(change));
     }
   }
 

@@ -64,18 +64,20 @@ public final class ArrivalTimes {
 
   public void save() {
     if (changed) {
-      state.putNote(NOTE, new Encoder().list(stretches(), Stretch::write).toBytes());
+      state
+          .store()
+          .putNote(NOTE + state.id(), new Encoder().list(stretches(), Stretch::write).toBytes());
     }
   }
 
   private List<Stretch> stretches() {
     if (stretches == null) {
-      byte[] note = state.note(NOTE);
       stretches =
           new ArrayList<>(
-              note == null
-                  ? List.of()
-                  : Decoder.whole(note, "list of arrivals", in -> in.list(Stretch::read)));
+              state
+                  .store()
+                  .note(NOTE + state.id(), in -> in.list(Stretch::read))
+                  .orElse(List.of()));
     }
     return stretches;
   }

@@ -16,7 +16,6 @@ import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.roster.RevocationNews;
 import org.chainmail.device.roster.RosterLog;
-import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
@@ -49,7 +48,6 @@ public final class Intake {
 
   private final ConversationState state;
   private final Task task;
-  private final Steps steps;
   private final Gap gap;
   private final Verifier verifier;
   private final @Nullable VerifiedDeliveries shared;
@@ -68,14 +66,12 @@ public final class Intake {
   public Intake(
       ConversationState state,
       Task task,
-      Steps steps,
       Gap gap,
       Verifier verifier,
       @Nullable VerifiedDeliveries shared,
       Events events) {
     this.state = state;
     this.task = task;
-    this.steps = steps;
     this.gap = gap;
     this.verifier = verifier;
     this.shared = shared;
@@ -129,7 +125,7 @@ public final class Intake {
     View view = state.view();
     // The first debt stands until it is paid, so that a stream of receipts cannot reset its age.
     if (through > view.head().index() && view.standing().owed() == null) {
-      setDebt(new Standing.Owed(receipt, through, steps.wallMillis()));
+      setDebt(new Standing.Owed(receipt, through, state.steps().wallMillis()));
     }
     gap.hint(through);
   }
@@ -141,7 +137,7 @@ public final class Intake {
     }
     Receipt receipt = owed.receipt();
     long head = state.view().head().index();
-    long untilOverdue = owed.sinceMillis() + OVERDUE_MILLIS - steps.wallMillis();
+    long untilOverdue = owed.sinceMillis() + OVERDUE_MILLIS - state.steps().wallMillis();
     if (verifier.isRevoked(receipt.node().id())) {
       setDebt(null);
     } else if (head >= owed.through()) {
@@ -160,7 +156,7 @@ public final class Intake {
   private void payOff(int entries) {
     Standing.Owed owed = state.view().standing().owed();
     if (owed != null) {
-      long now = steps.wallMillis();
+      long now = state.steps().wallMillis();
       long since = Math.max(owed.sinceMillis(), now - OVERDUE_MILLIS);
       long credited = Math.min(now, since + entries * MILLIS_PER_ENTRY);
       setDebt(new Standing.Owed(owed.receipt(), owed.through(), credited));
@@ -332,7 +328,8 @@ public final class Intake {
       view = view.with(view.origin().withPredecessor(found.predecessor()));
       state.onFounded(found);
     }
-    state.put(view.with(Epochs.afterNewest(view.keyring(), control, index, steps.wallMillis())));
+    state.put(
+        view.with(Epochs.afterNewest(view.keyring(), control, index, state.steps().wallMillis())));
     if (control instanceof Control.Members change
         && change.removed().contains(state.user())
         && !state.isMember()) {

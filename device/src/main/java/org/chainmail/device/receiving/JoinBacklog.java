@@ -6,7 +6,6 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.history.Backfill;
 import org.chainmail.device.history.Foreground;
-import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Access;
 
@@ -26,7 +25,6 @@ public final class JoinBacklog {
   private final Waiters waiters;
   private final Backfill backfill;
   private final Foreground foreground;
-  private final Listeners listeners;
   private final long checkpoint;
   private final long admission;
   private long next;
@@ -38,14 +36,12 @@ public final class JoinBacklog {
       Waiters waiters,
       Backfill backfill,
       Foreground foreground,
-      Listeners listeners,
       long checkpoint) {
     this.state = state;
     this.task = task;
     this.waiters = waiters;
     this.backfill = backfill;
     this.foreground = foreground;
-    this.listeners = listeners;
     this.checkpoint = checkpoint;
     Access.Member member = state.view().access().members().get(state.user());
     // The state no longer says when a former member was admitted.
@@ -76,7 +72,7 @@ public final class JoinBacklog {
 
   private boolean fetch() {
     long oldest = state.view().origin().oldest();
-    if (next < oldest && !listeners.isEmpty()) {
+    if (next < oldest && !state.listeners().isEmpty()) {
       if (foreground.isTaken()) {
         return false;
       }
@@ -88,7 +84,7 @@ public final class JoinBacklog {
     next = Math.max(next, oldest);
     long lastSkipped = next - 1;
     if (lastSkipped >= admission) {
-      listeners.tell(listener -> listener.onGap(state.id(), admission, lastSkipped));
+      state.listeners().tell(listener -> listener.onGap(state.id(), admission, lastSkipped));
     }
     stage = Stage.AT_HAND;
     task.soon();

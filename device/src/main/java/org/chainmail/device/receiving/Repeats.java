@@ -72,8 +72,7 @@ final class Repeats {
   }
 
   private static List<Hash> metFirst(DeviceStore store, ConversationId old) {
-    byte[] note = store.note(NOTE + old);
-    return note == null ? List.of() : Decoder.whole(note, "list of repeats", Decoder::hashes);
+    return store.note(NOTE + old, Decoder::hashes).orElse(List.of());
   }
 
   private static Hash nameOf(Entry entry) {

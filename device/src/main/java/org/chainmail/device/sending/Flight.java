@@ -3,9 +3,7 @@ package org.chainmail.device.sending;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.link.Liveness;
-import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.Requests;
-import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Head;
 import org.chainmail.wire.Protos;
@@ -26,10 +24,7 @@ final class Flight {
   final Run run;
   private final ConversationState state;
   private final Task task;
-  private final Steps steps;
   private final Gap gap;
-  private final RelayConnection relay;
-  private final Requests requests;
   private final RunWindow window;
   private final SendOutcomes outcomes;
   private @Nullable Append signed;
@@ -47,29 +42,23 @@ final class Flight {
       Run run,
       ConversationState state,
       Task task,
-      Steps steps,
       Gap gap,
       SendOutcomes outcomes,
-      RelayConnection relay,
-      Requests requests,
       RunWindow window) {
     this.run = run;
     this.state = state;
     this.task = task;
-    this.steps = steps;
     this.gap = gap;
     this.outcomes = outcomes;
-    this.relay = relay;
-    this.requests = requests;
     this.window = window;
   }
 
   /** Signs and sends the run, if it is time to. */
   void transmitIfDue() {
-    if (!relay.isOnline()) {
+    if (!state.relay().isOnline()) {
       return;
     }
-    long now = steps.nowMillis();
+    long now = state.steps().nowMillis();
     if (now >= dueMillis && unanswered) {
       awaitDraining();
     } else if (now >= dueMillis) {
@@ -102,18 +91,20 @@ final class Flight {
   private void awaitDraining() {
     dueMillis = DRAINING;
     int sentBefore = transmissions;
-    requests.afterDraining(
-        () -> {
-          if (dueMillis == DRAINING && transmissions == sentBefore) {
-            unanswered = false;
-            dueMillis = steps.nowMillis() + patienceMillis(setbacks - 1);
-            task.soon();
-          }
-        });
+    state
+        .requests()
+        .afterDraining(
+            () -> {
+              if (dueMillis == DRAINING && transmissions == sentBefore) {
+                unanswered = false;
+                dueMillis = state.steps().nowMillis() + patienceMillis(setbacks - 1);
+                task.soon();
+              }
+            });
   }
 
   private long patienceMillis(int setbacks) {
-    return steps.jittered(Requests.SERVING_MILLIS << Math.clamp(setbacks, 0, 3));
+    return state.steps().jittered(Requests.SERVING_MILLIS << Math.clamp(setbacks, 0, 3));
   }
 
   /** Whether a delivery after this head is, byte for byte, what the device last signed. */
@@ -138,7 +129,7 @@ final class Flight {
   }
 
   void repeat() {
-    dueMillis = steps.nowMillis();
+    dueMillis = state.steps().nowMillis();
     unanswered = false;
     setbacks = 0;
   }
@@ -174,7 +165,8 @@ final class Flight {
     Failure failure = rejected.getFailure();
     long pause = Math.min(REJECTED_MILLIS << Math.min(setbacks, 10), LONGEST_WAIT_MILLIS);
     dueMillis =
-        steps.nowMillis() + steps.jittered(Math.max(pause, Requests.retryAfterMillis(failure)));
+        state.steps().nowMillis()
+            + state.steps().jittered(Math.max(pause, Requests.retryAfterMillis(failure)));
     signedAfter = signedAfter.equals(state.view().head()) ? signedAfter : Head.NONE;
     unanswered = false;
     rejectedAs = failure.getReason();
@@ -183,9 +175,9 @@ final class Flight {
     }
     switch (failure.getReason()) {
       case BUSY, UNAVAILABLE -> {} // It keeps its place, so that no more follow it.
-      case OVER_BUDGET, DISK_FULL -> window.onEnded(state.id(), steps.nowMillis());
+      case OVER_BUDGET, DISK_FULL -> window.onEnded(state.id(), state.steps().nowMillis());
       default -> {
-        window.onEnded(state.id(), steps.nowMillis());
+        window.onEnded(state.id(), state.steps().nowMillis());
         gap.refresh();
       }
     }
@@ -194,7 +186,7 @@ final class Flight {
   /** The relay answered, by an offer or by delivering the run. */
   void onAnswer() {
     if (transmissions == 1 && run.firstForItsSeq) {
-      relay.liveness().onAnswer(steps.nowMillis() - sentAtMillis);
+      state.relay().liveness().onAnswer(state.steps().nowMillis() - sentAtMillis);
     }
   }
 
@@ -208,19 +200,20 @@ final class Flight {
       firstTriedAfter = previous.index();
     }
     if (signed == null || !previous.equals(signedAfter)) {
-      signed = run.signedAfter(previous, relay.roundTripMillis());
+      signed = run.signedAfter(previous, state.relay().roundTripMillis());
       signedAfter = previous;
       run.sends.forEach(send -> outcomes.countSignature(send.id()));
     }
 
     boolean patient = transmissions == 0 && run.canWait();
     Append.Builder append = signed.toBuilder().setUnprompted(beforeOffer).setPatient(patient);
-    relay.send(DeviceFrame.newBuilder().setAppend(append));
+    state.relay().send(DeviceFrame.newBuilder().setAppend(append));
     transmissions++;
     unanswered = true;
-    sentAtMillis = steps.nowMillis();
+    sentAtMillis = state.steps().nowMillis();
     window.onSent(state.id(), sentAtMillis);
-    long travel = 4 * relay.roundTripMillis() + Liveness.slowestMillis(signed.getSerializedSize());
+    long travel =
+        4 * state.relay().roundTripMillis() + Liveness.slowestMillis(signed.getSerializedSize());
     dueMillis = sentAtMillis + patienceMillis(setbacks) + travel;
   }
 }

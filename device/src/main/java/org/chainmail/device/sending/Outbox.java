@@ -17,8 +17,6 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.Waiters;
-import org.chainmail.device.directory.DirectoryLookups;
-import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.step.Steps;
@@ -86,39 +84,18 @@ public final class Outbox {
     this.keys = keys;
     this.events = events;
     this.services = services;
-    steps = services.steps();
-    store = services.store();
+    steps = state.steps();
+    store = state.store();
     window = services.window();
     task = state.task(this::flush);
-    outcomes =
-        new SendOutcomes(state, task, steps, store, services.listeners(), services.onPosted());
+    outcomes = new SendOutcomes(state, task, services.onPosted());
   }
 
   private Sealer sealer() {
     if (sealer == null) {
-      DirectoryLookups directory = services.directory();
-      Revocations revocations = services.revocations();
-      Rekeyer rekeyer =
-          new Rekeyer(
-              state,
-              task,
-              steps,
-              keys,
-              services.wrapper(),
-              directory,
-              revocations,
-              services.relay(),
-              services.warrants());
-      sealer =
-          new Sealer(
-              state,
-              steps,
-              services.signer(),
-              outcomes,
-              rekeyer,
-              directory,
-              revocations,
-              services.clock());
+
+      Rekeyer rekeyer = new Rekeyer(state, task, keys, services);
+      sealer = new Sealer(state, services, outcomes, rekeyer);
     }
     return sealer;
   }
@@ -311,7 +288,7 @@ public final class Outbox {
 
   /** A node that lies can have a conversation founded in a shard that does not exist. */
   private boolean isShardMissing() {
-    if (!services.relay().lacksShard(state.id().shard())
+    if (!state.relay().lacksShard(state.id().shard())
         || pending().stream().noneMatch(SendOutcomes::isFounding)) {
       shardMissedAtMillis = Long.MAX_VALUE;
       return false;
@@ -525,17 +502,7 @@ public final class Outbox {
           store.put(send.asExposed());
         }
       }
-      flight =
-          new Flight(
-              run,
-              state,
-              task,
-              steps,
-              gap,
-              outcomes,
-              services.relay(),
-              services.requests(),
-              window);
+      flight = new Flight(run, state, task, gap, outcomes, window);
     }
   }
 }

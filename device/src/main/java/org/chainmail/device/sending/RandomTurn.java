@@ -1,8 +1,6 @@
 package org.chainmail.device.sending;
 
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.link.RelayConnection;
-import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +16,12 @@ final class RandomTurn {
 
   private final ConversationState state;
   private final Task task;
-  private final Steps steps;
-  private final RelayConnection relay;
   private @Nullable Object chore;
   private long atMillis;
 
-  RandomTurn(ConversationState state, Task task, Steps steps, RelayConnection relay) {
+  RandomTurn(ConversationState state, Task task) {
     this.state = state;
     this.task = task;
-    this.steps = steps;
-    this.relay = relay;
   }
 
   /** The wait starts again whenever the chore is another. */
@@ -36,12 +30,12 @@ final class RandomTurn {
       chore = due;
       double rivals = state.view().access().members().size() / 2.0;
       double doublings =
-          Math.log1p(steps.chance().nextDouble() * Math.max(0, rivals - 1)) / Math.log(2);
+          Math.log1p(state.steps().chance().nextDouble() * Math.max(0, rivals - 1)) / Math.log(2);
       long interval =
-          Math.min(2 * relay.roundTripMillis(), LONGEST_LANDING_MILLIS) + SEALING_MILLIS;
-      atMillis = steps.nowMillis() + (long) (doublings * interval);
+          Math.min(2 * state.relay().roundTripMillis(), LONGEST_LANDING_MILLIS) + SEALING_MILLIS;
+      atMillis = state.steps().nowMillis() + (long) (doublings * interval);
     }
-    if (steps.nowMillis() < atMillis) {
+    if (state.steps().nowMillis() < atMillis) {
       task.at(atMillis);
       return false;
     }

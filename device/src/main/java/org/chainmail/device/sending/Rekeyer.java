@@ -17,14 +17,9 @@ import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.directory.DirectoryLookups;
-import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.keys.KeyFinder;
-import org.chainmail.device.keys.KeyWrapper;
-import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.step.Backoff;
-import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
@@ -46,12 +41,8 @@ final class Rekeyer {
 
   private final ConversationState state;
   private final Task task;
-  private final Steps steps;
   private final KeyFinder keys;
-  private final KeyWrapper wrapper;
-  private final DirectoryLookups directory;
-  private final Revocations revocations;
-  private final Warrants warrants;
+  private final SendingServices services;
   private final RandomTurn rosterTurn;
   private final RandomTurn epochTurn;
   private final Backoff lookups;
@@ -63,26 +54,13 @@ final class Rekeyer {
   private boolean inspecting;
   private long closeAtMillis = NEVER;
 
-  Rekeyer(
-      ConversationState state,
-      Task task,
-      Steps steps,
-      KeyFinder keys,
-      KeyWrapper wrapper,
-      DirectoryLookups directory,
-      Revocations revocations,
-      RelayConnection relay,
-      Warrants warrants) {
-    this.warrants = warrants;
+  Rekeyer(ConversationState state, Task task, KeyFinder keys, SendingServices services) {
     this.state = state;
     this.task = task;
-    this.steps = steps;
     this.keys = keys;
-    this.wrapper = wrapper;
-    this.directory = directory;
-    this.revocations = revocations;
-    rosterTurn = new RandomTurn(state, task, steps, relay);
-    epochTurn = new RandomTurn(state, task, steps, relay);
+    this.services = services;
+    rosterTurn = new RandomTurn(state, task);
+    epochTurn = new RandomTurn(state, task);
     lookups = new Backoff(task, 150, 5000);
     decreeLookups = new Backoff(task, 150, 30_000);
   }
@@ -101,7 +79,7 @@ final class Rekeyer {
   }
 
   private boolean isInspecting() {
-    inspecting = inspecting && warrants.areDue(state);
+    inspecting = inspecting && services.warrants().areDue(state);
     return inspecting;
   }
 
@@ -125,9 +103,9 @@ final class Rekeyer {
    */
   boolean mayClose() {
     View view = state.view();
-    long now = steps.nowMillis();
+    long now = state.steps().nowMillis();
     if (!view.access().openEpochs().isEmpty()) {
-      long age = steps.wallMillis() - view.keyring().newestSinceMillis();
+      long age = state.steps().wallMillis() - view.keyring().newestSinceMillis();
       closeAtMillis = age < 0 ? now : now + SHORTEST_EPOCH_MILLIS - age;
     } else if (closeAtMillis == NEVER) {
       // It missed the last closing, and would now void the epoch that someone is wrapping.
@@ -183,12 +161,13 @@ final class Rekeyer {
     Collection<Long> openedAt = view.access().openEpochs().values();
     return !openedAt.isEmpty()
         && (view.head().index() - Collections.max(openedAt) >= EPOCH_ENTRIES
-            || steps.wallMillis() - view.keyring().newestSinceMillis() >= EPOCH_AGE.toMillis());
+            || state.steps().wallMillis() - view.keyring().newestSinceMillis()
+                >= EPOCH_AGE.toMillis());
   }
 
   /** If not, sends must wait. The run may then hold what has to land before them. */
   boolean isRosterUpToDate(Run run) {
-    List<Control> due = RosterUpkeep.due(state, revocations);
+    List<Control> due = RosterUpkeep.due(state, services.revocations());
     // An epoch follows in a run of its own, wrapped for the members as they then stand.
     if (!due.isEmpty() && rosterTurn.hasComeFor(run.access().rosterHash())) {
       due.forEach(run::add);
@@ -200,11 +179,11 @@ final class Rekeyer {
     if (run.access().members().isEmpty()) {
       return true;
     }
-    Optional<Supplier<Optional<Control>>> due = warrants.due(state, this::devicesOf);
+    Optional<Supplier<Optional<Control>>> due = services.warrants().due(state, this::devicesOf);
     if (due.isPresent() && rosterTurn.hasComeFor(run.access().rosterHash())) {
       due.get().get().ifPresent(run::add);
     }
-    return due.isEmpty() && !warrants.awaitsRota(state);
+    return due.isEmpty() && !services.warrants().awaitsRota(state);
   }
 
   /** Null if messages must wait. The run may then hold what has to land before them. */
@@ -228,14 +207,16 @@ final class Rekeyer {
   }
 
   private boolean awaitsDecree() {
-    boolean awaits = warrants.awaitDecree(state);
+    boolean awaits = services.warrants().awaitDecree(state);
     if (awaits && !lookingUp && decreeLookups.isReady()) {
       lookingUp = true;
       decreeLookups.fail();
       state.markChanged();
-      directory.lookUpDecrees(
-          ImmutableSet.copyOf(state.view().access().role().stream().iterator()),
-          task.after(_ -> lookingUp = false));
+      services
+          .directory()
+          .lookUpDecrees(
+              ImmutableSet.copyOf(state.view().access().role().stream().iterator()),
+              task.after(_ -> lookingUp = false));
     }
     return awaits;
   }
@@ -256,8 +237,8 @@ final class Rekeyer {
     View view = state.view();
     Sealing.EpochSecrets secrets =
         new Sealing.EpochSecrets(Optional.of(state.device()), "", earlierKeys(view.keyring()));
-    EpochKey key = EpochKey.generate(steps.secrets());
-    byte[] sealed = Sealing.sealEpoch(key, secrets, steps.secrets());
+    EpochKey key = EpochKey.generate(state.steps().secrets());
+    byte[] sealed = Sealing.sealEpoch(key, secrets, state.steps().secrets());
     if (run.add(new Control.Epoch(key.commitment(), run.access().closings(), sealed)) != null) {
       return false;
     }
@@ -299,13 +280,13 @@ final class Rekeyer {
   private void wrap(Run run, EpochKey key, List<Certificate> found, Predicate<UserId> entitled) {
     List<Certificate> withOwn = new ArrayList<>(found);
     withOwn.add(state.self()); // So that it has the key after a crash.
-    run.wraps.addAll(wrapper.wrap(state, key, new byte[0], withOwn, entitled));
+    run.wraps.addAll(services.wrapper().wrap(state, key, new byte[0], withOwn, entitled));
     resetLookups();
   }
 
   private boolean mayWrap() {
-    boolean current = wrapper.mayWrap();
-    lacksRevocations = !current && (lacksRevocations || !wrapper.awaitsTheTime());
+    boolean current = services.wrapper().mayWrap();
+    lacksRevocations = !current && (lacksRevocations || !services.wrapper().awaitsTheTime());
     if (!current) {
       lookUpAgain();
       state.markChanged();
@@ -317,13 +298,13 @@ final class Rekeyer {
   @Nullable List<Certificate> devicesOf(Set<UserId> users) {
     if (devices != null
         && devices.of.containsAll(users)
-        && steps.nowMillis() - devices.atMillis < DEVICES_FRESH_MILLIS) {
+        && state.steps().nowMillis() - devices.atMillis < DEVICES_FRESH_MILLIS) {
       return devices.found;
     }
     if (!lookingUp && lookups.isReady()) {
       lookingUp = true;
       Set<UserId> asked = ImmutableSet.copyOf(users);
-      directory.lookUp(asked, task.after(found -> onDevices(asked, found)));
+      services.directory().lookUp(asked, task.after(found -> onDevices(asked, found)));
     }
     return null;
   }
@@ -331,7 +312,7 @@ final class Rekeyer {
   private void onDevices(Set<UserId> asked, Optional<List<Certificate>> found) {
     lookingUp = false;
     found.ifPresentOrElse(
-        list -> devices = new Devices(asked, list, steps.nowMillis()), lookups::fail);
+        list -> devices = new Devices(asked, list, state.steps().nowMillis()), lookups::fail);
   }
 
   /** Gives how many answers have been found wanting. */

@@ -10,17 +10,12 @@ import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.directory.AuthorityClock;
-import org.chainmail.device.directory.DirectoryLookups;
-import org.chainmail.device.directory.Revocations;
-import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Fault;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -34,35 +29,20 @@ final class Sealer {
 
   final Rekeyer rekeyer;
   private final ConversationState state;
-  private final Steps steps;
-  private final Signer signer;
-  private final DirectoryLookups directory;
-  private final Revocations revocations;
-  private final AuthorityClock clock;
+  private final SendingServices services;
   private final SendOutcomes outcomes;
 
   Sealer(
-      ConversationState state,
-      Steps steps,
-      Signer signer,
-      SendOutcomes outcomes,
-      Rekeyer rekeyer,
-      DirectoryLookups directory,
-      Revocations revocations,
-      AuthorityClock clock) {
+      ConversationState state, SendingServices services, SendOutcomes outcomes, Rekeyer rekeyer) {
     this.state = state;
-    this.steps = steps;
-    this.signer = signer;
+    this.services = services;
     this.outcomes = outcomes;
     this.rekeyer = rekeyer;
-    this.directory = directory;
-    this.revocations = revocations;
-    this.clock = clock;
   }
 
   /** Null if something must happen first. That has been set in motion, and will wake the outbox. */
   @Nullable Run seal(List<Outgoing> sends) {
-    Run run = new Run(state.view().chain(), signer);
+    Run run = new Run(state.view().chain(), services.signer());
     if (sends.isEmpty()) {
       return rekeyer.doChores(run) ? run : null;
     }
@@ -77,7 +57,9 @@ final class Sealer {
       EpochKey key = rekeyer.keyForSending(run);
       if (key != null && first.intent() instanceof Outgoing.Retitle(String title)) {
         addChange(
-            run, sends, Sealing.sealTitle(key, run.access().closings(), title, steps.secrets()));
+            run,
+            sends,
+            Sealing.sealTitle(key, run.access().closings(), title, state.steps().secrets()));
       } else if (key != null) {
         addMessages(run, key, sends);
       }
@@ -92,7 +74,7 @@ final class Sealer {
     Fault fault =
         run.add(
             control instanceof Control.Members change
-                ? change.with(revocations.ofNewcomers(change.added(), before))
+                ? change.with(services.revocations().ofNewcomers(change.added(), before))
                 : control);
     if (fault != null) {
       reject(send, refusalFor(fault));
@@ -104,7 +86,8 @@ final class Sealer {
     Set<UserId> wanted =
         closes || before.members().isEmpty() ? run.access().members().keySet() : check.concerned();
     List<Certificate> devices = wanted.isEmpty() ? List.of() : rekeyer.devicesOf(wanted);
-    if (devices == null || !passes(send, check.objection(devices, directory::isAwaited))) {
+    if (devices == null
+        || !passes(send, check.objection(devices, services.directory()::isAwaited))) {
       run.entries.clear();
       return;
     }
@@ -117,7 +100,7 @@ final class Sealer {
       EpochKey key = Objects.requireNonNull(state.view().keyring().keys().get(found.commitment()));
       if (!rekeyer.wrapFounding(run, key, devices)) {
         run.entries.clear();
-      } else if (revocations.ofNewcomers(found.members(), before).stream()
+      } else if (services.revocations().ofNewcomers(found.members(), before).stream()
           .allMatch(
               each ->
                   each.isDeparture()
@@ -174,14 +157,14 @@ final class Sealer {
       Letter letter =
           new Letter(
               send.id(),
-              send.writtenAtMillis() - clock.now().errorMillis(),
+              send.writtenAtMillis() - services.clock().now().errorMillis(),
               post.seen(),
               post.skipped(),
               post.payload());
       run.add(
           Kind.MESSAGE,
           key.commitment(),
-          MessageBody.seal(key, state.id(), state.device(), letter, steps.secrets()));
+          MessageBody.seal(key, state.id(), state.device(), letter, state.steps().secrets()));
       run.sends.add(send);
       run.strict = post.strict();
       if (post.strict() || !post.chunks().isEmpty()) {

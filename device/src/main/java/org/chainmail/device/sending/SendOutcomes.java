@@ -18,13 +18,10 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Legible;
 import org.chainmail.client.crypto.MessageBody;
-import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.device.step.Listeners;
-import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
@@ -49,25 +46,13 @@ final class SendOutcomes {
 
   private final ConversationState state;
   private final Task task;
-  private final Steps steps;
-  private final Listeners listeners;
-  private final DeviceStore store;
   private final Wakes.Posted onPosted;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
 
-  SendOutcomes(
-      ConversationState state,
-      Task task,
-      Steps steps,
-      DeviceStore store,
-      Listeners listeners,
-      Wakes.Posted onPosted) {
+  SendOutcomes(ConversationState state, Task task, Wakes.Posted onPosted) {
     this.onPosted = onPosted;
     this.state = state;
     this.task = task;
-    this.steps = steps;
-    this.store = store;
-    this.listeners = listeners;
   }
 
   boolean hasTickets() {
@@ -91,24 +76,24 @@ final class SendOutcomes {
   }
 
   void enqueue(SendId id, Outgoing.Intent intent, Duration expiry, SendWatcher watcher) {
-    Outgoing send = store.outgoing(id);
+    Outgoing send = state.store().outgoing(id);
     if (send != null && !send.conversation().equals(state.id())) {
       String why = "send " + id + " belongs to another conversation";
-      steps.afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
+      state.steps().afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
       return;
     }
-    steps.afterCommit(() -> watcher.onQueued(state.id()));
+    state.steps().afterCommit(() -> watcher.onQueued(state.id()));
     tickets.put(id, new Ticket(watcher, send == null));
     if (send != null) {
       report(send);
       return;
     }
-    long now = steps.wallMillis();
+    long now = state.steps().wallMillis();
 
     send =
         new Outgoing(
             id, state.id(), intent, now, now + expiry.toMillis(), false, null, Outcome.PENDING);
-    store.put(send);
+    state.store().put(send);
 
     state.markChanged();
     if (tickets.size() > MOST_WAITING) {
@@ -131,7 +116,7 @@ final class SendOutcomes {
     if (isFounding(send)) {
       return false; // There is no chain yet on which to void it.
     }
-    store.put(send.stoppedFor(why));
+    state.store().put(send.stoppedFor(why));
     state.markChanged();
     task.soon();
     return true;
@@ -146,25 +131,28 @@ final class SendOutcomes {
       stop(send, Refusal.CANCELLED);
     } else if (send.outcome() instanceof Outcome.Saved
         || (send.isPending() && send.stopReason() == null)) {
-      store.put(
-          send.stoppedFor(Refusal.CANCELLED)); // If it is too late, its author must hear that.
+      state
+          .store()
+          .put(send.stoppedFor(Refusal.CANCELLED)); // If it is too late, its author must hear that.
       state.markChanged();
     }
   }
 
   /** For a change that the device makes by itself. */
   void queue(Control control) {
-    long now = steps.wallMillis();
-    store.put(
-        new Outgoing(
-            SendId.random(steps.secrets()),
-            state.id(),
-            new Outgoing.Change(control),
-            now,
-            now + OWN_EXPIRY.toMillis(),
-            false,
-            null,
-            Outcome.PENDING));
+    long now = state.steps().wallMillis();
+    state
+        .store()
+        .put(
+            new Outgoing(
+                SendId.random(state.steps().secrets()),
+                state.id(),
+                new Outgoing.Change(control),
+                now,
+                now + OWN_EXPIRY.toMillis(),
+                false,
+                null,
+                Outcome.PENDING));
   }
 
   /** Release 0.1.0 queued a void of its own after a cancellation. */
@@ -185,7 +173,7 @@ final class SendOutcomes {
   }
 
   void refuseAll(Refusal why, Predicate<Outgoing> which) {
-    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
+    for (Outgoing send : state.store().pending(state.id(), Integer.MAX_VALUE)) {
       if (which.test(send)) {
         settle(send, new Outcome.Refused(Objects.requireNonNullElse(send.stopReason(), why)));
       }
@@ -203,23 +191,27 @@ final class SendOutcomes {
     }
     Outgoing moved =
         kind == Kind.MESSAGE && handedBack
-            ? Optional.ofNullable(MessageBody.sendId(entry)).map(store::outgoing).orElse(null)
+            ? Optional.ofNullable(MessageBody.sendId(entry))
+                .map(state.store()::outgoing)
+                .orElse(null)
             : null;
     if (moved != null && moved.outcome() instanceof Outcome.Refused(Refusal reason)) {
       // It was voided in the successor, and had landed here in entries that only now came back.
-      store.put(
-          new Outgoing(
-              moved.id(),
-              state.id(),
-              moved.intent(),
-              moved.writtenAtMillis(),
-              moved.expiresAtMillis(),
-              true,
-              reason,
-              new Outcome.Saved(stored.index(), stored.hash(), receipt)));
+      state
+          .store()
+          .put(
+              new Outgoing(
+                  moved.id(),
+                  state.id(),
+                  moved.intent(),
+                  moved.writtenAtMillis(),
+                  moved.expiresAtMillis(),
+                  true,
+                  reason,
+                  new Outcome.Saved(stored.index(), stored.hash(), receipt)));
       return;
     }
-    Outgoing first = store.pending(state.id(), 1).stream().findFirst().orElse(null);
+    Outgoing first = state.store().pending(state.id(), 1).stream().findFirst().orElse(null);
     if (first == null || (kind == Kind.VOID && first.stopReason() != null)) {
       return;
     }
@@ -242,13 +234,13 @@ final class SendOutcomes {
    */
   private @Nullable Outgoing supersedeUpTo(StoredEntry stored) {
     Entry entry = stored.entry();
-    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
+    for (Outgoing send : state.store().pending(state.id(), Integer.MAX_VALUE)) {
       if (isCarriedBy(send, entry)) {
         return send;
       }
       if (isInherited(send)) {
         Outgoing known = mayBeErasedAs(send, stored) ? send.asExposedIn(UNKNOWN_BODY) : send;
-        store.put(known);
+        state.store().put(known);
         stop(known, Refusal.SUPERSEDED);
       }
     }
@@ -300,20 +292,22 @@ final class SendOutcomes {
             ? new Outgoing.Post(
                 post.payload(), 0, post.skipped().through(0), post.strict(), post.chunks())
             : send.intent();
-    store.forget(send.id());
-    store.put(
-        new Outgoing(
-            send.id(),
-            next.state.id(),
-            intent,
-            send.writtenAtMillis(),
-            send.expiresAtMillis(),
-            send.exposed(),
-            send.stopReason(),
-            Outcome.PENDING));
+    state.store().forget(send.id());
+    state
+        .store()
+        .put(
+            new Outgoing(
+                send.id(),
+                next.state.id(),
+                intent,
+                send.writtenAtMillis(),
+                send.expiresAtMillis(),
+                send.exposed(),
+                send.stopReason(),
+                Outcome.PENDING));
     for (Ticket ticket : tickets.removeAll(send.id())) {
       next.tickets.put(send.id(), ticket);
-      steps.afterCommit(() -> ticket.watcher.onQueued(next.state.id()));
+      state.steps().afterCommit(() -> ticket.watcher.onQueued(next.state.id()));
     }
     state.markChanged();
     next.state.markChanged();
@@ -322,7 +316,7 @@ final class SendOutcomes {
   /** Every run that held these sends competed for the seq that a void has now taken. */
   void onVoided(Set<SendId> victims) {
     for (SendId id : victims) {
-      Outgoing send = store.outgoing(id);
+      Outgoing send = state.store().outgoing(id);
       if (send != null && send.isPending()) {
         refuse(send, Objects.requireNonNullElse(send.stopReason(), Refusal.EARLIER_SEND_VOIDED));
       }
@@ -332,7 +326,7 @@ final class SendOutcomes {
   /** Reports what another process on the same store has settled. */
   void collect() {
     while (!tickets.isEmpty()) {
-      Outgoing send = store.outgoing(tickets.entries().iterator().next().getKey());
+      Outgoing send = state.store().outgoing(tickets.entries().iterator().next().getKey());
       if (send == null || !report(send)) {
         return;
       }
@@ -341,7 +335,7 @@ final class SendOutcomes {
 
   /** No relay can take these sends. But only its word says that none took those that have left. */
   void onShardMissing() {
-    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
+    for (Outgoing send : state.store().pending(state.id(), Integer.MAX_VALUE)) {
       if (send.exposed() || isInherited(send)) {
         abandon(send);
       } else {
@@ -363,10 +357,15 @@ final class SendOutcomes {
     String text =
         "This device cannot tell what was saved in “%s”. Look there before you repeat %s"
             .formatted(state.view().title(), what);
-    listeners.notice(
-        new Notice(
-            "abandoned-" + state.id(), Notice.Kind.UNSENT, Legible.line(text), steps.wallMillis()));
-    store.put(send.abandoned());
+    state
+        .listeners()
+        .notice(
+            new Notice(
+                "abandoned-" + state.id(),
+                Notice.Kind.UNSENT,
+                Legible.line(text),
+                state.steps().wallMillis()));
+    state.store().put(send.abandoned());
     report(send.abandoned());
   }
 
@@ -376,9 +375,9 @@ final class SendOutcomes {
       return;
     }
     Outgoing settled = send.settled(outcome);
-    store.put(settled);
+    state.store().put(settled);
     if (isTrace(send)) {
-      store.forget(send.id()); // Nobody asked for it, so nobody hears of it.
+      state.store().forget(send.id()); // Nobody asked for it, so nobody hears of it.
       task.soon();
     } else {
       report(settled);
@@ -389,10 +388,11 @@ final class SendOutcomes {
     if (send.isPending()) {
       return false;
     }
-    listeners.tell(listener -> listener.onSettled(state.id(), send.id(), send.outcome()));
+    state.listeners().tell(listener -> listener.onSettled(state.id(), send.id(), send.outcome()));
     tickets
         .removeAll(send.id())
-        .forEach(ticket -> steps.afterCommit(() -> ticket.watcher.onSettled(send.outcome())));
+        .forEach(
+            ticket -> state.steps().afterCommit(() -> ticket.watcher.onSettled(send.outcome())));
     state.markChanged();
     task.soon();
     return true;

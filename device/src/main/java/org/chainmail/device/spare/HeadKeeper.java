@@ -12,7 +12,6 @@ import org.chainmail.device.link.AuthorityAsker;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Receipt;
@@ -66,11 +65,7 @@ public final class HeadKeeper {
 
   /** Does nothing if no chain has grown since the last time. {@code then} runs in either case. */
   private void keep(boolean now, Runnable then) {
-    byte[] note = store.note(NOTE);
-    long[] last =
-        note == null
-            ? new long[2]
-            : Decoder.whole(note, NOTE, in -> new long[] {in.u64(), in.u64()});
+    long[] last = store.note(NOTE, in -> new long[] {in.u64(), in.u64()}).orElse(new long[2]);
     boolean due = now || Math.abs(steps.wallMillis() - last[0]) >= INTERVAL_MILLIS;
     long entries = due && !spareKeys.isEmpty() ? store.entryTotal() : last[1];
     if (entries == last[1] || isOwedEntries()) {

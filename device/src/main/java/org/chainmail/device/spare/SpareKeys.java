@@ -83,32 +83,30 @@ public final class SpareKeys {
    * @param invitation from a sign-in or an operator. Empty will do in the device's first hour.
    */
   public void add(SpareKey key, String label, String invitation, Callback<Added> result) {
-    Callback<Added> caller = steps.deferred(result);
     Enrolling enrolling = new Enrolling(Certificate.noSigningKey(), key.publicKey(), label);
     newDevices.expect(key.publicKey());
     readiness.whenCaughtUp(
         () ->
             authority.ask(
                 enrolling.redeem(invitation),
-                caller.after(
-                    reply -> stock(enrolling.accept(reply.getEnrolled(), trust), caller))));
+                result.after(
+                    reply -> stock(enrolling.accept(reply.getEnrolled(), trust), result))));
   }
 
-  private void stock(Certificate spare, Callback<Added> caller) {
-    stocking().add(spare, waiting -> caller.accept(new Added(spare.id(), waiting)));
+  private void stock(Certificate spare, Callback<Added> result) {
+    stocking().add(spare, waiting -> result.accept(new Added(spare.id(), waiting)));
     refresh();
   }
 
   /** Takes from a spare key's wraps all that this device lacks, and then forgets the secret. */
   public void recover(SpareKey key, Callback<Done> result) {
-    Callback<Done> caller = steps.deferred(result);
     directory.lookUp(
         Set.of(signer.certificate().subject()),
         found -> {
           Optional<Certificate> spare =
               found.orElse(List.of()).stream().filter(key::isKeyOf).findFirst();
           if (spare.isEmpty()) {
-            caller.fail("that is not one of your spare keys, or it has been revoked");
+            result.fail("that is not one of your spare keys, or it has been revoked");
             return;
           }
           opened = new KeyFinder.Borrowed(spare.get().id(), key.wrappingKey());
@@ -116,7 +114,7 @@ public final class SpareKeys {
           readiness.whenCaughtUp(
               () -> {
                 opened = null;
-                caller.accept(Done.DONE);
+                result.accept(Done.DONE);
               });
         });
   }

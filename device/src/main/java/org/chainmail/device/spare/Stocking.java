@@ -168,9 +168,7 @@ public final class Stocking {
   }
 
   private static List<Job> jobs(DeviceStore store) {
-    byte[] note = store.note(NOTE);
-    return new ArrayList<>(
-        note == null ? List.of() : Decoder.whole(note, NOTE, in -> in.list(Stocking::read)));
+    return new ArrayList<>(store.note(NOTE, in -> in.list(Stocking::read)).orElse(List.of()));
   }
 
   private static Job read(Decoder in) {

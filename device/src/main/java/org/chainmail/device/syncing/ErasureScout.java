@@ -52,7 +52,7 @@ public final class ErasureScout {
       reading = true;
       state.ask(
           task,
-          RangeFetch.read(state.id(), ahead.state().head().index() + 1, Lookahead.PAGE_ENTRIES),
+          RangeFetch.read(state.id(), ahead.state().head().index() + 1, Gap.PAGE_ENTRIES),
           this::onRead);
     }
   }

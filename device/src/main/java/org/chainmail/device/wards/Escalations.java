@@ -18,7 +18,6 @@ import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.UserId;
@@ -132,13 +131,9 @@ public final class Escalations {
   }
 
   private static List<Watched> stored(DeviceStore store) {
-    byte[] note = store.note(NOTE);
-    return note == null
-        ? List.of()
-        : Decoder.whole(
-            note,
-            "list of urgent messages",
-            in -> in.list(d -> new Watched(ConversationId.read(d), d.u64(), d.u64())));
+    return store
+        .note(NOTE, in -> in.list(d -> new Watched(ConversationId.read(d), d.u64(), d.u64())))
+        .orElse(List.of());
   }
 
   private void save(Collection<Watched> all) {

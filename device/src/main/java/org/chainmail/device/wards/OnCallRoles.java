@@ -24,7 +24,6 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
-import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
@@ -55,10 +54,13 @@ public record OnCallRoles(
 
   /** The roles whose names hold every word, and who holds each. */
   public void search(String text, int limit, Callback<List<Duty>> result) {
-    ask(
+    requests.ask(
+        Requests.NO_SHARD,
         DeviceFrame.newBuilder()
             .setSearch(Search.newBuilder().setText(text).setLimit(limit).setRoles(true)),
-        steps.deferred(result));
+        RelayFrame.KindCase.DIRECTORY,
+        reply -> Optional.of(decrees.dutiesIn(reply.getDirectory())),
+        result);
   }
 
   /** The user's one conversation with a role, which is started if there is none. */
@@ -68,9 +70,9 @@ public record OnCallRoles(
             .filter(it -> it.duty().map(Duty::role).equals(Optional.of(role)) && isOwn(it))
             .min(Comparator.comparing(it -> it.id().toString()));
     if (known.isPresent()) {
-      steps.deferred(result).accept(sequels.line(known.get().id()).getLast());
+      result.accept(sequels.line(known.get().id()).getLast());
     } else {
-      lookUp(role, steps.deferred(result).after(duty -> start(duty, result)));
+      lookUp(role, result.after(duty -> start(duty, result)));
     }
   }
 
@@ -96,42 +98,40 @@ public record OnCallRoles(
 
   /** Anyone on the rota may. It fails if someone else's handover comes first. */
   public void handOver(UserId role, UserId holder, Optional<UserId> backup, Callback<Duty> result) {
-    Callback<Duty> caller = steps.deferred(result);
     lookUp(
         role,
-        caller.after(
+        result.after(
             duty -> {
               Handover.Request request =
                   Handover.Request.sign(role, duty.head(), holder, backup, signer);
               askAuthority(
                   AuthorityRequest.newBuilder().setHandOver(Protos.bytes(request.encode())),
-                  caller.after(
+                  result.after(
                       taken -> {
                         decrees.learn(new Duty(duty.rota(), taken.stream().findFirst()));
-                        caller.accept(decrees.duty(role).orElseThrow());
+                        result.accept(decrees.duty(role).orElseThrow());
                       }));
             }));
   }
 
   /** Who held the role when: up to 1,000 handovers before a number, newest first, each checked. */
   public void record(UserId role, long before, Callback<List<Handover>> result) {
-    Callback<List<Handover>> caller = steps.deferred(result);
     askAuthority(
         AuthorityRequest.newBuilder()
             .setHandovers(Handovers.newBuilder().setRole(role.name()).setBefore(before)),
-        caller.after(
+        result.after(
             page -> {
               for (int i = 0; i < page.size(); i++) {
                 Handover.Request request = page.get(i).request();
                 if (!request.role().equals(role)
                     || (i + 1 < page.size()
                         && !request.previous().equals(page.get(i + 1).head()))) {
-                  caller.fail(
+                  result.fail(
                       "the role's record is broken at handover " + page.get(i).head().index());
                   return;
                 }
               }
-              caller.accept(page);
+              result.accept(page);
             }));
   }
 
@@ -164,20 +164,5 @@ public record OnCallRoles(
                     .filter(duty -> !duty.hasEnded())
                     .ifPresentOrElse(
                         result::accept, () -> result.fail("there is no on-call role " + role))));
-  }
-
-  private void ask(DeviceFrame.Builder request, Callback<List<Duty>> result) {
-    requests.ask(
-        Requests.NO_SHARD,
-        request,
-        RelayFrame.KindCase.DIRECTORY,
-        reply -> {
-          try {
-            return Optional.of(decrees.dutiesIn(reply.getDirectory()));
-          } catch (MalformedException e) {
-            return Optional.empty();
-          }
-        },
-        result);
   }
 }

@@ -31,7 +31,7 @@ final class DeviceDesk implements AutoCloseable {
   private final Supplier<List<HostAndPort>> advertised;
   private final ProviderDesk provider;
   private final SharedPcDesk sharedPcs;
-  private final KeptHeads heads;
+  private final SealedHeads heads;
   private final Waker waker;
 
   DeviceDesk(Authority authority, AuthorityConfig config, Supplier<List<HostAndPort>> advertised)
@@ -42,7 +42,7 @@ final class DeviceDesk implements AutoCloseable {
     this.advertised = advertised;
     provider = new ProviderDesk(authority, browsers, advertised);
     sharedPcs = new SharedPcDesk(authority, browsers);
-    heads = new KeptHeads(authority.folder());
+    heads = new SealedHeads(authority.folder());
     waker =
         new Waker(
             browsers.push(),

@@ -22,7 +22,7 @@ import org.chainmail.client.content.Legible;
 import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.device.content.TranscriptParts;
-import org.chainmail.device.receiving.Changes;
+import org.chainmail.device.receiving.MembershipChanges;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
@@ -79,7 +79,7 @@ final class ExtractReport implements Audit.Reader {
       onMessage(head, entry, disclosure, chunks);
       return;
     }
-    Changes.of(head, entry, Map.of())
+    MembershipChanges.of(head, entry, Map.of())
         .ifPresent(
             change -> {
               change.added().forEach(seat -> everyone.add(seat.user()));

@@ -21,7 +21,7 @@ import org.chainmail.lab.checker.Observation.Shown;
 /** A record's events, indexed for the rules. */
 public final class EventIndex {
   /** One device's copy of one conversation. */
-  public record View(String device, String conversation) {}
+  public record DeviceView(String device, String conversation) {}
 
   private final List<Observation> events;
   private final Map<String, String> userOfDevice = new HashMap<>();
@@ -108,14 +108,14 @@ public final class EventIndex {
   }
 
   /** The views of all devices whose users belong to a conversation at its final head. */
-  public List<View> finalViews() {
-    List<View> views = new ArrayList<>();
+  public List<DeviceView> finalViews() {
+    List<DeviceView> views = new ArrayList<>();
     chains.forEach(
         (conversation, chain) ->
             userOfDevice.forEach(
                 (device, user) -> {
                   if (chain.isMember(user, chain.headIndex()) && !isRevoked(device)) {
-                    views.add(new View(device, conversation));
+                    views.add(new DeviceView(device, conversation));
                   }
                 }));
     return views;

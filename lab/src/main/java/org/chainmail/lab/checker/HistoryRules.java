@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.chainmail.lab.checker.EventIndex.View;
+import org.chainmail.lab.checker.EventIndex.DeviceView;
 import org.chainmail.lab.checker.Observation.Claim;
 import org.chainmail.lab.checker.Observation.CutOff;
 import org.chainmail.lab.checker.Observation.Described;
@@ -78,7 +78,7 @@ final class HistoryRules {
   /** Holds across crashes, since a view is durable. Only a restored folder may start lower. */
   static Stream<String> onlyExtends(EventIndex ledger) {
     Stream.Builder<String> violations = Stream.builder();
-    Map<View, Claim> furthest = new HashMap<>();
+    Map<DeviceView, Claim> furthest = new HashMap<>();
     for (Observation event : ledger.events()) {
       switch (event) {
         case Restored restored ->
@@ -86,7 +86,7 @@ final class HistoryRules {
         case Shown shown ->
             furthest.merge(viewOf(shown), shown, (a, b) -> a.index() >= b.index() ? a : b);
         case Read read -> {
-          Claim before = furthest.put(new View(read.device(), read.conversation()), read);
+          Claim before = furthest.put(new DeviceView(read.device(), read.conversation()), read);
           if (before != null && read.index() < before.index()) {
             violations.add(read + " came after " + before);
           }
@@ -122,10 +122,11 @@ final class HistoryRules {
   }
 
   static Stream<String> noGaps(EventIndex ledger) {
-    SetMultimap<View, Long> locked = HashMultimap.create();
+    SetMultimap<DeviceView, Long> locked = HashMultimap.create();
     ledger
         .all(Observation.Locked.class)
-        .forEach(each -> locked.put(new View(each.device(), each.conversation()), each.index()));
+        .forEach(
+            each -> locked.put(new DeviceView(each.device(), each.conversation()), each.index()));
     Stream.Builder<String> violations = Stream.builder();
     forEachLiveStep(
         ledger,
@@ -143,7 +144,7 @@ final class HistoryRules {
 
   /** Visits each two messages that arrived in a row in one view, with no restart between them. */
   private static void forEachLiveStep(EventIndex ledger, BiConsumer<Shown, Shown> step) {
-    Map<View, Shown> last = new HashMap<>();
+    Map<DeviceView, Shown> last = new HashMap<>();
     for (Observation event : ledger.events()) {
       if (event instanceof Opened opened) {
         last.keySet().removeIf(view -> view.device().equals(opened.device()));
@@ -185,7 +186,7 @@ final class HistoryRules {
     return first;
   }
 
-  private static View viewOf(Shown shown) {
-    return new View(shown.device(), shown.conversation());
+  private static DeviceView viewOf(Shown shown) {
+    return new DeviceView(shown.device(), shown.conversation());
   }
 }

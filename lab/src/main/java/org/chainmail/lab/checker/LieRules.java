@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.chainmail.lab.checker.EventIndex.View;
+import org.chainmail.lab.checker.EventIndex.DeviceView;
 import org.chainmail.lab.checker.Observation.Alarm;
 import org.chainmail.lab.checker.Observation.Shown;
 
@@ -26,12 +26,12 @@ final class LieRules {
   }
 
   static Stream<String> liesExposed(EventIndex ledger) {
-    Set<View> alarmed = viewsOf(ledger.all(Alarm.class));
-    Set<View> frozen = viewsOf(ledger.all(Alarm.class).filter(LieRules::isFork));
+    Set<DeviceView> alarmed = viewsOf(ledger.all(Alarm.class));
+    Set<DeviceView> frozen = viewsOf(ledger.all(Alarm.class).filter(LieRules::isFork));
     return Streams.concat(
         ledger
             .all(Observation.Tampered.class)
-            .filter(lie -> !alarmed.contains(new View(lie.device(), lie.conversation())))
+            .filter(lie -> !alarmed.contains(new DeviceView(lie.device(), lie.conversation())))
             .map(lie -> "no alarm after " + lie),
         onBranches(ledger).stream()
             .filter(view -> !frozen.contains(view))
@@ -39,26 +39,26 @@ final class LieRules {
   }
 
   /** The views that show a message where another view shows a different one. */
-  private static Set<View> onBranches(EventIndex ledger) {
+  private static Set<DeviceView> onBranches(EventIndex ledger) {
     SetMultimap<Position, String> hashes = LinkedHashMultimap.create();
     // Only the devices that end as members go on posting heads, and a restore can lose a branch.
-    Set<View> members =
+    Set<DeviceView> members =
         ledger
             .all(Observation.Described.class)
-            .map(it -> new View(it.device(), it.conversation()))
+            .map(it -> new DeviceView(it.device(), it.conversation()))
             .collect(Collectors.toSet());
     List<Shown> kept =
         ledger
             .all(Shown.class)
             .filter(
                 it ->
-                    members.contains(new View(it.device(), it.conversation()))
+                    members.contains(new DeviceView(it.device(), it.conversation()))
                         && !ledger.isForgotten(it.device(), it.at()))
             .toList();
     kept.forEach(shown -> hashes.put(positionOf(shown), shown.hash()));
     return kept.stream()
         .filter(shown -> hashes.get(positionOf(shown)).size() > 1)
-        .map(shown -> new View(shown.device(), shown.conversation()))
+        .map(shown -> new DeviceView(shown.device(), shown.conversation()))
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
@@ -66,8 +66,10 @@ final class LieRules {
     return new Position(shown.conversation(), shown.index());
   }
 
-  private static Set<View> viewsOf(Stream<Alarm> alarms) {
-    return alarms.map(it -> new View(it.device(), it.conversation())).collect(Collectors.toSet());
+  private static Set<DeviceView> viewsOf(Stream<Alarm> alarms) {
+    return alarms
+        .map(it -> new DeviceView(it.device(), it.conversation()))
+        .collect(Collectors.toSet());
   }
 
   private static boolean isFork(Alarm alarm) {

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.chainmail.lab.checker.EventIndex.View;
+import org.chainmail.lab.checker.EventIndex.DeviceView;
 import org.chainmail.lab.checker.Observation.Abandoned;
 import org.chainmail.lab.checker.Observation.Cancelling;
 import org.chainmail.lab.checker.Observation.Healed;
@@ -76,10 +76,12 @@ final class LivenessRules {
     // A long queue takes long, so each one's time begins when all before it have their outcomes.
     Map<String, Long> freeAt = new HashMap<>();
     // A joiner first waits for the witness's rounds, which is a recovery of its own.
-    Set<View> joined = new HashSet<>();
+    Set<DeviceView> joined = new HashSet<>();
     ledger
         .all(Observation.Holds.class)
-        .filter(it -> joined.add(new View(it.device(), it.conversation())) && it.at() > healed.at())
+        .filter(
+            it ->
+                joined.add(new DeviceView(it.device(), it.conversation())) && it.at() > healed.at())
         .forEach(it -> freeAt.put(it.device(), it.at() + healed.recoveryMillis()));
     Stream.Builder<String> violations = Stream.builder();
     for (Undertaking it : owed) {
@@ -101,19 +103,19 @@ final class LivenessRules {
         ledger
             .all(Observation.Opened.class)
             .collect(groupingBy(Observation.Opened::device, counting()));
-    SetMultimap<View, Long> heard = HashMultimap.create();
+    SetMultimap<DeviceView, Long> heard = HashMultimap.create();
     for (Observation event : ledger.events()) {
       if (event instanceof Shown it && it.live()) {
-        heard.put(new View(it.device(), it.conversation()), it.index());
+        heard.put(new DeviceView(it.device(), it.conversation()), it.index());
       } else if (event instanceof Observation.Locked it) {
-        heard.put(new View(it.device(), it.conversation()), it.index());
+        heard.put(new DeviceView(it.device(), it.conversation()), it.index());
       }
     }
-    Set<View> refusedHistory =
+    Set<DeviceView> refusedHistory =
         ledger
             .all(Observation.Holds.class)
             .filter(it -> ledger.wasLiedTo(it.device()))
-            .map(it -> new View(it.device(), it.conversation()))
+            .map(it -> new DeviceView(it.device(), it.conversation()))
             .collect(toSet());
     return ledger.finalViews().stream()
         .filter(
@@ -195,13 +197,13 @@ final class LivenessRules {
   }
 
   private static Stream<String> incompleteViews(EventIndex ledger) {
-    Map<View, Set<Long>> stored =
+    Map<DeviceView, Set<Long>> stored =
         ledger
             .all(Shown.class)
             .filter(shown -> !shown.live())
             .collect(
                 groupingBy(
-                    shown -> new View(shown.device(), shown.conversation()),
+                    shown -> new DeviceView(shown.device(), shown.conversation()),
                     mapping(Shown::index, toSet())));
     return ledger.finalViews().stream()
         .flatMap(
@@ -216,7 +218,7 @@ final class LivenessRules {
             });
   }
 
-  private static View viewOf(Sending sending) {
-    return new View(sending.device(), sending.conversation());
+  private static DeviceView viewOf(Sending sending) {
+    return new DeviceView(sending.device(), sending.conversation());
   }
 }

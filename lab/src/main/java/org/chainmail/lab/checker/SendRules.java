@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.chainmail.lab.checker.EventIndex.View;
+import org.chainmail.lab.checker.EventIndex.DeviceView;
 import org.chainmail.lab.checker.Observation.Claim;
 import org.chainmail.lab.checker.Observation.Refused;
 import org.chainmail.lab.checker.Observation.Saved;
@@ -46,7 +46,7 @@ final class SendRules {
 
   static Stream<String> senderOrder(EventIndex ledger) {
     Stream.Builder<String> violations = Stream.builder();
-    Map<View, Claim> last = new HashMap<>();
+    Map<DeviceView, Claim> last = new HashMap<>();
     for (Sending sending : ledger.sends()) {
       // A restored device cannot order its new sends after ones that it no longer knows of.
       if (ledger.isForgotten(sending)) {
@@ -57,7 +57,7 @@ final class SendRules {
           .ifPresent(
               landing -> {
                 Claim before =
-                    last.put(new View(sending.device(), sending.conversation()), landing);
+                    last.put(new DeviceView(sending.device(), sending.conversation()), landing);
                 if (before != null && landing.index() < before.index()) {
                   violations.add(landing + " overtook " + before);
                 }
@@ -85,14 +85,14 @@ final class SendRules {
         .all(Shown.class)
         .forEach(s -> authorsIn(authors, s.conversation()).put(s.index(), s.sender()));
     Map<String, String> violations = new LinkedHashMap<>();
-    Map<View, Long> heldFrom = new HashMap<>();
+    Map<DeviceView, Long> heldFrom = new HashMap<>();
     for (Observation event : ledger.events()) {
       if (event instanceof Observation.Holds holds) {
-        heldFrom.put(new View(holds.device(), holds.conversation()), holds.from());
+        heldFrom.put(new DeviceView(holds.device(), holds.conversation()), holds.from());
       } else if (event instanceof Shown shown) {
         // A device cannot mark a message for crossing one that it has never had.
         NavigableMap<Long, String> known = authorsIn(authors, shown.conversation());
-        long from = heldFrom.getOrDefault(new View(shown.device(), shown.conversation()), 0L);
+        long from = heldFrom.getOrDefault(new DeviceView(shown.device(), shown.conversation()), 0L);
         ledger
             .send(shown.send())
             .flatMap(

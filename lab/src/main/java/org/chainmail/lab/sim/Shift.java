@@ -1,7 +1,6 @@
 package org.chainmail.lab.sim;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -16,7 +15,6 @@ import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.world.Dice;
-import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -79,11 +77,11 @@ final class Shift {
   private final List<Deed> deeds;
   private final long sendGapMillis;
   private final long deedGapMillis;
-  private final List<Runnable> resumptions = new ArrayList<>();
+  private final Interruptions interruptions;
   private int sends;
   private int foundings;
   private int newDevices;
-  private boolean calm;
+
   private boolean over;
 
   /** In a short history nobody joins at a checkpoint, and so nobody needs a witness. */
@@ -91,6 +89,7 @@ final class Shift {
     this.secrecy = secrecy;
     this.world = world;
     this.staff = staff;
+    interruptions = new Interruptions(world);
     dice = world.dice().split();
     deeds =
         Stream.of(Deed.values())
@@ -129,11 +128,8 @@ final class Shift {
     }
   }
 
-  /** From now on nobody restores or suspends a device, which would be a fault. */
   void calmDown() {
-    calm = true;
-    resumptions.forEach(Runnable::run);
-    resumptions.clear();
+    interruptions.calmDown();
   }
 
   void end() {
@@ -179,12 +175,12 @@ final class Shift {
       case LEAVING -> inAnyConversation(device, change(device, List.of(device.user()), List.of()));
       case NEW_DEVICE -> enrol(other);
       case REVOCATION -> revoke(device);
-      case SUSPENSION -> suspend(device, own.millis(20, 10_000));
-      case RESTORE -> restore(device, own.millis(100, 5000));
+      case SUSPENSION -> interruptions.suspend(device, own.millis(20, 10_000));
+      case RESTORE -> interruptions.restore(device, own.millis(100, 5000));
       case CATCH_UP ->
           inAnyConversation(device, (core, it) -> device.recorder().catchUp(core, it.id()));
       case ERASURE -> inAnyConversation(device, (core, it) -> erase(device, core, it, own));
-      case REOPENING -> reopen(device, own.millis(20, 8000));
+      case REOPENING -> interruptions.reopen(device, own.millis(20, 8000));
       case RENAMING -> inAnyConversation(device, (core, it) -> rename(device, core, it));
       case RIGHTS ->
           inAnyConversation(
@@ -447,57 +443,6 @@ final class Shift {
     if (!device.equals(staff.sister()) && !device.isRevoked() && enrol(device.user())) {
       device.revoke();
     }
-  }
-
-  private void suspend(SimulatedDevice device, Duration time) {
-    if (!calm) {
-      world.recordFault("SUSPEND %s for %d ms".formatted(device.name(), time.toMillis()));
-      device.run(DeviceCore::suspend);
-      resumeAfter(time, () -> device.run(DeviceCore::resume));
-    }
-  }
-
-  private void reopen(SimulatedDevice device, Duration time) {
-    SimulatedProcess process = device.machine().process();
-    Runnable exit =
-        () -> {
-          if (process != null && process.isAlive()) {
-            world.recordFault("CLOSE %s for %d ms".formatted(device.name(), time.toMillis()));
-            device.machine().kill();
-            resumeAfter(calm ? Duration.ZERO : time, device::start);
-          }
-        };
-    device.run(
-        core -> {
-          if (!calm) {
-            core.close();
-            core.afterCommit(() -> device.onceDurable(() -> world.after(0, exit)));
-          }
-        });
-  }
-
-  private void resumeAfter(Duration time, Runnable resumption) {
-    resumptions.add(resumption);
-    world.after(
-        time,
-        () -> {
-          if (resumptions.remove(resumption)) {
-            resumption.run();
-          }
-        });
-  }
-
-  private void restore(SimulatedDevice device, Duration age) {
-    device.backUp();
-    world.after(
-        age,
-        () -> {
-          if (!calm && device.machine().process() != null) {
-            device.machine().kill();
-            device.restoreAtNextStart();
-            device.start();
-          }
-        });
   }
 
   @Override

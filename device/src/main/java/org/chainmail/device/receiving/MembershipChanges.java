@@ -21,8 +21,8 @@ import org.chainmail.protocol.Warrant;
 import org.jspecify.annotations.Nullable;
 
 /** What readers see of an entry that is no message. */
-public final class Changes {
-  private Changes() {}
+public final class MembershipChanges {
+  private MembershipChanges() {}
 
   /** Empty for one that only concerns devices. */
   public static Optional<MembershipChange> of(StoredEntry stored, Keyring keyring) {

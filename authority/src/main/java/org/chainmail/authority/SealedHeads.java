@@ -18,13 +18,13 @@ import org.chainmail.wire.identity.PrivateFiles;
  * The heads that a user's devices have verified, sealed to a spare key, for a sign-in to start
  * from. Kept here so that the relay cannot hold them back. They can be lost, so nothing is synced.
  */
-final class KeptHeads {
+final class SealedHeads {
   static final int MOST_BYTES = 256 << 10;
 
   private final Path folder;
   private final Striped<Lock> locks = Striped.lock(64);
 
-  KeptHeads(Path authorityFolder) {
+  SealedHeads(Path authorityFolder) {
     folder = authorityFolder.resolve("heads");
   }
 

@@ -9,7 +9,13 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -216,6 +222,38 @@ class WebSocketTest {
     WebSocketClient client = new WebSocketClient(group, issuer.anchor(), ServerRole.RELAY);
     assertThat(refusal(() -> client.connect(address, operator, Route.DIRECT, _ -> inbox).get()))
         .hasMessageContaining("cannot reach " + address);
+  }
+
+  /** A link that delays what it reads can hand over the server's answer after the close. */
+  @Test
+  void aClosedConnectionIsNotUpgraded() throws Exception {
+    CompletableFuture<Boolean> upgraded = new CompletableFuture<>();
+    ChannelHandler closeFirst =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object bytes) {
+            if (context.pipeline().get(SslHandler.class).handshakeFuture().isSuccess()) {
+              var _ = context.close();
+            }
+            context.fireChannelRead(bytes);
+            if (!context.channel().isOpen()) {
+              upgraded.complete(context.pipeline().get(WebSocket13FrameDecoder.class) != null);
+            }
+          }
+        };
+    Route route =
+        new Route() {
+          @Override
+          public void prepare(Channel channel) {
+            channel.pipeline().addLast(closeFirst);
+          }
+        };
+    CompletableFuture<Connection> attempt =
+        new WebSocketClient(group, issuer.anchor(), ServerRole.RELAY)
+            .connect(
+                HostAndPort.fromParts("127.0.0.1", server.port()), operator, route, _ -> inbox);
+    assertThat(refusal(() -> attempt.get(30, SECONDS)).reason()).isEqualTo(Reason.LOST);
+    assertThat(upgraded.get(30, SECONDS)).isFalse();
   }
 
   private Connection connect(Signer signer) throws Exception {

@@ -278,6 +278,8 @@ interface OwnDevice {
   enrolledAt: number;
   lastUsedAt: number;
   spareKey: boolean;
+  /** A spare key that a revoked device may have held. */
+  exposed: boolean;
 }
 
 interface SpareKey {
@@ -285,6 +287,8 @@ interface SpareKey {
   words: string[];
   /** How many conversations it does not cover yet. */
   waiting: number;
+  /** How many exposed spare keys were revoked for it. */
+  replaced: number;
 }
 
 interface OwnDevices {

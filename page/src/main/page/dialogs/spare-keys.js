@@ -44,6 +44,7 @@ export function addSpareKey(invitation = "") {
   let vouchedFor = invitation ? true : undefined;
   /** @type {SpareKey | undefined} */
   let added;
+  let replaces = false;
 
   /** @param {() => Promise<string | undefined>} secret */
   const add = (secret) =>
@@ -51,6 +52,14 @@ export function addSpareKey(invitation = "") {
   const { passkeys } = host;
 
   const choose = () => html`
+    ${
+      replaces
+        ? html`<p class="panel caution">
+            A device that has been revoked may have held your spare key. Make a new one, and the old
+            one stops working.
+          </p>`
+        : nothing
+    }
     <p>
       With a spare key, a new phone or a ward PC can read your messages straight away, even if this
       device is lost. Nobody else can open it, not even IT.
@@ -88,11 +97,24 @@ export function addSpareKey(invitation = "") {
     view: () =>
       added ? outcome(added) : vouchedFor === undefined ? nothing : vouchedFor ? choose() : prove(),
   });
-  if (!invitation) void work(async () => (vouchedFor = isNewDevice(await device.devices())));
+  void work(async () => {
+    const own = await device.devices();
+    replaces = hasExposedKey(own);
+    vouchedFor ??= isNewDevice(own);
+  });
+}
+
+/** @param {OwnDevices} own */
+export const hasExposedKey = (own) => own.devices.some(({ exposed }) => exposed);
+
+/** Goes on from a revocation or a recovery, after which a spare key may be due for replacing. */
+export async function replaceExposedKey() {
+  const own = await device.devices().catch(() => undefined);
+  if (own && hasExposedKey(own) && !host.isShared?.()) addSpareKey();
 }
 
 /** @param {SpareKey} added */
-const outcome = ({ words, waiting }) => html`
+const outcome = ({ words, waiting, replaced }) => html`
   ${
     words.length === 0
       ? html`<p>Your passkey is now a spare key.</p>`
@@ -104,12 +126,19 @@ const outcome = ({ words, waiting }) => html`
             ${words.map((word) => html`<li>${word}</li>`)}
           </ol>`
   }
+  ${replaced > 0 ? html`<p>Your earlier ${replaced > 1 ? "spare keys no longer work" : "spare key no longer works"}.</p>` : nothing}
   ${waiting > 0 ? html`<p class="hint">It does not cover ${waiting} of your conversations yet. This device adds them as soon as it can.</p>` : nothing}
   <div class="buttons end"><button class="button primary" @click=${closeDialog}>Done</button></div>
 `;
 
 export function useSpareKey() {
   const { passkeys } = host;
+  /** @param {() => Promise<{ secret: string } | { phrase: string }>} key */
+  const recover = (key) =>
+    finish(async () => {
+      await device.recover(await key());
+      void replaceExposedKey();
+    });
   showDialog({
     title: "Read your messages with a spare key",
     view: () => html`
@@ -119,14 +148,14 @@ export function useSpareKey() {
           ? html`<div class="stack">
               <button
                 class="button primary"
-                @click=${() => finish(async () => device.recover({ secret: await passkeys.open() }))}
+                @click=${() => recover(async () => ({ secret: await passkeys.open() }))}
               >
                 Use my passkey
               </button>
             </div>`
           : nothing
       }
-      ${phraseForm("Use my phrase", (phrase) => finish(() => device.recover({ phrase })))}
+      ${phraseForm("Use my phrase", (phrase) => recover(async () => ({ phrase })))}
     `,
   });
 }

@@ -5,7 +5,7 @@ import { state } from "../state.js";
 import { icon, personLine } from "../views/parts.js";
 import { moment } from "../words.js";
 import { askToConfirm, showDialog, work } from "./dialog.js";
-import { addSpareKey } from "./spare-keys.js";
+import { addSpareKey, hasExposedKey, replaceExposedKey } from "./spare-keys.js";
 
 export function thisDevice() {
   /** @type {OwnDevices | undefined} */
@@ -24,7 +24,7 @@ export function thisDevice() {
       <p class="hint">
         ${own?.problem ?? "If one is lost, or you do not know it, revoke it and tell IT."}
       </p>
-      ${host.isShared?.() ? nothing : html`<div class="buttons end"><button class="button" @click=${() => addSpareKey()}>Add a spare key</button></div>`}
+      ${host.isShared?.() ? nothing : html`<div class="buttons end"><button class="button" @click=${() => addSpareKey()}>${own && hasExposedKey(own) ? "Replace my spare key" : "Add a spare key"}</button></div>`}
       ${settings(own)}
     `,
   });
@@ -32,13 +32,14 @@ export function thisDevice() {
 }
 
 /** @param {OwnDevice} own */
-const describe = ({ label, fingerprint, enrolledAt, lastUsedAt, spareKey }) => html`
+const describe = ({ label, fingerprint, enrolledAt, lastUsedAt, spareKey, exposed }) => html`
   <span class="device">
     ${spareKey ? "Spare key: " : ""}<bdi>${label}</bdi> <span class="code">${fingerprint}</span>
     <small
       >${enrolledAt > 0 ? `Added ${moment(enrolledAt)}.` : ""}
       ${lastUsedAt > 0 ? `Last used ${moment(lastUsedAt)}.` : ""}</small
     >
+    ${exposed ? html`<small><b>A revoked device may have held it.</b></small>` : nothing}
   </span>
 `;
 
@@ -61,5 +62,5 @@ const revoke = (own) =>
           This cannot be undone.
         </p>`,
     verb: "Revoke",
-    action: () => device.revoke(own.id),
+    action: () => device.revoke(own.id).then(() => void replaceExposedKey()),
   });

@@ -1,5 +1,7 @@
 package org.chainmail.authority;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.authority.DeviceRecord;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -31,6 +35,7 @@ final class DeviceRecords {
   private final Path file;
   private final Map<Hash, DeviceRecord> records = new ConcurrentHashMap<>();
   private final Map<ByteString, ByteString> spareKeys = new ConcurrentHashMap<>();
+  private final Multimap<UserId, Hash> spareKeysOf = ArrayListMultimap.create();
   private final AtomicBoolean unsaved = new AtomicBoolean();
 
   DeviceRecords(Path folder) {
@@ -43,6 +48,7 @@ final class DeviceRecords {
       Hash id = certificate.id();
       if (certificate.isSpareKey()) {
         spareKeys.putIfAbsent(Protos.bytes(certificate.claims().encryptionKey()), encoded);
+        spareKeysOf.put(certificate.subject(), id);
       }
       records.put(
           id,
@@ -52,6 +58,17 @@ final class DeviceRecords {
               .setLabel(change.getLabel())
               .setEnrolledMs(change.getAtMs())
               .build());
+    }
+    change.getRevocationsList().forEach(it -> onRevoked(Revocation.decode(it.toByteArray())));
+  }
+
+  /** A phrase can be typed into any device, so each one may have held every spare key there was. */
+  private void onRevoked(Revocation revocation) {
+    DeviceRecord revoked = records.get(revocation.certificate());
+    if (revoked != null && !revoked.getSpareKey()) {
+      for (Hash spare : spareKeysOf.removeAll(revocation.subject())) {
+        records.computeIfPresent(spare, (_, known) -> known.toBuilder().setExposed(true).build());
+      }
     }
   }
 

@@ -49,11 +49,12 @@ final class DevicesCommand extends DeviceAction {
                 verb,
                 OwnDevice.fingerprint(own.id()),
                 Wording.device(own.label(), own.enrolledAtMillis(), own.lastUsedAtMillis()),
-                own.spareKey() ? "  (spare key)" : current ? "  (this device)" : ""),
+                own.exposed() ? "  (spare key that a revoked device may have held: run 'chainmail spare-key')" : own.spareKey() ? "  (spare key)" : current ? "  (this device)" : ""),
         new JsonObject()
             .put("device", own.id())
             .put("current", current)
             .put("spare_key", own.spareKey())
+            .put("exposed", own.exposed())
             .put("label", own.label())
             .put("enrolled", Wording.instant(own.enrolledAtMillis()))
             .put("last_used", Wording.instant(own.lastUsedAtMillis())));

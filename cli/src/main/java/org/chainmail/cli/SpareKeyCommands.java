@@ -53,9 +53,12 @@ final class SpareKeyCommands {
           new JsonObject()
               .put("phrase", words)
               .put("device", added.id())
-              .put("waiting", added.waiting()));
+              .put("waiting", added.waiting()).put("replaced", added.replaced()));
       tell(
           "Write these words down, and keep them apart from this device. Nobody can show them again.");
+      if (added.replaced() > 0) {
+        tell("Your earlier spare keys no longer work, since a revoked device may have held them.");
+      }
       if (added.waiting() > 0) {
         tell(
             "%d conversations have yet to be given to it. This device does that when it next can."
@@ -82,6 +85,7 @@ final class SpareKeyCommands {
           "%d of your %d conversations can be read here."
               .formatted(all.size() - waiting, all.size()),
           new JsonObject().put("conversations", all.size()).put("waiting", waiting));
+      tell("If a device was lost, revoke it, and then replace this phrase: 'chainmail spare-key'.");
       return Exit.DONE;
     }
   }

@@ -317,11 +317,7 @@ public final class DeviceCore {
   public void ownDevices(Callback<List<OwnDevice>> result) {
     askAuthority(
         AuthorityRequest.newBuilder().setPerson(parts.user().name()),
-        result.from(
-            reply ->
-                reply.getPeople().getPeople(0).getDevicesList().stream()
-                    .map(OwnDevice::of)
-                    .toList()));
+        result.from(OwnDevice::allIn));
   }
 
   public void revoke(Hash device, Callback<Done> result) {

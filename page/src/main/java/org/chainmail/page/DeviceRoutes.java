@@ -83,7 +83,7 @@ final class DeviceRoutes {
                     own.label(),
                     own.enrolledAtMillis(),
                     own.lastUsedAtMillis(),
-                    own.spareKey()))
+                    own.spareKey(), own.exposed()))
         .toList();
   }
 

@@ -164,10 +164,11 @@ final class Shown {
       String label,
       long enrolledAt,
       long lastUsedAt,
-      boolean spareKey) {}
+      boolean spareKey,
+ boolean exposed) {}
 
   /** A passkey has no words. */
-  record SpareKey(List<String> words, int waiting) {}
+  record SpareKey(List<String> words, int waiting, int replaced) {}
 
   record OwnDevices(List<OwnDevice> devices, boolean locked, @Nullable String problem) {}
 

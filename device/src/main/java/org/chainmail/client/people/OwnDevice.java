@@ -1,8 +1,10 @@
 package org.chainmail.client.people;
 
+import java.util.List;
 import org.chainmail.client.content.Legible;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.DeviceRecord;
 
 /**
@@ -10,16 +12,29 @@ import org.chainmail.wire.authority.DeviceRecord;
  *
  * @param lastUsedAtMillis to within an hour, by the relay's word. For a spare key, the last
  *     sign-in.
+ * @param exposed whether it is a spare key that a revoked device may have held. Adding another
+ *     replaces it.
  */
 public record OwnDevice(
-    Hash id, String label, long enrolledAtMillis, long lastUsedAtMillis, boolean spareKey) {
-  public static OwnDevice of(DeviceRecord record) {
+    Hash id,
+    String label,
+    long enrolledAtMillis,
+    long lastUsedAtMillis,
+    boolean spareKey,
+    boolean exposed) {
+  /** From the authority's answer about one person. */
+  public static List<OwnDevice> allIn(AuthorityReply reply) {
+    return reply.getPeople().getPeople(0).getDevicesList().stream().map(OwnDevice::of).toList();
+  }
+
+  private static OwnDevice of(DeviceRecord record) {
     return new OwnDevice(
         Protos.hash(record.getId()),
         Legible.line(record.getLabel()),
         record.getEnrolledMs(),
         record.getLastUsedMs(),
-        record.getSpareKey());
+        record.getSpareKey(),
+        record.getExposed());
   }
 
   /** Enough of a device's id to tell it from the user's others. */

@@ -1,10 +1,14 @@
 package org.chainmail.device.spare;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
+import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.FirstFetch;
@@ -16,11 +20,16 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.link.AuthorityAsker;
+import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.authority.AuthorityReply;
+import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.directory.Enrolling;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +39,10 @@ public final class SpareKeys {
    * A spare key that is now in the directory.
    *
    * @param waiting how many conversations this device could not give it yet. It keeps trying.
+   * @param replaced how many {@linkplain OwnDevice#exposed exposed} spare keys have been revoked.
+   *     That is put off while any conversation waits.
    */
-  public record Added(Hash id, int waiting) {}
+  public record Added(Hash id, int waiting, int replaced) {}
 
   private final Signer signer;
   private final Trust trust;
@@ -94,8 +105,39 @@ public final class SpareKeys {
   }
 
   private void stock(Certificate spare, Callback<Added> result) {
-    stocking().add(spare, waiting -> result.accept(new Added(spare.id(), waiting)));
+    stocking()
+        .add(spare, (waiting, replaced) -> result.accept(new Added(spare.id(), waiting, replaced)));
     refresh();
+  }
+
+  /** Only now, since until another opens the whole history they are the way to it. */
+  private void revokeExposed(List<Hash> stocked, IntConsumer then) {
+    String user = signer.certificate().subject().name();
+    Consumer<AuthorityReply> onListed =
+        reply -> {
+          List<OwnDevice> own = OwnDevice.allIn(reply);
+          boolean hasSound =
+              own.stream().anyMatch(it -> stocked.contains(it.id()) && !it.exposed());
+          List<Hash> revoked = new ArrayList<>();
+          Countdown.forEach(
+              own.stream().filter(it -> hasSound && it.exposed()).map(OwnDevice::id).toList(),
+              (id, done) ->
+                  authority.ask(
+                      AuthorityRequest.newBuilder()
+                          .setRevoke(
+                              Revoke.newBuilder()
+                                  .setSubject(user)
+                                  .setCertificate(Protos.bytes(id))),
+                      Callback.of(
+                          _ -> {
+                            revoked.add(id);
+                            done.run();
+                          },
+                          _ -> done.run())),
+              () -> then.accept(revoked.size()));
+        };
+    authority.ask(
+        AuthorityRequest.newBuilder().setPerson(user), Callback.of(onListed, _ -> then.accept(0)));
   }
 
   /** Takes from a spare key's wraps all that this device lacks, and then forgets the secret. */
@@ -161,6 +203,7 @@ public final class SpareKeys {
               store,
               signer.certificate().subject(),
               (id, device, then) -> conversations.review(id).grants().give(device, then),
+              this::revokeExposed,
               revocations::isRevoked,
               readiness::whenCaughtUp);
     }

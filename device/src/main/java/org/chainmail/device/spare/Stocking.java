@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -40,12 +41,18 @@ public final class Stocking {
     void give(ConversationId conversation, Certificate device, Consumer<Boolean> then);
   }
 
+  public interface Replacer {
+    /** For spare keys that lack nothing. Says how many others it revoked. */
+    void onStocked(List<Hash> spareKeys, IntConsumer then);
+  }
+
   /** {@code addedAtMillis} is 0 once the epochs that opened around that time are listed too. */
   private record Job(Certificate spare, long addedAtMillis, Set<ConversationId> left) {}
 
   private final Steps steps;
   private final DeviceStore store;
   private final Granter granter;
+  private final Replacer replacer;
   private final Predicate<Hash> isRevoked;
   private final UserId user;
   private final Task task;
@@ -57,14 +64,16 @@ public final class Stocking {
       DeviceStore store,
       UserId user,
       Granter granter,
+      Replacer replacer,
       Predicate<Hash> isRevoked,
       Consumer<Runnable> whenCaughtUp) {
     this.steps = steps;
     this.store = store;
     this.user = user;
     this.granter = granter;
+    this.replacer = replacer;
     this.isRevoked = isRevoked;
-    task = steps.task(() -> whenCaughtUp.accept(() -> stock(_ -> {})));
+    task = steps.task(() -> whenCaughtUp.accept(() -> stock((_, _) -> {})));
     retries = new Backoff(task, 2000, 3_600_000);
   }
 
@@ -76,15 +85,17 @@ public final class Stocking {
     task.soon();
   }
 
-  /** Once caught up. {@code then} hears how many conversations must wait for a later try. */
-  public void add(Certificate spare, IntConsumer then) {
+  /**
+   * Once caught up. {@code then} hears how many conversations wait, and how many keys it replaced.
+   */
+  public void add(Certificate spare, BiConsumer<Integer, Integer> then) {
     List<Job> jobs = jobs(store);
     jobs.add(new Job(spare, steps.wallMillis(), new LinkedHashSet<>(store.conversations())));
     save(jobs);
     stock(then);
   }
 
-  private void stock(IntConsumer then) {
+  private void stock(BiConsumer<Integer, Integer> then) {
     List<Job> jobs = jobs(store);
     jobs.removeIf(job -> isRevoked.test(job.spare.id()));
     jobs.replaceAll(this::reviewed);
@@ -97,7 +108,15 @@ public final class Stocking {
                 Lists.partition(List.copyOf(job.left), AT_ONCE).iterator(),
                 new HashSet<>(),
                 done),
-        () -> then.accept(planNextTry()));
+        () -> {
+          int waiting = planNextTry();
+          if (waiting > 0 || jobs.isEmpty()) {
+            then.accept(waiting, 0);
+          } else {
+            replacer.onStocked(
+                Lists.transform(jobs, job -> job.spare.id()), replaced -> then.accept(0, replaced));
+          }
+        });
   }
 
   private Job reviewed(Job job) {

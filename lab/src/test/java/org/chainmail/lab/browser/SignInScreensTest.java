@@ -154,6 +154,11 @@ class SignInScreensTest extends BrowserTest {
     phone.find(".line").click();
     phone.press("Use my spare key");
     phone.press("Use my passkey");
+    assertThat(phone.find("dialog")).containsText("may have held your spare key");
+    phone.screenshot("spare-key-exposed");
+    phone.press("Make a recovery phrase");
+    assertThat(phone.find("dialog")).containsText("Your earlier spare key no longer works");
+    phone.press("Done");
 
     assertThat(phone.texts()).hasText(new String[] {"hold the potassium"});
   }

@@ -78,6 +78,34 @@ class SpareKeysTest {
   }
 
   @Test
+  void aSpareKeyThatARevokedPhoneHeldIsReplacedOnceAnotherOpensTheHistory() throws IOException {
+    Hash held = addSpareKey();
+    assertThat(get(phone.ownDevices())).noneMatch(OwnDevice::exposed);
+    phone.close();
+    bob.suspend();
+    revoke(phone.certificate().id());
+    Device replacement = hospital.device("alice");
+    assertThat(get(replacement.ownDevices()))
+        .filteredOn(OwnDevice::exposed)
+        .map(OwnDevice::id)
+        .containsExactly(held);
+    SpareKeys.Added tooSoon = get(replacement.addSpareKey(newKey(), "", ""));
+    assertThat(tooSoon.replaced()).as("the old key is still the only way to the history").isZero();
+    get(replacement.revoke(tooSoon.id()));
+    get(replacement.recover(key));
+    SpareKey next = newKey();
+
+    get(replacement.addSpareKey(next, "", ""));
+
+    assertThat(get(replacement.ownDevices())).hasSize(2).noneMatch(OwnDevice::exposed);
+    assertThatThrownBy(this::signIn).hasMessageContaining("revoked");
+    replacement.close();
+    Device another = hospital.device("alice");
+    get(another.recover(next));
+    assertThat(texts(another, ward)).containsExactly("first epoch", "second epoch");
+  }
+
+  @Test
   void aLongHistoryOpensFromItsCheckpointAndBackToTheStart() {
     for (int run = 0; run < 34; run++) {
       saved(IntStream.range(0, 64).mapToObj(_ -> ward.send("routine")).toList().getLast());

@@ -110,9 +110,14 @@ export function conversation(id) {
     discard: (send) => post(`${at}/discard`, { send }),
     /** @param {string} send @param {Seen} seen */
     resend: (send, seen) => post(`${at}/resend`, { send, ...seen }),
-    /** @param {string} draft */
-    keepDraft: (draft) =>
-      call(`${at}/draft`, {
+    /** @param {string} key @param {File} file one that the kept draft names */
+    keepDraftFile: async (key, file) =>
+      call(`${at}/draft-file?${query({ key })}`, { method: "POST", body: await file.arrayBuffer() }),
+    /** @param {string} key */
+    draftFile: async (key) => (await call(`${at}/draft-file?${query({ key })}`)).blob(),
+    /** @param {string} draft @param {string[]} files their keys */
+    keepDraft: (draft, files) =>
+      call(`${at}/draft?${query({ files: files.join() })}`, {
         method: "POST",
         body: draft,
         keepalive: draft.length < KEEPALIVE_CHARS,

@@ -10,6 +10,18 @@ const TYPING_PAUSE_MS = 250;
 /** @typedef {{ kind: CitationKind, index: number, sender: Person, text: string, current?: Excerpt, disowned: boolean }} Cited */
 /** @typedef {{ text: string, urgent: boolean, strict: boolean, cites?: Cited, files: File[] }} Writing */
 
+/** @typedef {Omit<Writing, "files"> & { files?: { key: string, name: string, type: string, size: number }[] }} KeptWriting */
+
+/** What the device keeps each file under. @type {WeakMap<File, string>} */
+const fileKeys = new WeakMap();
+
+/** @param {File} file */
+function keyOf(file) {
+  const key = fileKeys.get(file) ?? crypto.randomUUID();
+  fileKeys.set(file, key);
+  return key;
+}
+
 /** @returns {Writing} */
 const blank = () => ({ text: "", urgent: false, strict: false, files: [] });
 
@@ -27,24 +39,55 @@ export const citationOf = ({ index, sender, text, file, current, disowned }) => 
 
 /** One conversation's composer. A correction is written apart, so neither text can stray into the other. */
 export class Draft {
-  #message;
+  #message = blank();
   /** @type {Writing | undefined} */
   #correction;
   #api;
-  #kept;
+  #kept = "";
+  /** @type {Set<File>} */
+  #keptFiles = new Set();
   /** @type {number | undefined} */
   #pause;
   /** @type {Promise<unknown>} */
   #saves = Promise.resolve();
 
-  /** @param {string} id @param {string} kept what was last saved */
-  constructor(id, kept) {
-    /** @type {{ message?: Writing, correction?: Writing }} */
-    const { message, correction } = kept ? JSON.parse(kept) : {};
-    this.#message = { ...blank(), ...message };
-    this.#correction = correction && { ...blank(), ...correction };
+  /** @param {string} id */
+  constructor(id) {
     this.#api = api.conversation(id);
+  }
+
+  /** @param {string} kept what was last saved */
+  async restore(kept) {
+    /** @type {{ message: KeptWriting, correction?: KeptWriting }} */
+    const { message, correction } = JSON.parse(kept);
+    this.#message = await this.#withFiles(message);
+    this.#correction = correction && (await this.#withFiles(correction));
     this.#kept = kept;
+  }
+
+  /** @param {KeptWriting} writing @returns {Promise<Writing>} */
+  async #withFiles(writing) {
+    const files = [];
+    for (const { key, name, type, size } of writing.files ?? []) {
+      const bytes = await this.#api.draftFile(key).catch(() => undefined);
+      if (bytes?.size === size) {
+        const file = new File([bytes], name, { type });
+        fileKeys.set(file, key);
+        this.#keptFiles.add(file);
+        files.push(file);
+      } else {
+        state.problem = `${name} is no longer attached to your draft. Attach it again.`;
+      }
+    }
+    return { ...blank(), ...writing, files };
+  }
+
+  get #files() {
+    return [...this.#message.files, ...(this.#correction?.files ?? [])];
+  }
+
+  get #unkeptFiles() {
+    return this.#files.filter((file) => !this.#keptFiles.has(file));
   }
 
   /** @returns {Readonly<Writing>} */
@@ -54,8 +97,7 @@ export class Draft {
 
   /** Whether closing the page now would lose something. */
   get atRisk() {
-    const files = this.#message.files.length + (this.#correction?.files.length ?? 0);
-    return files > 0 || (state.link !== "up" && this.#toKeep() !== this.#kept);
+    return this.#unkeptFiles.length > 0 || (state.link !== "up" && this.#toKeep() !== this.#kept);
   }
 
   /** @param {Partial<Writing>} changes */
@@ -114,22 +156,35 @@ export class Draft {
 
   /** In turn, so that an older text cannot overwrite a newer. A failed save is made again later. */
   save() {
-    this.#saves = this.#saves.then(() => this.saveNow());
+    this.#saves = this.#saves.then(() => this.saveNow()).then(() => this.#saveFiles());
   }
 
   async saveNow() {
     const text = this.#toKeep();
     if (text === this.#kept) return;
-    await this.#api.keepDraft(text).then(
+    const files = this.#files;
+    this.#keptFiles = new Set(files.filter((file) => this.#keptFiles.has(file)));
+    await this.#api.keepDraft(text, files.map(keyOf)).then(
       () => (this.#kept = text),
       () => {},
     );
   }
 
+  async #saveFiles() {
+    for (const file of this.#unkeptFiles)
+      await this.#api.keepDraftFile(keyOf(file), file).then(
+        () => this.#keptFiles.add(file),
+        () => {},
+      );
+  }
+
   #toKeep() {
-    if (!this.#correction && !this.#message.text) return "";
-    const both = { message: this.#message, correction: this.#correction };
-    return JSON.stringify(both, (key, value) => (key === "files" ? undefined : value));
+    if (!this.#correction && !this.#message.text && this.#files.length === 0) return "";
+    return JSON.stringify({ message: this.#message, correction: this.#correction }, (_, value) =>
+      value instanceof File
+        ? { key: keyOf(value), name: value.name, type: value.type, size: value.size }
+        : value,
+    );
   }
 }
 
@@ -138,7 +193,7 @@ const drafts = new Map();
 
 export async function restoreDrafts() {
   for (const [id, kept] of Object.entries(await api.device.drafts()))
-    drafts.set(id, new Draft(id, kept));
+    await draftFor(id).restore(kept);
 }
 
 export const saveDraftsNow = () =>
@@ -148,7 +203,7 @@ export const saveDrafts = () => drafts.forEach((draft) => draft.save());
 
 /** @param {string} id */
 export function draftFor(id) {
-  const draft = drafts.get(id) ?? new Draft(id, "");
+  const draft = drafts.get(id) ?? new Draft(id);
   drafts.set(id, draft);
   return draft;
 }

@@ -57,7 +57,6 @@ public final class AppServer implements AutoCloseable {
     PageService stopped = page;
     page = serve(device, home);
     stopped.close();
-    page.inherit(stopped);
   }
 
   /**

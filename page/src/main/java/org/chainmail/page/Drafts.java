@@ -1,5 +1,7 @@
 package org.chainmail.page;
 
+import com.google.common.base.Splitter;
+import org.chainmail.protocol.ConversationId;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,10 +18,13 @@ import org.chainmail.protocol.Encoder;
 record Drafts(DeviceCore device) {
   static final String NOTE = "app/drafts";
   private static final int DRAFT_BYTES = 1024 * 1024;
+  private static final Splitter KEYS = Splitter.on(',').omitEmptyStrings();
 
   void addTo(Routes routes) {
     routes.add("GET drafts", call -> call.answer(all()));
     routes.post("draft", this::keep);
+    routes.post("draft-file", this::keepFile);
+    routes.get("draft-file", this::file);
   }
 
   private void keep(ConversationCore conversation, Call call) {
@@ -27,7 +32,45 @@ record Drafts(DeviceCore device) {
     Map<String, String> all = all();
     all.compute(conversation.id().toString(), (_, _) -> draft.isEmpty() ? null : draft);
     device.putNote(NOTE, new Encoder().list(all.entrySet(), Drafts::write).toBytes());
+    listFiles(conversation.id(), call.request().optionalText("files").orElse(""));
     call.done();
+  }
+
+  /** A draft names its files before they come, so none is ever left behind without one. */
+  private void listFiles(ConversationId id, String keys) {
+    List<String> before = fileKeys(id);
+    List<String> now = KEYS.splitToList(keys);
+    if (!now.equals(before)) {
+      before.stream()
+          .filter(key -> !now.contains(key))
+          .forEach(key -> device.putNote(fileNote(id, key), new byte[0]));
+      device.putNote(fileNote(id, ""), keys.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  private void keepFile(ConversationCore conversation, Call call) {
+    String key = call.request().text("key");
+    if (!fileKeys(conversation.id()).contains(key)) {
+      throw Problem.notFound("The draft has no such file.");
+    }
+    device.putNote(fileNote(conversation.id(), key), call.request().bytes(Request.MOST_BYTES));
+    call.done();
+  }
+
+  /** No bytes if it never came. */
+  private void file(ConversationCore conversation, Call call) {
+    String note = fileNote(conversation.id(), call.request().text("key"));
+    call.answerFile(device.note(note).orElse(new byte[0]));
+  }
+
+  private List<String> fileKeys(ConversationId id) {
+    byte[] keys = device.note(fileNote(id, "")).orElse(new byte[0]);
+    return KEYS.splitToList(new String(keys, StandardCharsets.UTF_8));
+  }
+
+  /** With no key, the note that lists them. */
+  private static String fileNote(ConversationId id, String key) {
+    return NOTE + "/" + id + "/" + key;
   }
 
   /** By conversation. */

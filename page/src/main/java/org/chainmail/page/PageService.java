@@ -1,5 +1,6 @@
 package org.chainmail.page;
 
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +19,6 @@ public final class PageService {
   private final Session session;
   private final Routes routes;
   private final Updates updates;
-  private final Uploads uploads;
   private final OnScreen onScreen;
   private final MarkTraffic marks;
   private final Subscription listening;
@@ -34,7 +34,8 @@ public final class PageService {
     Titles titles = new Titles(session.user(), people, updates::onChanged);
     Readings readings = new Readings(session);
     marks = new MarkTraffic(session, updates::onChanged);
-    uploads = new Uploads(session, updates::onChanged);
+    Uploads uploads = new Uploads(session, updates::onChanged);
+    session.after(Duration.ZERO, uploads::restore);
     Presenter presenter =
         new Presenter(session, people, titles, readings, marks, new Outboxes(uploads));
 
@@ -66,11 +67,6 @@ public final class PageService {
               open.add(call);
               call.run(() -> routes.handle(call));
             });
-  }
-
-  /** Takes over the files that waited when the device stopped, once {@code stopped} is closed. */
-  public void inherit(PageService stopped) {
-    stopped.session.host().step(() -> stopped.uploads.handTo(uploads));
   }
 
   /** Open pages find their updates ended, and ask again. */

@@ -142,7 +142,7 @@ record SendRoutes(Session session, Readings readings, MarkTraffic marks, Uploads
     call.answer(
         uploads.stage(
             conversation.id(),
-            new OutgoingFile(request.text("name"), request.text("type"), bytes)));
+            request.text("name"), request.text("type"), bytes));
   }
 
   private void download(ConversationCore conversation, Call call) {

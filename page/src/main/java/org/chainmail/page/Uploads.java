@@ -1,5 +1,8 @@
 package org.chainmail.page;
 
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.client.Payload;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,17 +26,22 @@ import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Messages that wait for their file to be saved. They are kept here and not in the page, so that a
- * failure shows in every tab and conversation until the user deals with it.
+ * Messages that wait for their file to be saved. They are on the device's disk, so that a failure
+ * shows in every tab, and after a restart, until the user deals with it.
  */
 final class Uploads {
   private static final long MOST_BYTES = 20L * Attachment.MAX_BYTES;
   private static final String NO_CONNECTION = "A file needs a connection, and there was none.";
 
+  private static final String NOTE = "app/uploads";
+
+  /** A file as the page gave it, and as it will be shown. */
+  private record Staged(Shown.FileLabel label, byte[] bytes) {}
+
   /** One try at a message. A later try, or a cancel, replaces it. */
   private record Attempt(
       ConversationId conversation,
-      OutgoingFile file,
+      Shown.FileLabel file,
       Content content,
       SendOptions options,
       @Nullable String failure) {
@@ -44,7 +52,7 @@ final class Uploads {
 
   private final Session session;
   private final Consumer<ConversationId> onChanged;
-  private final Map<String, OutgoingFile> staged = new HashMap<>();
+  private final Map<String, Staged> staged = new HashMap<>();
   private final Map<SendId, Attempt> attempts = new LinkedHashMap<>();
   private final Set<SendId> running = new HashSet<>();
 
@@ -53,37 +61,42 @@ final class Uploads {
     this.onChanged = onChanged;
   }
 
-  /** For when the device has stopped. The user decides whether each still applies. */
-  void handTo(Uploads heir) {
-    Map<SendId, Attempt> left = new LinkedHashMap<>(attempts);
-    String why = "The device stopped before the file was saved.";
-    heir.session.host().step(() -> left.forEach((id, it) -> heir.put(id, it.failed(why))));
+  /** Those that waited when the device last stopped. The user decides whether each still applies. */
+  void restore() {
+    session
+        .device()
+        .note(NOTE)
+        .map(note -> Decoder.whole(note, "list of uploads", in -> in.list(Uploads::readStopped)))
+        .orElse(List.of())
+        .forEach(attempt -> put(attempt.options.id().orElseThrow(), attempt));
   }
 
   /** Holds a file for the message that follows, and gives its ticket. */
-  String stage(ConversationId conversation, OutgoingFile file) {
+  String stage(ConversationId conversation, String name, String type, byte[] bytes) {
+    OutgoingFile file = new OutgoingFile(name, type, bytes);
     long held = attempts.values().stream().mapToLong(attempt -> attempt.file.size()).sum();
     if (held + file.size() > MOST_BYTES) {
       throw Problem.unavailable("Too many files are waiting. Send or discard those first.");
     }
-    if (staged.values().stream().mapToLong(OutgoingFile::size).sum() > MOST_BYTES) {
+    if (staged.values().stream().mapToLong(it -> it.bytes.length).sum() > MOST_BYTES) {
       staged.clear(); // Their messages never came.
     }
     String ticket = session.device().newSendId().toString();
-    staged.put(conversation + ticket, file);
+    staged.put(conversation + ticket, new Staged(new Shown.FileLabel(name, file.size(), type), bytes));
     return ticket;
   }
 
   /** The options must hold an id. A repeat under that id does nothing. */
   void send(ConversationId conversation, String ticket, Content content, SendOptions options) {
-    OutgoingFile file = staged.remove(conversation + ticket);
+    Staged file = staged.remove(conversation + ticket);
     if (attempts.containsKey(options.id().orElseThrow())) {
       return;
     }
     if (file == null) {
       throw Problem.notFound("The file must be attached again.");
     }
-    start(conversation, file, content, options);
+    session.device().putNote(fileNote(options.id().orElseThrow()), file.bytes);
+    start(conversation, file.label, content, options);
   }
 
   /** False if the message is not here. */
@@ -107,7 +120,7 @@ final class Uploads {
   void discard(SendId id) {
     Attempt attempt = attempts.get(id);
     if (attempt != null && attempt.failure != null) {
-      attempts.remove(id);
+      remove(id);
       onChanged.accept(attempt.conversation);
     }
   }
@@ -120,7 +133,7 @@ final class Uploads {
   }
 
   private static Shown.Outgoing shown(SendId id, Attempt attempt) {
-    OutgoingFile file = attempt.file;
+    Shown.FileLabel file = attempt.file;
     return new Shown.Outgoing(
         id.toString(),
         attempt.failure == null ? "uploading" : "refused",
@@ -133,9 +146,10 @@ final class Uploads {
   }
 
   private void start(
-      ConversationId conversation, OutgoingFile file, Content content, SendOptions options) {
+      ConversationId conversation, Shown.FileLabel file, Content content, SendOptions options) {
     SendId id = options.id().orElseThrow();
     put(id, new Attempt(conversation, file, content, options, null));
+    keep();
     uploadNext(conversation);
   }
 
@@ -154,11 +168,9 @@ final class Uploads {
     Attempt attempt = Objects.requireNonNull(attempts.get(id));
     if (session.isOnline()) {
       running.add(id);
-      session
-          .device()
-          .conversation(conversation)
-          .chunks()
-          .upload(attempt.file, outcomeOf(id, attempt));
+      byte[] bytes = session.device().note(fileNote(id)).orElseThrow();
+      OutgoingFile file = new OutgoingFile(attempt.file.name(), attempt.file.type(), bytes);
+      session.device().conversation(conversation).chunks().upload(file, outcomeOf(id, attempt));
     } else {
       finish(id, attempt, () -> put(id, attempt.failed(NO_CONNECTION)));
     }
@@ -200,13 +212,44 @@ final class Uploads {
         .device()
         .conversation(attempt.conversation)
         .send(attempt.content.with(saved).toPayload(), attempt.options, SendWatcher.NONE);
-    attempts.remove(id);
+    remove(id);
   }
 
   private String why(RuntimeException failure) {
     return session.isOnline()
         ? "The file could not be saved: " + Legible.line(String.valueOf(failure.getMessage())) + "."
         : NO_CONNECTION;
+  }
+
+  private void remove(SendId id) {
+    attempts.remove(id);
+    session.device().putNote(fileNote(id), new byte[0]);
+    keep();
+  }
+
+  private void keep() {
+    session.device().putNote(NOTE, new Encoder().list(attempts.values(), Uploads::write).toBytes());
+  }
+
+  private static String fileNote(SendId id) {
+    return NOTE + "/" + id;
+  }
+
+  /** What its author had seen is left out, since sending it again declares that anew. */
+  private static void write(Attempt attempt, Encoder out) {
+    attempt.conversation.write(out);
+    out.name(attempt.file.name()).u32((int) attempt.file.size()).name(attempt.file.type());
+    attempt.content.toPayload().write(out);
+    out.blob(attempt.options.id().orElseThrow().bytes()).bool(attempt.options.strict());
+  }
+
+  private static Attempt readStopped(Decoder in) {
+    return new Attempt(
+        ConversationId.read(in),
+        new Shown.FileLabel(in.name(), in.u32(), in.name()),
+        Content.in(Payload.read(in)).orElseThrow(),
+        SendOptions.DEFAULT.withId(SendId.startOf(in.blob())).withStrict(in.bool()),
+        "The device stopped before the file was saved.");
   }
 
   private void put(SendId id, Attempt attempt) {

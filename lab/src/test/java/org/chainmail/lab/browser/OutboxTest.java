@@ -58,7 +58,7 @@ class OutboxTest extends WardTest {
   }
 
   @Test
-  void aFileThatCannotBeUploadedIsReportedInWhicheverConversationIsOpen() {
+  void aFileThatCannotBeUploadedIsReportedInWhicheverConversationIsOpenAndOutlastsARestart() throws IOException {
     nadia.found("Stores");
     tab.open("Triage").attach("ecg.pdf", "", new byte[1]);
     tab.press("Urgent");
@@ -70,9 +70,10 @@ class OutboxTest extends WardTest {
         .containsText("Your urgent message was not sent in Triage");
     assertThat(tab.line("Triage")).containsText("Not sent");
     tab.screenshot("upload-failed-elsewhere");
-    nadia.comeBack();
-    assertThat(tab.find(".banner.outage")).hasCount(0);
+    nadia.restart(UnaryOperator.identity());
     tab.press("Show");
+    assertThat(tab.message("ST elevation")).containsText("The device stopped");
+    assertThat(tab.find(".banner.outage")).hasCount(0);
     tab.press("Send again");
     assertThat(tab.saved("ST elevation")).containsText("ecg.pdf");
   }

@@ -63,8 +63,11 @@ writeFileSync(join(site, sqlite), wasm);
 const worker = await bundle("worker", "worker/main.js", { sqlite });
 const script = await bundle("page", "tab/main.js", { worker });
 const style = await bundle("style", "tab/site.css", {});
-const index = readFileSync(join(site, "index.html"), "utf8");
-writeFileSync(join(site, "index.html"), index.replace("{script}", script).replace("{style}", style));
+const index = readFileSync(join(PAGE, "index.html"), "utf8")
+  .replace("<title>", `${readFileSync("src/main/head.html", "utf8")}<title>`)
+  .replace("main.js", script)
+  .replace("style.css", style);
+writeFileSync(join(site, "index.html"), index);
 
 const files = Object.fromEntries(
   readdirSync(site)

@@ -1,15 +1,21 @@
 package org.chainmail.web.standin.org.chainmail.protocol.crypto;
 
+import org.bouncycastle.crypto.hpke.HPKE;
+import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import com.google.common.primitives.Bytes;
 import static org.teavm.jso.typedarrays.Int8Array.fromJavaArray;
 
 import java.util.Arrays;
 import java.util.Optional;
-import org.chainmail.web.js.Hpke;
 import org.chainmail.web.js.Libraries;
 import org.teavm.jso.typedarrays.Int8Array;
 
-/** libsodium's HMAC, ChaCha20-Poly1305 and X25519, and noble's AES-GCM. */
+/** libsodium's HMAC, ChaCha20-Poly1305 and X25519, noble's AES-GCM, and Bouncy Castle's HPKE. */
 public final class Primitives {
+  private static final HPKE SUITE =
+      new HPKE(HPKE.mode_base, HPKE.kem_X25519_SHA256, HPKE.kdf_HKDF_SHA256, HPKE.aead_AES_GCM256);
+
   private Primitives() {}
 
   public static byte[] hmacSha256(byte[] key, byte[] message) {
@@ -56,10 +62,23 @@ public final class Primitives {
   }
 
   public static Optional<byte[]> hpkeSeal(byte[] publicKey, byte[] info, byte[] plain) {
-    return Hpke.seal(publicKey, info, plain);
+    try {
+      HPKEContextWithEncapsulation hpke = SUITE.setupBaseS(SUITE.deserializePublicKey(publicKey), info);
+      return Optional.of(Bytes.concat(hpke.getEncapsulation(), hpke.seal(new byte[0], plain)));
+    } catch (InvalidCipherTextException | IllegalArgumentException | IllegalStateException e) {
+      return Optional.empty(); // The last is for a point of small order.
+    }
   }
 
   public static Optional<byte[]> hpkeOpen(byte[] secret, byte[] info, byte[] sealed) {
-    return Hpke.open(secret, info, sealed);
+    try {
+      int start = SUITE.getEncSize();
+      return Optional.of(
+          SUITE
+              .setupBaseR(Arrays.copyOf(sealed, start), SUITE.deserializePrivateKey(secret, null), info)
+              .open(new byte[0], Arrays.copyOfRange(sealed, start, sealed.length)));
+    } catch (InvalidCipherTextException | IllegalArgumentException | IllegalStateException e) {
+      return Optional.empty();
+    }
   }
 }

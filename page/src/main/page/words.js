@@ -12,7 +12,10 @@ const conjunction = new Intl.ListFormat("en-GB");
 export const time = (at) => clock.format(at);
 
 /** @param {number} a @param {number} b */
-export const sameDay = (a, b) => new Date(a).toDateString() === new Date(b).toDateString();
+export const sameDay = (a, b) => localDay(a) === localDay(b);
+
+/** @param {number} at */
+const localDay = (at) => new Date(at).setHours(0, 0, 0, 0);
 
 /** @param {number} at */
 export const timeOrDate = (at) => (sameDay(at, now()) ? time(at) : shortDate.format(at));

@@ -30,6 +30,7 @@ public final class Legible {
   private static final Pattern LINE_BREAK = Pattern.compile("\r\n|[\\u2028\\u2029]");
   private static final CharMatcher UNSHOWABLE =
       STEERING.and(CharMatcher.isNot('\t')).and(BRACKETS.negate());
+  private static final CharMatcher PLAIN = between(' ', '~');
   private static final int LONGEST_PADDING = 8;
   private static final char MARK = '�';
 
@@ -37,13 +38,17 @@ public final class Legible {
 
   /** A message, with its lines and tabs kept. Show each line in its own direction. */
   public static String text(String text) {
+    if (PLAIN.matchesAllOf(text)) {
+      return text;
+    }
     String lines = LINE_BREAK.matcher(text).replaceAll("\n");
     return withHarmlessFormatting(UNSHOWABLE.replaceFrom(lines, MARK));
   }
 
   /** A name, a title or a file name, which must not pass for two lines. */
   public static String line(String text) {
-    return withHarmlessFormatting(CharMatcher.whitespace().trimAndCollapseFrom(text(text), ' '));
+    String collapsed = CharMatcher.whitespace().trimAndCollapseFrom(text(text), ' ');
+    return PLAIN.matchesAllOf(collapsed) ? collapsed : withHarmlessFormatting(collapsed);
   }
 
   /**

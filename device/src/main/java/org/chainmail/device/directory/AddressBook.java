@@ -24,15 +24,21 @@ public final class AddressBook {
 
   private final Map<UserId, Known> known = new HashMap<>();
   private final Multiset<String> nameKeys = HashMultiset.create();
+
+  /** Until the book next changes. A page names every member of a ward with each message. */
+  private final Map<UserId, Person> distinct = new HashMap<>();
+
   private final Map<UserId, Long> dueAtMillis = new HashMap<>();
 
   /** The fallback serves until the directory has named them. */
   public synchronized Person of(UserId user, String fallbackName) {
     Known entry = known.get(user);
+    if (entry != null && !entry.person.name().equals(user.name())) {
+      return distinct.computeIfAbsent(user, _ -> distinguished(entry.person));
+    }
     Person person =
         entry == null ? new Person(user, "", "", false, Person.Reach.DEVICE) : entry.person;
-    boolean nameless = person.name().equals(user.name());
-    return distinguished(nameless ? named(person, fallbackName, person.hasNamesake()) : person);
+    return distinguished(named(person, fallbackName, person.hasNamesake()));
   }
 
   /** The relay could deny that there is a namesake, but not one whom this device knows of. */
@@ -88,6 +94,7 @@ public final class AddressBook {
 
   private boolean put(Known entry) {
     Known before = known.put(entry.person.user(), entry);
+    distinct.clear();
     nameKeys.add(Names.key(entry.person.name()));
     if (before != null) {
       nameKeys.remove(Names.key(before.person.name()));

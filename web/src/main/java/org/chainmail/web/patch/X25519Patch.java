@@ -15,7 +15,8 @@ public final class X25519Patch {
 
   /** A point of small order gives zeros, which the caller refuses. */
   @Patch.Static
-  public static void scalarMult(byte[] secret, int secretAt, byte[] point, int pointAt, byte[] out, int outAt) {
+  public static void scalarMult(
+      byte[] secret, int secretAt, byte[] point, int pointAt, byte[] out, int outAt) {
     Int8Array agreed = Libraries.x25519(keyIn(secret, secretAt), keyIn(point, pointAt));
     byte[] bytes = agreed == null ? new byte[X25519.POINT_SIZE] : agreed.toJavaArray();
     System.arraycopy(bytes, 0, out, outAt, bytes.length);

@@ -1,7 +1,7 @@
 package org.chainmail.web.standin.java.util;
 
+import com.google.common.base.Ascii;
 import com.google.common.io.BaseEncoding;
-import java.util.Locale;
 
 /** Plain hexadecimal. */
 public final class HexFormat {
@@ -22,6 +22,6 @@ public final class HexFormat {
   }
 
   public byte[] parseHex(CharSequence text) {
-    return HEX.decode(text.toString().toLowerCase(Locale.ROOT));
+    return HEX.decode(Ascii.toLowerCase(text));
   }
 }

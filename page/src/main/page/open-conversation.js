@@ -10,9 +10,10 @@ import { Viewport } from "./viewport.js";
 
 const SLOW_MS = 400;
 const STEP = 60;
+const SHED = STEP / 3;
 /** However long the history, the document holds the rows of this many entries at most. */
 const WINDOW = 4 * STEP;
-/** A conversation opens this far back at most, since all that follows is first read for corrections. */
+/** With a first unread message further back, it opens at the newest: all that follows a row is first read for corrections. */
 const CATCH_UP = 10_000;
 
 /** One chain's rows on screen. @typedef {OpenConversation | EarlierPart} Part */
@@ -255,8 +256,8 @@ export class OpenConversation {
     const { head, read, unread } = this.summary;
     if (unread > 0) this.newAfter = read;
     if (this.#openAt !== undefined) return this.#show(this.#openAt, true);
-    if (unread === 0) return this.#showNewest();
-    return this.#show(Math.max(read + 1, head - CATCH_UP + STEP), false);
+    if (unread === 0 || read < head - CATCH_UP) return this.#showNewest();
+    return this.#show(read + 1, false);
   }
 
   async #showNewest() {
@@ -291,7 +292,7 @@ export class OpenConversation {
       ? page.through
       : Math.min(page.through, Math.max(from, firstVisible) + WINDOW - 1);
     // Every row slows every frame, so those long gone by are dropped, a step at a time.
-    const goneBy = pinned ? (Math.floor(firstVisible / STEP) - 1) * STEP : 0;
+    const goneBy = pinned ? (Math.floor(firstVisible / SHED) - 2) * SHED : 0;
     this.following = through === page.through && through >= head;
     const rows = [...this.rows.filter(({ index }) => index < page.from), ...page.rows];
     this.#hold(Math.max(from, goneBy, through - WINDOW + 1), through, rows, page.detail);

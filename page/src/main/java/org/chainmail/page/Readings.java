@@ -3,6 +3,7 @@ package org.chainmail.page;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.chainmail.client.Summary;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.content.ConversationReading;
@@ -15,6 +16,9 @@ final class Readings {
   private static final Duration STARTED_AFRESH = Duration.ofHours(12);
 
   private static final int ENTRIES_PER_STEP = 512;
+
+  /** A device that has just joined shows the newest messages before it verifies older ones. */
+  private static final long FIRST_SCREEN_MILLIS = 2000;
 
   private static final class Kept {
     final ConversationReading reading;
@@ -60,7 +64,13 @@ final class Readings {
     Kept found = kept.get(id);
     if (found == null || nowMillis - found.sinceMillis > STARTED_AFRESH.toMillis()) {
       MessageSource source = session.device().conversation(id).history();
-      found = new Kept(new ConversationReading(session.user(), source), nowMillis);
+      long fromMillis = nowMillis + FIRST_SCREEN_MILLIS;
+      LongConsumer prefetch =
+          index ->
+              session.after(
+                  Duration.ofMillis(Math.max(0, fromMillis - session.host().nowMillis())),
+                  () -> source.prefetch(index));
+      found = new Kept(new ConversationReading(session.user(), source, prefetch), nowMillis);
       kept.put(id, found);
     }
     return found;

@@ -2,6 +2,7 @@ package org.chainmail.device.content;
 
 import com.google.common.collect.Maps;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
@@ -21,7 +22,6 @@ import org.chainmail.protocol.UserId;
  */
 public class ConversationReading {
   private static final int FIRST_STEP = 16;
-  private static final int FETCHED_AT_ONCE = 1024;
 
   /**
    * All that a list of conversations shows of one.
@@ -34,9 +34,16 @@ public class ConversationReading {
   private final UserId me;
   private final MessageSource source;
 
+  private final LongConsumer prefetch;
   private final Annotator annotator;
 
   public ConversationReading(UserId me, MessageSource source) {
+    this(me, source, source::prefetch);
+  }
+
+  /** {@code prefetch} chooses when to call the source's. */
+  public ConversationReading(UserId me, MessageSource source, LongConsumer prefetch) {
+    this.prefetch = prefetch;
     this.me = me;
     this.source = source;
     this.annotator = new Annotator(source, me);
@@ -76,7 +83,7 @@ public class ConversationReading {
                     && unreadCount(settled) < Unread.MOST_COUNTED);
     boolean complete = lookBack(summary, needsMore);
     if (!complete && summary.oldest() > horizon(summary)) {
-      source.prefetch(Math.max(horizon(summary), summary.oldest() - FETCHED_AT_ONCE));
+      prefetch.accept(Math.max(horizon(summary), summary.oldest() - MessageSource.PAGE_ENTRIES));
     }
     long unchecked = complete ? 0 : annotator.from() - 1 - beforeAdmission(summary).last();
     Spans spans = unseen(settled).plus(unexamined(settled, examinedFrom() - 1));

@@ -13,6 +13,6 @@ declare const BUILT: Built;
 
 /** `org.chainmail.web.worker.Worker`, as TeaVM compiles it. */
 declare module "#device" {
-  export function start(browser: object, kept: object | null): void;
+  export function start(browser: object, kept: object | null, crowded: boolean): void;
   export function call(method: string, target: string, body: Int8Array, reply: object): void;
 }

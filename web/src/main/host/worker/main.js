@@ -1,9 +1,8 @@
 // The worker that runs the device: the Java code, and what it needs of the browser.
 
-import { ready } from "#libraries";
 import { serveTabs } from "./calls.js";
 import { drawQr, readQr } from "./qr.js";
-import { loadSqlite, openKept, openNew, wipe } from "./storage.js";
+import { loadSqlite, openKept, openNew, restoreReserve, wipe } from "./storage.js";
 
 const RETRY_MS = 5000;
 
@@ -35,13 +34,17 @@ async function site() {
 }
 
 async function run() {
-  // The browser parses the large module while storage opens.
-  const [{ start, call }, table] = await Promise.all([import("#device"), openKept(), ready]);
+  // All three are fetched side by side, and the browser parses each while the rest are on their way.
+  loadSqlite().catch(() => {});
+  const [{ start, call }, { table, crowded }] = await Promise.all([
+    import("#device"),
+    openKept(),
+    import("#libraries").then(({ ready }) => ready),
+  ]);
   // `org.chainmail.web.js.Browser` is the Java face of this object.
-  start({ site, openNew, wipe, drawQr, readQr, restart, soon, localTime }, table);
+  start({ site, openNew, wipe, drawQr, readQr, restart, soon, localTime }, table, crowded);
   serveTabs(call);
-  // Ready for when the user has read the page and presses Join.
-  if (!table) loadSqlite().catch(() => {});
+  if (table) await restoreReserve();
 }
 
 run().catch((error) => restart(`It did not start: ${error}`, RETRY_MS));

@@ -1,14 +1,15 @@
 // The device's one file, in the browser's private file system. Its signing key is in the same file
 // as its seqs, so whatever the browser evicts, a key never outlives the record of what it signed.
 
-import { ready } from "#libraries";
-import { destroyKey, keptKey, newKey } from "./data-key.js";
-import { Table } from "./table.js";
+import { destroyKey, keptKey, newKey } from "../data-key.js";
+import { RESERVE_BYTES, holdInReserve } from "./reserve.js";
 
 const FILE = "/device";
 /** The worker before this one lets go of the file a moment after it was ended. */
 const ATTEMPTS = 50;
 const PAUSE_MS = 100;
+/** Chromium grants a file room by doubling it, up to this much at a time. */
+const GROWTH_BYTES = 128 << 20;
 
 /** @type {import("@sqlite.org/sqlite-wasm").SAHPoolUtil | undefined} */
 let pool;
@@ -52,30 +53,43 @@ async function openPool() {
   }
 }
 
-/** @param {Uint8Array} key */
-async function open(key) {
+/** @param {Uint8Array} key @param {Promise<unknown>} [room] */
+async function open(key, room) {
   const { OpfsSAHPoolDb } = (pool ??= await openPool());
-  await ready;
+  const [{ Table }, { ready }] = await Promise.all([import("./table.js"), import("#libraries")]);
+  await Promise.all([ready, room]);
   const opened = new OpfsSAHPoolDb(FILE);
   db = opened;
   return new Table(opened, key);
 }
 
-/** Null if this browser holds no device. */
+/** No table if this browser holds no device. While it is crowded, the reserve is free for use. */
 export async function openKept() {
   const key = await keptKey();
-  return key ? open(key) : null;
+  if (!key) return { table: null, crowded: false };
+  // Even opening may write.
+  const table = await open(key, holdInReserve(0));
+  const crowded = !(await holdInReserve(RESERVE_BYTES + Math.min(table.fileBytes(), GROWTH_BYTES)));
+  return { table, crowded };
+}
+
+/** As much of it as there is room for. */
+export async function restoreReserve() {
+  for (let bytes = RESERVE_BYTES; bytes >= 1 << 20 && !(await holdInReserve(bytes)); ) bytes /= 2;
 }
 
 /** In place of whatever was there. */
 export async function openNew() {
   await wipe();
-  return open(await newKey());
+  const table = await open(await newKey());
+  void restoreReserve();
+  return table;
 }
 
 /** The key goes first, which leaves nothing readable even if the rest is interrupted. */
 export async function wipe() {
   await destroyKey();
   db?.close();
+  await holdInReserve(0);
   await (pool ??= await openPool()).wipeFiles();
 }

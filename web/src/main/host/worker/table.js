@@ -4,6 +4,9 @@ import { signed, unsigned } from "../bytes.js";
 /** @import { Database } from "@sqlite.org/sqlite-wasm" */
 
 const NONCE_BYTES = 24;
+/** The log is kept short, so that a small reserve lets it grow while room is made. */
+const LOG_PAGES = 256;
+const LOG_BYTES = 512 * 1024;
 
 /**
  * Values in the order of their keys, in one SQLite table. Each value is encrypted and bound to its
@@ -15,19 +18,24 @@ export class Table {
   #namingKey;
   #statements;
   #written = false;
+  #loggedBytes = 0;
 
   /** @param {Database} db @param {Uint8Array} dataKey */
   constructor(db, dataKey) {
     // Without shared memory, a write-ahead log needs the exclusive lock. It costs one sync a commit.
+    db.exec("PRAGMA locking_mode = EXCLUSIVE");
+    if (!db.selectValue("PRAGMA page_count")) db.exec("PRAGMA auto_vacuum = INCREMENTAL");
     db.exec(`
-      PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+      PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = ${LOG_PAGES};
       CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, value BLOB NOT NULL)`);
     this.#db = db;
     this.#dataKey = dataKey;
     this.#namingKey = sodium.crypto_kdf_derive_from_key(32, 1, "disguise", dataKey);
     this.#statements = {
+      begin: db.prepare("BEGIN"),
+      commit: db.prepare("COMMIT"),
       put: db.prepare("INSERT INTO records VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2"),
-      remove: db.prepare("DELETE FROM records WHERE key = ?"),
+      remove: db.prepare("DELETE FROM records WHERE key BETWEEN ? AND ?"),
       range: db.prepare("SELECT * FROM records WHERE key BETWEEN ? AND ? ORDER BY key LIMIT ?"),
     };
   }
@@ -38,7 +46,7 @@ export class Table {
     const found = [];
     try {
       while (rows.step()) {
-        const [key, box] = /** @type {[Uint8Array, Uint8Array]} */ (rows.get([]));
+        const [key, box] = /** @type {[Uint8Array, Uint8Array]} */ ([rows.getBlob(0), rows.getBlob(1)]);
         found.push({ key: signed(key), value: signed(this.#open(key, box)) });
       }
     } finally {
@@ -52,17 +60,36 @@ export class Table {
     this.#begin();
     const box = this.#seal(unsigned(key), unsigned(value));
     this.#statements.put.bind([unsigned(key), box]).stepReset();
+    this.#loggedBytes += box.length;
   }
 
-  /** @param {Int8Array} key */
-  remove(key) {
+  /** @param {Int8Array} from @param {Int8Array} through */
+  remove(from, through) {
     this.#begin();
-    this.#statements.remove.bind([unsigned(key)]).stepReset();
+    this.#statements.remove.bind([unsigned(from), unsigned(through)]).stepReset();
   }
 
   commit() {
-    if (this.#written) this.#db.exec("COMMIT");
+    if (this.#written) this.#statements.commit.stepReset();
     this.#written = false;
+    if (this.#loggedBytes < LOG_BYTES) return;
+    // SQLite's own checkpoints fail silently if the file cannot grow, and the log then takes what is left.
+    this.#loggedBytes = 0;
+    this.#db.exec("PRAGMA wal_checkpoint");
+  }
+
+  /** Gives freed pages back to the browser, a few to a commit. */
+  shrink() {
+    const some = this.#db.prepare(`PRAGMA incremental_vacuum(${LOG_PAGES / 2})`);
+    while (this.#db.selectValue("PRAGMA freelist_count")) {
+      while (some.step()); // Each step frees one page.
+      some.reset();
+    }
+    some.finalize();
+  }
+
+  fileBytes() {
+    return Number(this.#db.selectValue("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"));
   }
 
   /** A key for a name that must not be readable on disk. @param {string} name */
@@ -72,7 +99,7 @@ export class Table {
 
   /** Most steps write nothing, and so cost nothing here. */
   #begin() {
-    if (!this.#written) this.#db.exec("BEGIN");
+    if (!this.#written) this.#statements.begin.stepReset();
     this.#written = true;
   }
 

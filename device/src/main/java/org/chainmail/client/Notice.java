@@ -12,6 +12,8 @@ public record Notice(String id, Kind kind, String text, long atMillis) {
     /** The device's store was damaged, and has been set aside for a new one. */
     REBUILT,
     /** The device has stopped trying a send, and cannot tell whether it was saved. */
-    UNSENT
+    UNSENT,
+    /** A browser's storage was nearly full, and older entries were dropped from it. */
+    MADE_ROOM
   }
 }

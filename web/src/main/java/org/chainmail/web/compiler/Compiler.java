@@ -41,7 +41,11 @@ public final class Compiler {
     tool.setObfuscated(!Boolean.getBoolean("site.readable"));
     Stream.concat(
             Stream.of(
-                Patcher.class, ProtobufTrimmer.class, HpkeTrimmer.class, UnicodeTables.class, CollectionRepairs.class),
+                Patcher.class,
+                ProtobufTrimmer.class,
+                HpkeTrimmer.class,
+                UnicodeTables.class,
+                CollectionRepairs.class),
             Stream.of(moreTransformers))
         .forEach(transformer -> tool.getTransformers().add(transformer.getName()));
     tool.generate();

@@ -20,10 +20,12 @@ public interface Table extends JSObject {
 
   void put(Int8Array key, Int8Array value);
 
-  void remove(Int8Array key);
+  void remove(Int8Array from, Int8Array through);
 
   /** Returns once all that was written is on disk. */
   void commit();
+
+  void shrink();
 
   Int8Array disguise(String name);
 }

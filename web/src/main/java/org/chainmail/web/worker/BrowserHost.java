@@ -29,8 +29,11 @@ import org.teavm.jso.browser.Window;
 final class BrowserHost implements Host, PageHost {
   private static final Duration OLDEST_REVOCATIONS = Duration.ofHours(24);
 
-  /** Lets the page read why, and a full disk be freed, before the device is opened again. */
-  private static final int REOPEN_MILLIS = 10_000;
+  /** Lets the page read why, before the device is opened again. */
+  private static final int REOPEN_MILLIS = 3000;
+
+  /** So that a store that keeps failing does not drain a battery. */
+  private static final int SHORTEST_LIFE_MILLIS = 10_000;
 
   private record Event(Runnable work, boolean evenIfEnded) {}
 
@@ -111,7 +114,9 @@ final class BrowserHost implements Host, PageHost {
     batch.stream().filter(Event::evenIfEnded).forEach(event -> event.work.run());
     if (wasRunning && device.ending().isPresent()) {
       String why = device.trouble().orElseThrow().describe(device.connectionProblem());
-      Window.setTimeout(() -> browser.restart(why, 0), REOPEN_MILLIS);
+      Window.setTimeout(
+          () -> browser.restart(why, 0),
+          (int) Math.max(REOPEN_MILLIS, SHORTEST_LIFE_MILLIS - nowMillis()));
     }
   }
 

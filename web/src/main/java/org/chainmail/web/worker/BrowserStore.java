@@ -105,6 +105,16 @@ final class BrowserStore implements DeviceStore {
     }
   }
 
+  /** Commits, and gives the room back. */
+  void dropEntries(ConversationId conversation, long through) {
+    for (Shelf shelf : List.of(Shelf.ENTRY, Shelf.ROSTER)) {
+      rows.remove(shelf.key(conversation, 0), shelf.key(conversation, through));
+    }
+    recentEntries.clear();
+    rows.commit();
+    rows.shrink();
+  }
+
   @Override
   public @Nullable Link link(ConversationId conversation, long index) {
     List<StoredEntry> found = entries(conversation, index, index);
@@ -114,17 +124,21 @@ final class BrowserStore implements DeviceStore {
   @Override
   public List<StoredEntry> entries(ConversationId conversation, long from, long through) {
     List<StoredEntry> found = new ArrayList<>();
-    long next = Math.max(0, from);
-    for (StoredEntry known;
-        next <= through && (known = recentEntries.get(new Place(conversation, next))) != null;
-        next++) {
-      found.add(known);
-    }
-    if (next <= through) {
+    for (long next = Math.max(0, from); next <= through; next++) {
+      StoredEntry known = recentEntries.get(new Place(conversation, next));
+      if (known != null) {
+        found.add(known);
+        continue;
+      }
+      // Mostly either the rest is in memory and this one is too large to be, or none of it is.
+      long last = recentEntries.containsKey(new Place(conversation, next + 1)) ? next : through;
       byte[] first = Shelf.ENTRY.key(conversation, next);
       for (Rows.Row row :
-          rows.between(first, Shelf.ENTRY.key(conversation, through), Integer.MAX_VALUE)) {
+          rows.between(first, Shelf.ENTRY.key(conversation, last), Integer.MAX_VALUE)) {
         found.add(remember(conversation, decode(conversation, row)));
+      }
+      if (last == through) {
+        break;
       }
     }
     return found;

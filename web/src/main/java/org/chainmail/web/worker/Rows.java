@@ -56,11 +56,19 @@ final class Rows {
   }
 
   void remove(byte[] key) {
-    run(() -> table.remove(fromJavaArray(key)));
+    remove(key, key);
+  }
+
+  void remove(byte[] from, byte[] through) {
+    run(() -> table.remove(fromJavaArray(from), fromJavaArray(through)));
   }
 
   void commit() {
     run(() -> table.commit());
+  }
+
+  void shrink() {
+    run(() -> table.shrink());
   }
 
   byte[] disguise(String name) {

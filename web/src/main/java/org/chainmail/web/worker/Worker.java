@@ -18,10 +18,14 @@ public final class Worker {
 
   private Worker() {}
 
-  /** {@code kept} is null if this browser has no storage yet. */
+  /** {@code kept} is null if this browser has no storage yet. A crowded one is made room in. */
   @JSExport
-  public static void start(Browser browser, @Nullable Table kept) {
-    entrance = new Entrance(browser, kept == null ? null : new BrowserStore(kept));
+  public static void start(Browser browser, @Nullable Table kept, boolean crowded) {
+    BrowserStore store = kept == null ? null : new BrowserStore(kept);
+    if (store != null && crowded) {
+      new Clearance(store).makeRoom();
+    }
+    entrance = new Entrance(browser, store);
   }
 
   @JSExport

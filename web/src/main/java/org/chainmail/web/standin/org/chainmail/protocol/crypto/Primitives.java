@@ -1,13 +1,13 @@
 package org.chainmail.web.standin.org.chainmail.protocol.crypto;
 
-import org.bouncycastle.crypto.hpke.HPKE;
-import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
-import org.bouncycastle.crypto.InvalidCipherTextException;
-import com.google.common.primitives.Bytes;
 import static org.teavm.jso.typedarrays.Int8Array.fromJavaArray;
 
+import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import java.util.Optional;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.hpke.HPKE;
+import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
 import org.chainmail.web.js.Libraries;
 import org.teavm.jso.typedarrays.Int8Array;
 
@@ -63,7 +63,8 @@ public final class Primitives {
 
   public static Optional<byte[]> hpkeSeal(byte[] publicKey, byte[] info, byte[] plain) {
     try {
-      HPKEContextWithEncapsulation hpke = SUITE.setupBaseS(SUITE.deserializePublicKey(publicKey), info);
+      HPKEContextWithEncapsulation hpke =
+          SUITE.setupBaseS(SUITE.deserializePublicKey(publicKey), info);
       return Optional.of(Bytes.concat(hpke.getEncapsulation(), hpke.seal(new byte[0], plain)));
     } catch (InvalidCipherTextException | IllegalArgumentException | IllegalStateException e) {
       return Optional.empty(); // The last is for a point of small order.
@@ -75,7 +76,8 @@ public final class Primitives {
       int start = SUITE.getEncSize();
       return Optional.of(
           SUITE
-              .setupBaseR(Arrays.copyOf(sealed, start), SUITE.deserializePrivateKey(secret, null), info)
+              .setupBaseR(
+                  Arrays.copyOf(sealed, start), SUITE.deserializePrivateKey(secret, null), info)
               .open(new byte[0], Arrays.copyOfRange(sealed, start, sealed.length)));
     } catch (InvalidCipherTextException | IllegalArgumentException | IllegalStateException e) {
       return Optional.empty();

@@ -42,4 +42,28 @@ export async function newKey() {
   return key;
 }
 
+/**
+ * Keeps a text where a tab can read it without the worker. It ends with the key.
+ * @param {string} name @param {string} text
+ */
+export async function keepBesideKey(name, text) {
+  /** @type {Kept | undefined} */
+  const kept = await withKeys("readonly", (keys) => keys.get(NAME));
+  if (!kept) return;
+  const iv = crypto.getRandomValues(new Uint8Array(12));
+  const plain = new TextEncoder().encode(text);
+  const box = await crypto.subtle.encrypt({ name: "AES-GCM", iv }, kept.wrapper, plain);
+  await withKeys("readwrite", (keys) => keys.put({ iv, box }, name));
+}
+
+/** @param {string} name */
+export async function keptBesideKey(name) {
+  const [kept, text] = await Promise.all(
+    [NAME, name].map((key) => withKeys("readonly", (keys) => keys.get(key))),
+  );
+  if (!kept || !text) return undefined;
+  const plain = await crypto.subtle.decrypt({ name: "AES-GCM", iv: text.iv }, kept.wrapper, text.box);
+  return new TextDecoder().decode(plain);
+}
+
 export const destroyKey = () => withKeys("readwrite", (keys) => keys.clear());

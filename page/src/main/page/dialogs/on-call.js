@@ -54,7 +54,7 @@ function line(role) {
   return html`<li>
     <span><b><bdi>${role.name}</bdi></b><small>${whoHolds(own ?? role)}</small></span>
     <span class="buttons">
-      <button class="link" @click=${() => record(role)}>Record</button>
+      <button class="button small" @click=${() => record(role)}>Record</button>
       ${own ? html`<button class="button small" @click=${() => handOver(own)}>Hand over</button>` : nothing}
       <button class="button small primary" aria-label="Write to ${role.name}" @click=${write}>
         Write

@@ -40,7 +40,7 @@ export function records() {
         <small>${counted(memberCount, "member")}: ${members.map(({ name }) => name).join(", ")}${memberCount > members.length ? "…" : ""}</small>
       </span>
       <span class="buttons">
-        <button class="link" @click=${hold}>${held ? "Lift the hold" : "Place a hold"}</button>
+        <button class="button small" @click=${hold}>${held ? "Lift the hold" : "Place a hold"}</button>
         <button class="button small" @click=${() => extract(id, title)}>Extract</button>
       </span>
     </li>`;

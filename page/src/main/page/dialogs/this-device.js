@@ -24,7 +24,7 @@ export function thisDevice() {
       <p class="hint">
         ${own?.problem ?? "If one is lost, or you do not know it, revoke it and tell IT."}
       </p>
-      ${host.isShared?.() ? nothing : html`<div class="buttons end"><button class="button" @click=${() => addSpareKey()}>${own && hasExposedKey(own) ? "Replace my spare key" : "Add a spare key"}</button></div>`}
+      ${host.isShared?.() ? nothing : html`<div class="stack"><button class="button" @click=${() => addSpareKey()}>${own && hasExposedKey(own) ? "Replace my spare key" : "Add a spare key"}</button></div>`}
       ${settings(own)}
     `,
   });

@@ -35,7 +35,7 @@ export function message(open, row, look) {
   return html`
     <article class="message ${classes.join(" ")}" data-index=${row.index} tabindex="-1">
       ${mine || look.continues ? nothing : personAvatar(row.sender)}
-      <div class="stack">
+      <div class="column">
         <h3 class=${mine || look.continues ? "unseen" : "sender"}>
           ${mine ? "You" : fullName(row.sender)}
         </h3>

@@ -45,7 +45,7 @@ const choice = (label, action) =>
 /** @param {string} look @param {{ text: string, urgent?: boolean, file?: FileLabel, acknowledges?: number }} send @param {unknown} status */
 const unsaved = (look, { text, urgent, file, acknowledges }, status) => html`
   <article class="message mine unsaved ${look}">
-    <div class="stack">
+    <div class="column">
       <div class="bubble">
         ${urgent ? urgentLabel() : nothing}
         ${file ? html`<p class="file">${icon("file")}${fileLabel(file)}</p>` : nothing}

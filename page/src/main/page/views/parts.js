@@ -76,8 +76,11 @@ export const conversationAvatar = ({ title, direct }) =>
 /** Two people may share a name, so the login, which is unique and plain ASCII, goes with it. @param {Person} person */
 export const fullName = (person) =>
   html`<span class="full-name"
-    ><bdi>${person.name}</bdi> <span class="login">@${person.user}</span></span
+    ><bdi>${person.name}</bdi> ${namesLogin(person) ? nothing : html`<span class="login">@${person.user}</span>`}</span
   >`;
+
+/** A namesake's name ends with their login already. @param {Person} person */
+const namesLogin = ({ name, user }) => name === user || name.endsWith(` (${user})`) || name.endsWith(`, ${user})`);
 
 /** With what helps to pick the right one. @param {Person} person */
 export const introduction = (person) =>

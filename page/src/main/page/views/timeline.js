@@ -38,7 +38,7 @@ export function timeline(open) {
         ${open.following && agreedAtMost !== Infinity && last <= agreedAtMost ? agreedMark() : nothing}
       </div>
       ${viewport.missed ? missed(open) : nothing}
-      ${open.slow ? html`<p class="trouble" role="status">Loading messages…</p>` : open.trouble && state.link === "up" ? trouble(open) : nothing}
+      ${open.slow ? html`<p class="trouble" role="status">Loading messages…</p>` : open.trouble && state.link === "up" && !isStopped() ? trouble(open) : nothing}
       ${
         viewport.atBottom
           ? nothing
@@ -133,6 +133,9 @@ function missed(open) {
     </button>
   </p>`;
 }
+
+/** A banner then says why nothing loads. */
+const isStopped = () => state.trouble !== undefined && state.trouble !== "no-connection";
 
 /** @param {OpenConversation} open */
 const trouble = (open) => html`

@@ -21,7 +21,7 @@ class ColleaguesTest extends WardTest {
     tab.screenshot("namesakes");
     tab.open("Theatres").press("Members and export");
     tab.screenshot("namesake-members");
-    tab.find("dialog li:has-text('@jwu')").getByText("Remove").click();
+    tab.find("dialog li:has-text('(jwu)')").getByText("Remove").click();
     assertThat(tab.find("#dialog-title")).containsText("jwu");
   }
 

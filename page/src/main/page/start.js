@@ -23,6 +23,7 @@ function apply(update) {
   Object.assign(state, {
     me,
     online,
+    wasOnline: state.wasOnline || online,
     whyOffline,
     trouble,
     clockError,
@@ -47,6 +48,8 @@ function apply(update) {
       void goWhenListed(summary.goesOnIn);
     if (!before && summary.id === history.state) followHistory();
   }
+  if (unlisted === 0) state.remembered = [];
+  host.onUpdate?.();
   if (summaries.some(({ id }) => state.open?.shows(id))) {
     state.open?.refresh();
     // That load ends in a draw, and a frame drawn before it would only hold it up.
@@ -57,11 +60,13 @@ function apply(update) {
 }
 
 async function followDevice() {
+  let draftsRestored = false;
   for (;;) {
     try {
       await host.connect();
-      if (state.me.user === "") await restoreDrafts();
-      else saveDrafts();
+      if (draftsRestored) saveDrafts();
+      else await restoreDrafts();
+      draftsRestored = true;
       for await (const update of updates()) apply(update);
       state.link = "down";
     } catch (error) {
@@ -100,16 +105,21 @@ function takeDroppedFiles(event) {
   redraw();
 }
 
+function saveAll() {
+  saveDrafts();
+  if (state.link === "up") host.onLull?.();
+}
+
 function onVisibilityChange() {
   if (document.hidden) state.open?.leave();
   else state.open?.resume();
-  saveDrafts();
+  saveAll();
   redraw();
 }
 
 function onClock() {
   alertAboutSilence();
-  saveDrafts();
+  saveAll();
   void state.open?.sight.report();
   state.open?.refresh();
   if (state.online) state.open?.downloads.retryPhotos();

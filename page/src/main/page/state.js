@@ -3,6 +3,8 @@
 /** @import { OpenConversation } from "./open-conversation.js" */
 /** @import { Dialog } from "./dialogs/dialog.js" */
 
+const CONNECTING_MS = 5000;
+
 export const state = {
   /** @type {Person} */
   me: { user: "", name: "" },
@@ -10,6 +12,7 @@ export const state = {
   link: "starting",
   /** The device's link to the relay. */
   online: false,
+  wasOnline: false,
   whyOffline: "",
   /** @type {Update["trouble"]} */
   trouble: undefined,
@@ -21,6 +24,8 @@ export const state = {
   keepsRecords: false,
   /** @type {Map<string, Summary>} */
   conversations: new Map(),
+  /** From an earlier visit. Each stands in the list until the device has listed it. @type {Summary[]} */
+  remembered: [],
   /** How many are still to be listed. */
   unlisted: 0,
   /** @type {OpenConversation | undefined} */
@@ -80,6 +85,11 @@ export async function attempt(action) {
 /** The device's process learns a moment after the page what has been seen. @param {Summary} summary */
 export const unreadIn = ({ id, unread }) =>
   state.open?.id === id && state.open.upToDate ? 0 : unread;
+
+/** The first moments of a visit, in which having no connection yet is not an outage. */
+export const isConnecting = () =>
+  state.link === "starting" ||
+  (!state.online && !state.whyOffline && !state.wasOnline && performance.now() < CONNECTING_MS);
 
 /** By the hospital's clock, which this device's may differ from. */
 export const now = () => Date.now() - state.clockError;

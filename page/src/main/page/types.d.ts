@@ -217,7 +217,7 @@ interface Reader {
 /** News of the user's own devices, shown until it is dismissed. */
 interface Notice {
   id: string;
-  kind: "new-device" | "rebuilt" | "unsent";
+  kind: "new-device" | "rebuilt" | "unsent" | "made-room";
   text: string;
   at: number;
 }
@@ -327,6 +327,10 @@ interface Host {
   /** Comes before any call, and again whenever the updates have ended. Rejects with 401 if the page has no device. */
   connect(): Promise<void>;
   disconnect(): void;
+  /** After each update has been taken in. */
+  onUpdate?(): void;
+  /** While the device answers: every few seconds, and as the page is hidden. */
+  onLull?(): void;
   /** Rejects only if nothing answers. */
   call(path: string, options?: CallOptions): Promise<Response>;
   /** The whole page, after a 401. */

@@ -8,7 +8,7 @@ import { host } from "../host.js";
 import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
 import { overdue, settleByPhone } from "../notifications.js";
-import { attempt, state } from "../state.js";
+import { attempt, isConnecting, state } from "../state.js";
 import { duration, moment, nameOf, names } from "../words.js";
 import { icon } from "./parts.js";
 
@@ -105,9 +105,9 @@ const went = ({ id, title }, more) =>
 const notice = ({ id, kind, text }) =>
   banner(
     "caution",
-    "key",
+    kind === "new-device" ? "key" : "info",
     html`${text}
-      <button class="link" @click=${() => attempt(() => device.dismiss(id))}>Dismiss</button>`,
+      <button class="link dismiss" @click=${() => attempt(() => device.dismiss(id))}>Dismiss</button>`,
     kind === "new-device" ? thisDevice : undefined,
   );
 
@@ -135,7 +135,7 @@ function outage() {
   if (state.link === "down") return banner("outage", "offline", host.stopped());
   if (state.trouble && state.trouble !== "no-connection")
     return banner("caution", "offline", html`<b>${state.whyOffline}</b>`);
-  if (state.online) return nothing;
+  if (state.online || isConnecting()) return nothing;
   return banner(
     "outage",
     "offline",

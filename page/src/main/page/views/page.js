@@ -9,7 +9,7 @@ import { iconButton } from "./parts.js";
 import { sidebar } from "./sidebar.js";
 
 export function page() {
-  if (state.link === "starting") return nothing;
+  if (state.link === "starting" && state.remembered.length === 0) return opening();
   if (state.link === "denied") return host.denied();
   const { open, dialog } = state;
   return html`
@@ -24,6 +24,10 @@ export function page() {
     <div class="unseen" aria-live="polite">${state.announcement}</div>
   `;
 }
+
+const opening = () => html`
+  <main class="welcome opening"><img src="icon.svg" alt="" /><p role="status">Opening Chainmail…</p></main>
+`;
 
 const welcome = () => html`
   <div class="welcome">

@@ -9,7 +9,7 @@ import { guard, html, nothing, repeat } from "../lit.js";
 import { go } from "../navigation.js";
 import { askToNotify, canAskToNotify } from "../notifications.js";
 import { search } from "../search.js";
-import { attempt, isMe, redraw, state, unreadIn } from "../state.js";
+import { attempt, isConnecting, isMe, redraw, state, unreadIn } from "../state.js";
 import { timeOrDate } from "../words.js";
 import { conversationAvatar, fullName, icon, iconButton, personAvatar } from "./parts.js";
 import { quoted } from "./quotation.js";
@@ -29,17 +29,24 @@ function linesNear(scrolledPx) {
 
 let linesDrawn = linesNear(0);
 
+/** The conversations that have a line, from the top. */
+export const inListOrder = () =>
+  [...state.conversations.values(), ...state.remembered.filter(({ id }) => !state.conversations.has(id))]
+    .filter((summary) => !isSpare(summary) && !isContinued(summary))
+    .sort((a, b) => Number(b.alarm) - Number(a.alarm) || b.activeAt - a.activeAt);
+
 export function sidebar() {
   const wanted = search.text.trim();
-  const listed = [...state.conversations.values()]
-    .filter((summary) => !isSpare(summary) && !isContinued(summary))
-    .filter(({ id }) => !wanted || search.answer?.titles.includes(id))
-    .sort((a, b) => Number(b.alarm) - Number(a.alarm) || b.activeAt - a.activeAt);
+  const listed = inListOrder().filter(({ id }) => !wanted || search.answer?.titles.includes(id));
   const today = new Date().toDateString();
   return html`
     <nav class="sidebar" aria-label="Conversations">
       <header>
-        <p class="brand" aria-hidden="true">Chainmail</p>
+        ${
+          isConnecting()
+            ? html`<p class="brand connecting" role="status">Connecting…</p>`
+            : html`<p class="brand" aria-hidden="true">Chainmail</p>`
+        }
         ${state.keepsRecords ? iconButton("file", "Records", records) : nothing}
         ${iconButton("clock", "On call", onCall)}
         ${iconButton("compose", "New conversation", newConversation)}
@@ -51,7 +58,8 @@ export function sidebar() {
             listed.slice(0, linesDrawn),
             ({ id }) => id,
             (summary, position) => {
-              const open = state.open?.id === summary.id;
+              // A remembered line that is pressed opens once the device has listed it.
+              const open = (state.open?.id ?? history.state) === summary.id;
               const look = {
                 open,
                 tabStop: position === 0,

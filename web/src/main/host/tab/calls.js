@@ -1,6 +1,7 @@
 // This tab's calls to the device, whose worker may belong to another tab.
 
 const HELLO_MS = 250;
+const PATIENCE_MS = 10_000;
 
 const tab = `tab-${crypto.randomUUID()}`;
 const toDevice = new BroadcastChannel("to-device");
@@ -39,13 +40,13 @@ const alive = new Promise((held) => {
 for (const name of [tab, "to-tabs"])
   new BroadcastChannel(name).onmessage = ({ data }) => void alive.then(() => receive(data));
 
-/** @param {number} patienceMs @returns {Promise<boolean>} whether a worker has answered */
-export async function findDevice(patienceMs) {
+/** @returns {Promise<boolean>} whether a worker has answered */
+export async function findDevice() {
   await alive;
   return new Promise((resolve) => {
     const hello = () => send({ kind: "hello", tab });
     const repeats = setInterval(hello, HELLO_MS);
-    const deadline = setTimeout(() => finish(false), patienceMs);
+    const deadline = setTimeout(() => finish(false), PATIENCE_MS);
     const finish = (found = true) => {
       clearInterval(repeats);
       clearTimeout(deadline);
@@ -57,6 +58,12 @@ export async function findDevice(patienceMs) {
   });
 }
 
+/** The page can be used a moment before the worker has started. */
+const firstWorker = new Promise((resolve) => {
+  awaitingDevice.add(() => resolve(undefined));
+  setTimeout(resolve, PATIENCE_MS);
+});
+
 /** @type {Host["call"]} */
 export async function call(path, { method, body = "" } = {}) {
   // Text is encoded at once, so that a draft saved as the tab closes still leaves it.
@@ -64,6 +71,7 @@ export async function call(path, { method, body = "" } = {}) {
     typeof body === "string"
       ? new TextEncoder().encode(body).buffer
       : await new Response(body).arrayBuffer();
+  if (!worker) await firstWorker;
   if (!worker) throw new Error("no worker is running");
   const id = ++lastId;
   send({ kind: "call", tab, id, method: method ?? "GET", path, body: bytes });

@@ -3,16 +3,16 @@
 import { call, get, post } from "page/api.js";
 import { html, nothing } from "page/lit.js";
 import { explain, redraw, state } from "page/state.js";
+import { counted } from "page/words.js";
 import { hospital } from "./hospital.js";
 import { finishSigningIn, isBackFor, signIn } from "./provider.js";
 import { isSharedPc, resumeAtSharedPc, setSharedPc, sharedEntrance } from "./shared-entrance.js";
 import { stay, watchStay } from "./shared-pc.js";
+import { forgetTrace, unsentByEarlierDevice } from "./trace.js";
 import { forgetWaking } from "./waking.js";
 
 /** In sessionStorage, to explain the empty page that follows a wipe. */
 const WIPED = "wiped";
-/** In localStorage: what is known of an earlier device, should its storage alone be cleared. */
-const JOINED = "joined";
 
 /** The fragment never leaves the browser. It is taken out of the address, and so of the history. */
 function takeInvitation() {
@@ -73,7 +73,7 @@ export async function enter() {
     if (account.device && account.shared) return watchStay((device = account.device));
     if (account.device) return opened(account.device, account.user ?? "");
 
-    state.link = "denied";
+    Object.assign(state, { link: "denied", remembered: [] });
     redraw();
     // Another tab may join first.
     await new Promise((resume) => setTimeout((onEntered = () => resume(undefined)), 1000));
@@ -83,7 +83,6 @@ export async function enter() {
 /** Nothing of the last device may stay in the page's memory. @param {string | undefined} next */
 function startAfresh(next) {
   sessionStorage.clear();
-  localStorage.removeItem(JOINED);
   forgetWaking();
   if (!next && !stay) sessionStorage.setItem(WIPED, "yes");
   history.replaceState(null, "");
@@ -95,7 +94,6 @@ function startAfresh(next) {
 function opened(id, user) {
   device = id;
   sessionStorage.removeItem(WIPED);
-  localStorage.setItem(JOINED, "yes");
   if (invitation)
     state.problem = `This browser already belongs to ${user}, so the link was not needed.`;
   invitation = "";
@@ -126,6 +124,7 @@ function label() {
 export async function redeem(given) {
   await post("join", { invitation: given.trim().replace(/^.*#join=/s, ""), label: label() });
   invitation = "";
+  forgetTrace();
   // Asks the browser not to evict the device when the disk runs low. It may decline.
   void navigator.storage.persist?.();
 }
@@ -149,16 +148,26 @@ function joinByPhoto({ target }) {
 }
 
 function earlierDevice() {
-  if (sessionStorage.getItem(WIPED))
-    return html`<p class="panel calm">
-      This browser is no longer one of your devices. Its keys and messages have been erased from it.
-    </p>`;
-  if (localStorage.getItem(JOINED))
-    return html`<p class="panel calm">
-      Chainmail's keys are no longer in this browser: the device was revoked, or its storage was
-      cleared. Messages that were saved are safe. Join again.
-    </p>`;
-  return nothing;
+  const unsent = unsentByEarlierDevice();
+  const wiped = sessionStorage.getItem(WIPED);
+  if (!wiped && unsent === undefined) return nothing;
+  return html`<p class="panel calm">
+      ${
+        wiped
+          ? "This browser is no longer one of your devices. Its keys and messages have been erased from it."
+          : "Chainmail's keys are no longer in this browser: the device was revoked, or its storage was cleared. Messages that were saved are safe. Join again."
+      }
+    </p>
+    ${
+      unsent
+        ? html`<p class="panel caution" role="alert">
+            <span>
+              <b>${counted(unsent, "message")} of yours may not have been sent.</b> Once you have
+              joined, check what you last wrote.
+            </span>
+          </p>`
+        : nothing
+    }`;
 }
 
 function useAnother() {
@@ -168,6 +177,7 @@ function useAnother() {
 
 const invited = () => html`
   <h1>Join Chainmail</h1>
+  ${earlierDevice()}
   <p>
     This browser will hold your keys and your messages. Join only on a phone or computer that nobody
     else uses.

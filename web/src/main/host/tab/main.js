@@ -11,13 +11,13 @@ import { call, findDevice } from "./calls.js";
 import { offerToRunDevice, whyNot } from "./holder.js";
 import { install, notify } from "./installation.js";
 import { hospital, hospitalKnown } from "./hospital.js";
+import { keepList, showLastList } from "./last-list.js";
 import { passkeys } from "./passkeys.js";
 import { finishSigningIn, isBackFor, signIn } from "./provider.js";
 import { offerSpareKey, settings } from "./settings.js";
 import { stay, stayButtons } from "./shared-pc.js";
+import { leaveTrace } from "./trace.js";
 import { keepWaking, offerToWake } from "./waking.js";
-
-const PATIENCE_MS = 10_000;
 
 const stopped = () =>
   html`<b>Chainmail is not running in this browser.</b> ${
@@ -31,11 +31,12 @@ function onEntered() {
     void attempt(async () => addSpareKey((await finishSigningIn()).invitation));
 }
 
+void showLastList();
 offerToRunDevice();
 start({
   async connect() {
-    if (await findDevice(PATIENCE_MS)) return enter().then(onEntered);
-    if (state.me.user) throw new Error("the worker did not answer");
+    if (await findDevice()) return enter().then(onEntered);
+    if (state.link === "up" || state.link === "down") throw new Error("the worker did not answer");
     entrance.show(
       () =>
         html`<h1>Waiting for Chainmail to start</h1>
@@ -44,6 +45,8 @@ start({
     throw new ApiError(401, "The worker did not answer.");
   },
   disconnect() {},
+  onUpdate: () => stay || leaveTrace(),
+  onLull: () => stay || keepList(),
   call,
   denied: entrance.view,
   stopped,

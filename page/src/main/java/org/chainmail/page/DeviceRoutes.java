@@ -83,7 +83,8 @@ final class DeviceRoutes {
                     own.label(),
                     own.enrolledAtMillis(),
                     own.lastUsedAtMillis(),
-                    own.spareKey(), own.exposed()))
+                    own.spareKey(),
+                    own.exposed()))
         .toList();
   }
 

@@ -1,13 +1,13 @@
 package org.chainmail.page;
 
 import com.google.common.base.Splitter;
-import org.chainmail.protocol.ConversationId;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 

@@ -12,7 +12,6 @@ import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.ConversationCore;
@@ -140,9 +139,7 @@ record SendRoutes(Session session, Readings readings, MarkTraffic marks, Uploads
     Request request = call.request();
     byte[] bytes = request.bytes(Attachment.MAX_BYTES);
     call.answer(
-        uploads.stage(
-            conversation.id(),
-            request.text("name"), request.text("type"), bytes));
+        uploads.stage(conversation.id(), request.text("name"), request.text("type"), bytes));
   }
 
   private void download(ConversationCore conversation, Call call) {

@@ -165,7 +165,7 @@ final class Shown {
       long enrolledAt,
       long lastUsedAt,
       boolean spareKey,
- boolean exposed) {}
+      boolean exposed) {}
 
   /** A passkey has no words. */
   record SpareKey(List<String> words, int waiting, int replaced) {}

@@ -41,7 +41,9 @@ public final class SpareKeyRoutes {
             added ->
                 call.answer(
                     new Shown.SpareKey(
-                        phrase == null ? List.of() : phrase.words(), added.waiting(), added.replaced()))));
+                        phrase == null ? List.of() : phrase.words(),
+                        added.waiting(),
+                        added.replaced()))));
   }
 
   private void recover(Call call) {

@@ -1,8 +1,5 @@
 package org.chainmail.page;
 
-import org.chainmail.protocol.Encoder;
-import org.chainmail.protocol.Decoder;
-import org.chainmail.client.Payload;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.ChainmailException;
+import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
@@ -23,6 +21,8 @@ import org.chainmail.client.content.Sight;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,9 @@ final class Uploads {
     this.onChanged = onChanged;
   }
 
-  /** Those that waited when the device last stopped. The user decides whether each still applies. */
+  /**
+   * Those that waited when the device last stopped. The user decides whether each still applies.
+   */
   void restore() {
     session
         .device()
@@ -82,7 +84,8 @@ final class Uploads {
       staged.clear(); // Their messages never came.
     }
     String ticket = session.device().newSendId().toString();
-    staged.put(conversation + ticket, new Staged(new Shown.FileLabel(name, file.size(), type), bytes));
+    staged.put(
+        conversation + ticket, new Staged(new Shown.FileLabel(name, file.size(), type), bytes));
     return ticket;
   }
 

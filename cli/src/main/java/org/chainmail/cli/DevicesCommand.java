@@ -49,7 +49,9 @@ final class DevicesCommand extends DeviceAction {
                 verb,
                 OwnDevice.fingerprint(own.id()),
                 Wording.device(own.label(), own.enrolledAtMillis(), own.lastUsedAtMillis()),
-                own.exposed() ? "  (spare key that a revoked device may have held: run 'chainmail spare-key')" : own.spareKey() ? "  (spare key)" : current ? "  (this device)" : ""),
+                own.exposed()
+                    ? "  (spare key that a revoked device may have held: run 'chainmail spare-key')"
+                    : own.spareKey() ? "  (spare key)" : current ? "  (this device)" : ""),
         new JsonObject()
             .put("device", own.id())
             .put("current", current)

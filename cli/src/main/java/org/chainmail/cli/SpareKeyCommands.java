@@ -53,7 +53,8 @@ final class SpareKeyCommands {
           new JsonObject()
               .put("phrase", words)
               .put("device", added.id())
-              .put("waiting", added.waiting()).put("replaced", added.replaced()));
+              .put("waiting", added.waiting())
+              .put("replaced", added.replaced()));
       tell(
           "Write these words down, and keep them apart from this device. Nobody can show them again.");
       if (added.replaced() > 0) {

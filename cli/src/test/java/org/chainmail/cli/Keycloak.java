@@ -1,5 +1,6 @@
 package org.chainmail.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -19,6 +20,8 @@ import org.chainmail.wire.Ports;
 /** A real Keycloak, started as the manual says, and a user's browser at its login form. */
 final class Keycloak implements AutoCloseable {
   private static final Pattern FORM = Pattern.compile("<form[^>]* action=\"([^\"]+)\"");
+
+  private static final String ADMIN = "admin";
 
   private final int port = Ports.free();
   private final Process process;
@@ -60,11 +63,50 @@ final class Keycloak implements AutoCloseable {
   Keycloak(Path log) throws IOException {
     ProcessBuilder command = new ProcessBuilder("../deploy/keycloak/run", String.valueOf(port));
     command.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    command.environment().put("KC_BOOTSTRAP_ADMIN_USERNAME", ADMIN);
+    command.environment().put("KC_BOOTSTRAP_ADMIN_PASSWORD", ADMIN);
     process = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
   }
 
   String issuer() {
     return "http://127.0.0.1:" + port + "/realms/hospital";
+  }
+
+  /** As its administrator. An account that is there already is made afresh, with a new id. */
+  void put(String realmPart) throws Exception {
+    String base = "http://127.0.0.1:" + port;
+    String token =
+        new Browser()
+            .open(
+                HttpRequest.newBuilder(
+                        URI.create(base + "/realms/master/protocol/openid-connect/token"))
+                    .header("Content-Type", "application/x-www-form-urlencoded")
+                    .POST(
+                        HttpRequest.BodyPublishers.ofString(
+                            "grant_type=password&client_id=admin-cli&username=%1$s&password=%1$s"
+                                .formatted(ADMIN))))
+            .body()
+            .replaceFirst(".*\"access_token\":\"([^\"]+).*", "$1");
+    HttpResponse<String> answer =
+        new Browser()
+            .open(
+                HttpRequest.newBuilder(URI.create(base + "/admin/realms/hospital/partialImport"))
+                    .header("Authorization", "Bearer " + token)
+                    .header("Content-Type", "application/json")
+                    .POST(
+                        HttpRequest.BodyPublishers.ofString(
+                            "{ \"ifResourceExists\": \"OVERWRITE\", " + realmPart + " }")));
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+  }
+
+  void putUser(String name, boolean emailVerified) throws Exception {
+    put(
+        """
+        "users": [{ "username": "%1$s", "enabled": true, "firstName": "A", "lastName": "B",
+          "email": "%1$s@example.org", "emailVerified": %2$s,
+          "credentials": [{ "type": "password", "value": "%1$s" }] }]
+        """
+            .formatted(name, emailVerified));
   }
 
   void awaitReady() {

@@ -17,9 +17,12 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.regex.Pattern;
+import org.chainmail.authority.provider.Provider;
+import org.chainmail.authority.provider.ProviderConfig;
 import org.chainmail.client.Device;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
@@ -160,6 +163,47 @@ class SignInIT {
 
     assertThatThrownBy(() -> finish(withAnswer(attempt, back)))
         .hasMessageContaining("did not ask who you are");
+  }
+
+  @Test
+  void aNewAccountUnderAnOldLoginInheritsNothingUntilAnOperatorAgrees() throws Exception {
+    cluster.invite("dara");
+    keycloak.putUser("dara", false);
+    assertThat(finish(attemptBy("dara"))).isNotEmpty();
+
+    keycloak.putUser("dara", false);
+
+    assertThatThrownBy(() -> finish(attemptBy("dara"))).hasMessageContaining("another account");
+    ward.onCluster("authority", "revoke", "dara", "--invitations").succeeds();
+    assertThat(finish(attemptBy("dara"))).isNotEmpty();
+  }
+
+  @Test
+  void aClientsSecretIsSentAndAnAddressIsALoginOnlyOnceVerified() throws Exception {
+    keycloak.put(
+        """
+        "clients": [{ "clientId": "confidential", "secret": "a+b:c", "redirectUris": ["http://localhost/*"] }]
+        """);
+    keycloak.putUser("emil", true);
+
+    assertThat(emailOf("emil", "a+b:c")).isEqualTo("emil@example.org");
+    assertThatThrownBy(() -> emailOf("emil", "wrong")).hasMessageContaining("provider refused");
+    assertThatThrownBy(() -> emailOf("ben", "a+b:c")).hasMessageContaining("has not verified");
+  }
+
+  private static String emailOf(String user, String secret) throws Exception {
+    Provider provider =
+        new Provider(
+            new ProviderConfig(
+                URI.create(keycloak.issuer()), "confidential", Optional.of(secret), "email"));
+    ProviderSignIn.Builder attempt = newAttempt();
+    URI redirect = URI.create(attempt.getRedirect());
+    Instant started = Instant.now();
+    URI address = provider.start(redirect, attempt.getVerifier(), "state", "nonce");
+    withAnswer(attempt, new Keycloak.Browser().signIn(address.toString(), user));
+    return provider
+        .finish(redirect, attempt.getVerifier(), "nonce", attempt.getCode(), started)
+        .login();
   }
 
   private static Typed signIn(String user, Typed command) throws Exception {

@@ -12,11 +12,13 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
+import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
@@ -34,6 +36,7 @@ class BrowserDeviceTest extends BrowserTest {
   private final UserId mina = new UserId("phone-" + LOGINS.incrementAndGet());
   private Hospital hospital;
   private PageSite site;
+  private Network network;
   private Clinician oscar;
   private ConversationId ward;
 
@@ -41,11 +44,13 @@ class BrowserDeviceTest extends BrowserTest {
   void start() throws IOException {
     hospital = once(Hospital.class, Hospital::new);
     site = hospital.site();
+    network = new Network();
     oscar = enrol("desk-" + LOGINS.incrementAndGet(), "Oscar Lund");
   }
 
   @AfterEach
-  void stop() {
+  void stop() throws IOException {
+    network.close();
     site.close();
   }
 
@@ -93,9 +98,22 @@ class BrowserDeviceTest extends BrowserTest {
   }
 
   @Test
-  void aBrowserFoundsAConversationAndExportsARecordThatAudits() throws IOException {
+  void throughTheSampleProxyABrowserFoundsAConversationAndExportsARecordThatAudits()
+      throws Exception {
+    try (SampleProxy proxy =
+        new SampleProxy(hospital.cluster(), Files.createDirectory(dir.resolve("nginx")))) {
+      URI link = URI.create(proxy.address() + "#" + link().getFragment());
+      Tab phone = browse(link).join();
+
+      foundAndExport(phone);
+
+      String unlisted = "to/127.0.0.1/" + site.address().getPort();
+      assertThat(phone.page().navigate(proxy.address() + unlisted).status()).isEqualTo(404);
+    }
+  }
+
+  private void foundAndExport(Tab phone) throws IOException {
     oscar = enrol("ulla.brandt", "Ulla Brandt");
-    Tab phone = browse(link()).join();
     phone.press("Start a conversation");
     phone.pickColleague(oscar.device().user().name(), "Ulla Brandt");
     phone.press("Start chat");
@@ -154,48 +172,53 @@ class BrowserDeviceTest extends BrowserTest {
 
   @Test
   void itOpensWithNoNetworkAndKeepsDraftsAndItsOutboxEncrypted() throws IOException {
-    try (Network network = new Network()) {
-      Tab phone = inWard(browse(link(), network));
-      oscar.say(ward, "Bed 4 is due heparin");
-      assertThat(phone.saved("heparin")).isVisible();
-      phone.page().waitForFunction("() => navigator.serviceWorker.controller");
-      network.cut();
+    Tab phone = inWard(browse(link(), network));
+    oscar.say(ward, "Bed 4 is due heparin");
+    assertThat(phone.saved("heparin")).isVisible();
+    phone.page().waitForFunction("() => navigator.serviceWorker.controller");
+    network.cut();
 
-      phone.page().reload();
-      assertThat(phone.saved("heparin")).isVisible();
-      phone.send("Platelets are 41");
-      assertThat(phone.message("Platelets")).containsText("Waiting for");
-      phone.composer().fill("Stop the do");
-      phone.setHidden(true);
-      phone.screenshot("browser-offline");
-      phone.page().reload();
-      assertThat(phone.composer()).hasValue("Stop the do");
-      network.mend();
+    phone.page().reload();
+    assertThat(phone.saved("heparin")).isVisible();
+    phone.send("Platelets are 41");
+    assertThat(phone.message("Platelets")).containsText("Waiting for");
+    phone.composer().fill("Stop the do");
+    phone.setHidden(true);
+    phone.screenshot("browser-offline");
+    phone.page().reload();
+    assertThat(phone.composer()).hasValue("Stop the do");
+    network.mend();
 
-      assertThat(phone.saved("Platelets")).isVisible();
-      assertThat(textsAtOscars()).containsExactly("Bed 4 is due heparin", "Platelets are 41");
-      assertThat(storedBy(phone))
-          .contains("SQLite format")
-          .doesNotContain("heparin", "Platelets", "Stop the do", "Triage", "Oscar", mina.name());
-    }
+    assertThat(phone.saved("Platelets")).isVisible();
+    assertThat(textsAtOscars()).containsExactly("Bed 4 is due heparin", "Platelets are 41");
+    assertThat(storedBy(phone))
+        .contains("SQLite format")
+        .doesNotContain("heparin", "Platelets", "Stop the do", "Triage", "Oscar", mina.name());
   }
 
   @Test
   void afterItsStorageIsEvictedItJoinsAgainUnderANewKey() throws IOException {
-    Tab phone = phone();
+    Tab phone = inWard(browse(link(), network));
     phone.send("Before");
     assertThat(phone.saved("Before")).isVisible();
+    network.cut();
+    phone.send("Never left");
+    assertThat(phone.line("Triage")).containsText("Sending");
+    phone.page().navigate("about:blank");
+    network.mend();
 
     phone.page().navigate(site.address() + "site.json");
-    phone
-        .page()
-        .waitForFunction(
-            """
-        async () => (await navigator.storage.getDirectory())
-            .removeEntry(".chainmail", { recursive: true }).then(() => true, () => false)\
-        """);
+    JsonObject eviction = new JsonObject();
+    eviction.addProperty("origin", site.address().toString());
+    eviction.addProperty(
+        "storageTypes", "file_systems,indexeddb,local_storage,cache_storage,service_workers");
+    phone.page().context().newCDPSession(phone.page()).send("Storage.clearDataForOrigin", eviction);
     phone.page().navigate(site.address().toString());
-    assertThat(phone.find(".panel")).containsText("no longer in this browser");
+    assertThat(phone.find(".panel"))
+        .containsText(
+            new String[] {
+              "no longer in this browser", "1 message of yours may not have been sent"
+            });
     phone.screenshot("evicted");
     phone.page().getByLabel("Or paste the link").fill(link().toString());
     phone.press("Join");
@@ -203,6 +226,7 @@ class BrowserDeviceTest extends BrowserTest {
 
     assertThat(phone.saved("After")).isVisible();
     assertThat(phone.saved("Before")).isVisible();
+    assertThat(phone.message("Never left")).hasCount(0);
     assertThat(messagesAtOscars().stream().map(message -> message.sender().id()).distinct())
         .hasSize(2);
   }
@@ -250,35 +274,38 @@ class BrowserDeviceTest extends BrowserTest {
   }
 
   @Test
-  void itCanBeInstalledAndComesBackFromAFullDisk() throws IOException {
-    try (Network network = new Network()) {
-      Tab phone =
-          inWard(
-              closedAfterwards(
-                  new Tab(
-                      chromium().launch(dir.resolve("profile"), network),
-                      link(),
-                      new ArrayList<>())));
-      CDPSession devTools = phone.page().context().newCDPSession(phone.page());
-      assertThat(devTools.send("Page.getAppManifest").getAsJsonArray("errors")).isEmpty();
-      assertThat(
-              devTools.send("Page.getInstallabilityErrors").getAsJsonArray("installabilityErrors"))
-          .isEmpty();
-      JsonObject quota = new JsonObject();
-      quota.addProperty("origin", site.address().toString());
-      JsonObject none = quota.deepCopy();
-      none.addProperty("quotaSize", 1);
+  void itCanBeInstalledAndMakesRoomWhenItsStorageIsFull() throws IOException {
+    Tab phone =
+        inWard(
+            closedAfterwards(
+                new Tab(
+                    chromium().launch(dir.resolve("profile"), network),
+                    link(),
+                    new ArrayList<>())));
+    CDPSession devTools = phone.page().context().newCDPSession(phone.page());
+    assertThat(devTools.send("Page.getAppManifest").getAsJsonArray("errors")).isEmpty();
+    assertThat(devTools.send("Page.getInstallabilityErrors").getAsJsonArray("installabilityErrors"))
+        .isEmpty();
+    oscar.sayMany(ward, "x".repeat(50_000), 120);
+    oscar.sayMany(ward, "Note ", DeviceListener.LOOK_BACK + 1200);
+    assertThat(phone.line("Triage")).containsText("Note 11200.");
+    JsonObject quota = new JsonObject();
+    quota.addProperty("origin", site.address().toString());
+    quota.add("quotaSize", devTools.send("Storage.getUsageAndQuota", quota).get("usage"));
+    devTools.send("Storage.overrideQuotaForOrigin", quota);
 
-      devTools.send("Storage.overrideQuotaForOrigin", none);
-      oscar.sayMany(ward, "x".repeat(50_000), 100);
-      assertThat(phone.find(".banners")).containsText("disk is full");
-      phone.screenshot("browser-full");
-      devTools.send("Storage.overrideQuotaForOrigin", quota);
-      oscar.say(ward, "Room again");
+    ConversationId other = oscar.device().create("Imaging", List.of(mina)).join().id();
+    oscar.sayMany(other, "y".repeat(50_000), 90);
+    assertThat(phone.find(".banners")).containsText("disk is full");
+    phone.screenshot("browser-full");
 
-      assertThat(phone.line("Triage")).containsText("Room again");
-      phone.errors().removeIf(error -> error.contains("The device has stopped"));
-    }
+    assertThat(phone.find(".banners")).containsText("older messages were taken off");
+    oscar.say(other, "Room again");
+    assertThat(phone.line("Imaging")).containsText("Room again");
+    phone.screenshot("browser-made-room");
+    phone.send("Still writing");
+    assertThat(phone.saved("Still writing")).isVisible();
+    phone.errors().removeIf(error -> error.contains("The device has stopped"));
   }
 
   @Test

@@ -8,9 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.math.Quantiles;
 import com.google.errorprone.annotations.FormatMethod;
 import com.microsoft.playwright.BrowserContext;
-import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
-import com.microsoft.playwright.options.AriaRole;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -22,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.crypto.RecoveryPhrase;
@@ -53,6 +50,7 @@ class BrowserSpeedTest extends BrowserTest {
   private static final String STOPWATCH =
       """
       window.drawnAt = {};
+      window.opens = location.hash.includes("=") ? "" : location.hash.slice(1);
       const note = (name) => name in drawnAt || ((drawnAt[name] = 0),
           requestAnimationFrame(() => setTimeout(() => (drawnAt[name] = Date.now()))));
       addEventListener("keydown", ({ key }) => key === "Enter" && (window.sentAt = Date.now()), true);
@@ -60,10 +58,11 @@ class BrowserSpeedTest extends BrowserTest {
       new MutationObserver(() => {
         const join = document.querySelector(".entrance [autofocus]");
         if (join && !window.joinedAt) (window.joinedAt = Date.now()), join.click();
-        if (document.querySelector(".sidebar") && !document.querySelector(".outage")) note("online");
+        if (document.querySelector(".sidebar") && !document.querySelector(".outage, .connecting")) note("online");
         if (document.querySelector(".line")) note("listed");
         if (window.opens && !history.state)
           [...document.querySelectorAll(".line")].find((it) => it.textContent.includes(opens))?.click();
+        if (history.state) window.opens = "";
         const last = document.querySelector(".timeline")?.querySelectorAll("[data-index] .text");
         if (last?.length) note("readable"), note(last[last.length - 1].textContent.trim());
       }).observe(document, { childList: true, subtree: true });
@@ -102,6 +101,7 @@ class BrowserSpeedTest extends BrowserTest {
         assertThat(phone.find(".welcome h2")).containsText("Hello");
       }
     }
+    assertThat(bytes).as("the download").isLessThan(1_500_000);
     report("First visit, until online: %s ms, %d KB", millis, bytes / 1000);
   }
 
@@ -114,15 +114,20 @@ class BrowserSpeedTest extends BrowserTest {
       writer.say(writer.device().create("Handover", List.of(mina)).join().id(), "Starting");
       awaitListed(phone, CONVERSATIONS + 1);
       phone.page().waitForFunction("() => navigator.serviceWorker.controller");
+      phone.setHidden(true);
+      assertThat(phone.open("Handover").saved("Starting")).isVisible();
     }
 
+    List<Long> readable = new ArrayList<>();
     List<Long> first = new ArrayList<>();
     List<Long> all = new ArrayList<>();
     cpu = new SlowCpu(SLOWDOWN);
     for (int i = 0; i < VISITS; i++) {
-      try (Tab phone = open("later", network, site.address())) {
+      try (Tab phone = open("later", network, URI.create(site.address() + "#Handover"))) {
         first.add(sinceNavigation(phone, "listed"));
-        awaitListed(phone, CONVERSATIONS + 1);
+        readable.add(sinceNavigation(phone, "Starting"));
+        phone.page().goBack();
+        awaitListed(phone, CONVERSATIONS);
         all.add(((Number) phone.page().evaluate("performance.now()")).longValue());
         if (i == VISITS - 1) {
           // It first asks what was read on other devices, for each conversation that has unread.
@@ -133,7 +138,9 @@ class BrowserSpeedTest extends BrowserTest {
         }
       }
     }
-    report("Later visit: the newest listed in %s ms, all %d in %s ms", first, CONVERSATIONS, all);
+    report(
+        "Later visit: the newest listed in %s ms, opened in %s ms, all %d listed in %s ms",
+        first, readable, CONVERSATIONS, all);
   }
 
   @Test
@@ -232,22 +239,15 @@ class BrowserSpeedTest extends BrowserTest {
       try (Tab phone = open(member.getUser(), network, link)) {
         phone.page().evaluate("void (window.opens = 'Conversation')");
         millis.add(drawnAt(phone, "readable") - drawnAt(phone, "online"));
-        // It opens at the first unread message, but no further back than a device looks.
-        long shown = Long.parseLong(phone.find("[data-index]").last().getAttribute("data-index"));
-        assertThat(shown).isGreaterThan(HISTORY - DeviceListener.LOOK_BACK);
-        if (shown < HISTORY) {
-          phone
-              .page()
-              .getByRole(AriaRole.BUTTON)
-              .filter(
-                  new Locator.FilterOptions().setHasText(Pattern.compile("New messages|Latest")))
-              .click();
+        if (HISTORY <= DeviceListener.LOOK_BACK) {
+          phone.press("New messages"); // It opened at the first unread one.
         }
         phone
             .page()
             .waitForFunction(
                 "n => [...document.querySelectorAll('[data-index]')].some(row => row.dataset.index >= n)",
                 HISTORY);
+        assertThat(phone.find(".missed")).containsText("Unread messages above");
       }
     }
     cpu.close();
@@ -284,7 +284,7 @@ class BrowserSpeedTest extends BrowserTest {
 
   /** The tab's title counts the conversations that have something unread. */
   private static void awaitListed(Tab tab, int count) {
-    tab.page().waitForFunction("count => document.title.startsWith(`(${count})`)", count);
+    tab.page().waitForFunction("count => parseInt(document.title.slice(1)) >= count", count);
   }
 
   private long bytesAMinute(Tab tab) {

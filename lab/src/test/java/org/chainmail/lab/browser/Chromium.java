@@ -33,7 +33,7 @@ final class Chromium implements AutoCloseable {
             .launch(
                 new BrowserType.LaunchOptions()
                     .setExecutablePath(executable)
-                    .setArgs(List.of("--disable-quic")));
+                    .setArgs(List.of("--disable-quic", "--ignore-certificate-errors")));
   }
 
   static Playwright startPlaywright() {

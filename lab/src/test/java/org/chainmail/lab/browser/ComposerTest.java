@@ -108,7 +108,8 @@ class ComposerTest extends WardTest {
     tab.attach("wrong.pdf", "", new byte[1]);
     tab.press("Remove wrong.pdf");
     tab.screenshot("several-files");
-    tab.page().waitForFunction("() => dispatchEvent(new Event('beforeunload', { cancelable: true }))");
+    tab.page()
+        .waitForFunction("() => dispatchEvent(new Event('beforeunload', { cancelable: true }))");
     tab.page().reload();
 
     tab.send("For bed 4");

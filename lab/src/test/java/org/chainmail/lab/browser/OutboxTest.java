@@ -58,7 +58,8 @@ class OutboxTest extends WardTest {
   }
 
   @Test
-  void aFileThatCannotBeUploadedIsReportedInWhicheverConversationIsOpenAndOutlastsARestart() throws IOException {
+  void aFileThatCannotBeUploadedIsReportedInWhicheverConversationIsOpenAndOutlastsARestart()
+      throws IOException {
     nadia.found("Stores");
     tab.open("Triage").attach("ecg.pdf", "", new byte[1]);
     tab.press("Urgent");

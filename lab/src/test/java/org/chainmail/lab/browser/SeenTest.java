@@ -5,10 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
 import java.io.IOException;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendOptions;
 import org.junit.jupiter.api.Test;
 
 /** What was never on screen stays unread, and crosses what the reader writes. */
 class SeenTest extends WardTest {
+  @Test
+  void aCrossedRowCountsOnlyTheNearestOfWhatItCrossed() {
+    arrive("Patient ", 200);
+    nadia
+        .device()
+        .conversation(ward)
+        .send(Payload.ofText("unread"), SendOptions.DEFAULT.withSeen(0));
+
+    tab.open("Triage").find(".timeline").waitFor();
+    assertThat(tab.line("Triage")).containsText("You: unread");
+    tab.press("New messages");
+
+    assertThat(tab.saved("unread")).containsText("and at least 61 earlier messages");
+  }
+
   @Test
   void aMessageThatWasJumpedOverStaysUnreadAndCrossesWhatIsWrittenNext() {
     arrive("Patient ", 21);

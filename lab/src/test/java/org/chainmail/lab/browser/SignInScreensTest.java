@@ -4,6 +4,7 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import com.microsoft.playwright.CDPSession;
 import java.io.IOException;
@@ -23,6 +24,12 @@ class SignInScreensTest extends BrowserTest {
       """
       { options: { protocol: ctap2, ctap2Version: ctap2_1, transport: usb, hasPrf: true,
         hasResidentKey: true, hasUserVerification: true, isUserVerified: true } }
+      """;
+
+  private static final String NOTIFICATIONS =
+      """
+      async () => (await (await navigator.serviceWorker.ready).getNotifications())
+          .map(({ title, body }) => `${title}: ${body}`)\
       """;
 
   private ProviderHospital hospital;
@@ -178,13 +185,42 @@ class SignInScreensTest extends BrowserTest {
     joinBySigningIn(phone, "cleo");
     phone.press("Wake me for urgent messages");
     assertThat(phone.button("Wake me for urgent messages")).isHidden();
-    phone.page().close();
+    phone.page().navigate(hospital.page() + "site.json");
 
     Conversation ward = ward("Resus", cleo, "routine");
     ward.send(Content.of("come now").asUrgent().toPayload(), SendOptions.DEFAULT).settled().join();
 
     await().until(() -> !hospital.pushes().isEmpty());
     assertThat(hospital.pushes()).containsExactly("/cleo");
+    assertThat(shownForAPush(phone))
+        .isEqualTo(List.of("Urgent message: Open Chainmail to read it."));
+  }
+
+  /** Delivers it as the browser's own push service would. */
+  private Object shownForAPush(Tab tab) {
+    CDPSession devTools = tab.page().context().newCDPSession(tab.page());
+    JsonObject push = new JsonObject();
+    devTools.on(
+        "ServiceWorker.workerRegistrationUpdated",
+        news ->
+            news.getAsJsonArray("registrations")
+                .forEach(
+                    it -> push.add("registrationId", it.getAsJsonObject().get("registrationId"))));
+    devTools.send("ServiceWorker.enable");
+    tab.page().waitForCondition(() -> !push.isEmpty());
+    push.addProperty("origin", hospital.page().toString());
+    push.addProperty("data", "");
+    // Listing notifications makes Chromium forget one that is on its way to the screen.
+    return await()
+        .pollInSameThread()
+        .atMost(Chromium.PATIENCE)
+        .until(
+            () -> {
+              devTools.send("ServiceWorker.deliverPushMessage", push);
+              tab.page().waitForTimeout(300);
+              return tab.page().evaluate(NOTIFICATIONS);
+            },
+            shown -> !List.of().equals(shown));
   }
 
   private static void plugInSecurityKey(Tab tab) {

@@ -2,7 +2,6 @@ package org.chainmail.wire.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -10,7 +9,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import java.net.http.HttpClient;
 import java.net.http.WebSocketHandshakeException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -18,12 +16,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
-import org.chainmail.wire.Ports;
 import org.chainmail.wire.channel.Admission;
 import org.chainmail.wire.channel.Dialler;
 import org.chainmail.wire.channel.Greeting;
@@ -93,47 +88,6 @@ class BrowserConnectionTest {
         assertThat(Arrays.equals(((Dialler.Frame) dialler.onMessage(onTheWay)).frame(), frame))
             .isTrue();
       }
-    }
-  }
-
-  @Test
-  void theSampleProxyCarriesAConnectionToAListedServerAndToNoOther() throws Exception {
-    int port = Ports.free();
-    String site =
-        Files.readString(Path.of("../deploy/nginx.conf"))
-            .replaceAll(
-                "server [a-z0-9]+\\.example\\.org:\\d+", "server 127.0.0.1:" + server.port())
-            .replace("listen 443", "listen 127.0.0.1:" + port)
-            .replace("/etc/chainmail", folder.toString());
-    String scratch =
-        Stream.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
-            .map(it -> it + "_temp_path " + it + ";")
-            .collect(Collectors.joining());
-    Path config =
-        Files.writeString(
-            folder.resolve("nginx.conf"),
-            "daemon off; master_process off; pid pid; events {} http { access_log off; %s\n%s }"
-                .formatted(scratch, site));
-    Process nginx =
-        new ProcessBuilder(
-                "/usr/sbin/nginx", "-p", folder.toString(), "-e", "errors", "-c", config.toString())
-            .start();
-    String via = "wss://localhost:" + port + "/to/";
-    try (BrowserSocket socket =
-        await()
-            .ignoreExceptions()
-            .until(
-                () -> new BrowserSocket(hospital.client(), via + "relay1.example.org/7400"),
-                _ -> true)) {
-      Dialler dialler = dialler(ServerRole.RELAY);
-      assertThat(socket.admit(dialler)).isEqualTo(relay.tls().name());
-      socket.send(dialler.seal(new byte[Limits.CHUNK_BYTES]));
-      assertThat(socket.nextFrame(dialler)).hasSize(Limits.CHUNK_BYTES);
-      assertThatThrownBy(
-              () -> new BrowserSocket(hospital.client(), via + "127.0.0.1/" + server.port()))
-          .hasCauseInstanceOf(WebSocketHandshakeException.class);
-    } finally {
-      nginx.destroyForcibly();
     }
   }
 

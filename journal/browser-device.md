@@ -30,9 +30,9 @@ reading back, listing and exports each go a slice to a step.
 ## Cryptography
 
 A step cannot wait, which rules out WebCrypto and the HPKE libraries for browsers. libsodium gives Ed25519, X25519, SHA-256
-and HMAC, and noble gives AES-GCM. noble's Ed25519 accepts an R of mixed order, so it is not used. HPKE's key schedule is
-composed from those in 40 lines, and tested against BoringSSL's in both directions. Bouncy Castle's would have brought
-every NIST curve into the download; that was read from its constructor, and not built.
+and HMAC, and noble gives AES-GCM. noble's Ed25519 accepts an R of mixed order, so it is not used. HPKE is
+Bouncy Castle's, on libsodium's X25519, and is tested against BoringSSL's in both directions. Its key schedule was first composed by hand, in
+the belief that the library would bring every curve into the download. Cutting the other cases from its switches at compile time leaves 21 KB.
 
 ## Storage
 
@@ -44,6 +44,10 @@ every NIST curve into the download; that was read from its constructor, and not 
 The browser has one table of encrypted values, and not the JVM's schema, which leaves memberships readable and exists to
 be shared between processes. sqlite-wasm's pool deletes its files if it fails to open them, as it does while the last
 tab's worker still holds them. `preserveOnInitFailure` and a retry prevent that.
+
+Making room failed at first, because deleting is writing. A reserve of quota was not enough: Chromium grants a file room by doubling
+it, so the log could not be checkpointed, and then could not grow. SQLite ignores a failed checkpoint. Now the log is checkpointed by hand
+every 512 KB, so the device stops while it is short, and an incremental vacuum brings the file back within what it has.
 
 A shared worker would have been the natural home, but has no synchronous file handles. So the tab that holds a Web Lock
 runs a dedicated worker, and all tabs call it over broadcast channels.

@@ -15,9 +15,15 @@ certificate in the directory, a wrap in every conversation, and at sign-out a re
 | A random key, boxed under each passkey or phrase on a server | One wrap for any number of passkeys, but a stored box to sign, replicate and roll back |
 | **The phrase or passkey is the key, certified as a device that cannot sign** | Taken. Senders, revocation, notices and the purge of wraps needed no change, nor did any stored conversation |
 
-The first plan was to replace the key whenever a device that had opened it was revoked. That gains nothing. Whatever saw the
-key also saw the phrase or the PRF output, and a device that was honest at the time kept neither. So devices never store it, and
-a revoked one holds only epoch keys, which are replaced.
+Devices never store the key, so at first a revocation left it alone. That overlooked the phone that keeps the passkey, or a photo of
+the phrase.
+
+| When a device is revoked | |
+|---|---|
+| Revoke the spare keys with it | The history is then out of reach at 3 a.m., which is what they are for |
+| Derive the next from the same passkey or phrase | The thief has that too |
+| Replace only those that the device made or opened | Nothing says where a phrase has been typed |
+| **Mark them all, and revoke them once a new one opens every conversation** | Taken. Until the user makes one, the old one still receives keys |
 
 That left a thief who adds a spare key of their own before the phone is revoked. Revoking the keys that a phone had added would
 destroy the honest one just when it is needed. So adding one takes what enrolling takes, except in a device's first hour.
@@ -41,10 +47,17 @@ certificate to the spare key.
 
 ## What is not met
 
-The aim was that no permanent key reaches a shared PC. No signing key does, and nothing is left there. But a PC that reads existing
-wraps unaided must hold what opens them, and that stays good until it is revoked. Keys for one period each would need a touch of the
-passkey for each period in advance, and a phrase would still give them all. Splitting the key with the authority would put it in the
-way of every wrap, and needs a decapsulation of our own. Neither was built.
+The aim was that no permanent key reaches a shared PC. No signing key does, and nothing is left there. But the spare key's decryption
+secret is in its memory during a sign-in. None of these was built:
+
+| Option | Why not |
+|---|---|
+| A key for each period | A PC that has been tampered with asks the passkey for the next period's, and a phrase gives them all |
+| A key that WebCrypto will not export | The PC has seen its source. A step cannot wait for WebCrypto |
+| Split the key with the authority, which helps to open each wrap while a sign-in lasts | The PC's half is still permanent, and with the password that was typed there signs in again. It puts the authority before every wrap, and needs a decapsulation of our own |
+| The user's phone hands over its epoch keys, by a QR code | The only one that meets the aim. It needs the phone at each sign-in and unlocking. Epochs that open meanwhile need wraps to the sign-in, which the relay files under the spare key's id |
+
+Each would still leave such a PC the epoch keys, since a sign-in may add no epoch. The secret adds the epochs that open later.
 
 The aim of 3 s from sign-in to the newest conversation was missed tenfold with 500 conversations (`SharedPcSpeedTest` at f09c125a).
 [The first fetch](first-fetch.md) has what was done about it.

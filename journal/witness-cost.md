@@ -75,7 +75,7 @@ profile had two costs that `WitnessLoad` lacked.
 
 - **The collector took 18%.** Java starts with a 64th of the host's memory: 512 MB there, and 2 GB on the
   larger machine. Notices live for a round, so a small young generation copies them again and again. Side by side in one
-  run, the collector took 12.9% with 512 MB and 3.4% with 2 GB. A witness now starts with a tenth of the
+  run, the collector took 12.9% with 512 MB and 3.4% with 2 GB. A witness now starts with its whole heap: a quarter of the
   memory, up to 3 GB. We had first tried a young generation of 32 MB, to fit the cache: it cost 28% more.
 - **Lagging devices' questions took 20%**, mostly to check the members' signatures in the answer. A device
   that lags needs only the receipt, and now says so. The gain has not been measured here, since these devices
@@ -96,6 +96,18 @@ profile had two costs that `WitnessLoad` lacked.
 Conversations are now kept in memory as bytes, in the cache that the stores use. Side by side with a cache of one object
 for each, it made no measurable difference, and it stays because it is one cache fewer. At a quarter of the hospital on virtual
 machines two witnesses took 0.83 cores. Over a quarter of that is one write and one read for each device and round.
+
+**At full size nine took 5.2 cores against a target of 3,** and the profile was flat again. With no messages at all their sockets take 1.2.
+
+| Change | Seen |
+|---|---|
+| Conversations are stored and announced 32 at a time, while they are in the processor's cache. Devices' addresses are numbers in an array. Posts are parsed in place | The partition's thread took 0.118 cores against 0.129, and the two threads 0.285 against 0.300 (`WitnessLoad`, side by side, one run). The whole process differed by less than the noise |
+| The cache is a third of the heap, where a quarter did not hold a sixth of the hospital | Not measured. Reading from disk was 4.5% at full size |
+| The heap starts at its limit, where it started at 1.2 GB on those machines | Not measured. The collector was 8% |
+| Not kept: compacting after 16 or 20 files in place of 8 | A quarter to two thirds less compaction, in a loop of 2.5 million writes. That is 0.1 to 0.2 cores, and each listing would search twice the files just as a crowd returns |
+
+We expected a quarter from the first row. Much of what looked like the cost of encoding was the first touch of memory, and only moved.
+What would reach 3 cores is a weaker promise: longer rounds, or heads that come from the relay and that no member signs.
 
 **A full witness looked like a slow one.** A run at scale 1 with six witnesses cost 7.4 cores, and a quarter of the profile was
 handshakes. Each had room for 19,000 devices, so 36,000 dialled all six every 3 s, and nothing said so. The limit now follows the

@@ -1,10 +1,10 @@
 package org.chainmail.witness;
 
-import io.netty.util.collection.IntObjectHashMap;
-import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import org.chainmail.protocol.UserId;
@@ -25,7 +25,7 @@ final class SubscriberLink {
   /** Devices that wait for their listing, oldest first. Those of one user share it. */
   private final SequencedMap<UserId, List<Subscribers.Subscriber>> unlisted = new LinkedHashMap<>();
 
-  private final IntObjectMap<Subscribers.Subscriber> subscribers = new IntObjectHashMap<>();
+  private final Map<Integer, Subscribers.Subscriber> subscribers = new HashMap<>();
   private Dispatch.@Nullable Builder addressed;
 
   /** No other link of this owner has had the number. */
@@ -42,7 +42,7 @@ final class SubscriberLink {
   }
 
   /** By session. */
-  IntObjectMap<Subscribers.Subscriber> subscribers() {
+  Map<Integer, Subscribers.Subscriber> subscribers() {
     return subscribers;
   }
 

@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 
 /**
  * The connections whose pushes wait for more to share a packet. A packet costs a gateway and the
- * network about the same whatever it holds. So while sends queue, their deliveries wait a fraction
- * as long, and what that saves shortens the queue. Not thread-safe.
+ * network about the same whatever it holds. So while messages queue, their deliveries wait a
+ * fraction as long, and what that saves shortens the queue. Not thread-safe.
  *
  * @param <S> a connection
  */
@@ -23,7 +23,7 @@ final class HeldPushes<S> {
   private final Queue<Held<S>> oldestFirst = new ArrayDeque<>();
   private long holdNanos;
 
-  /** Says how long sends now wait for their turn. */
+  /** Says how long messages now wait in queues. */
   void onQueueing(long waitNanos) {
     holdNanos = waitNanos / 2 < SHORTEST_NANOS ? 0 : Math.min(waitNanos / 2, LONGEST_NANOS);
   }

@@ -86,7 +86,7 @@ final class Outlet {
       awake = false;
     }
     long nowNanos = nanoTime();
-    held.onQueueing(turnstiles.usualWaitNanos());
+    held.onQueueing(turnstiles.queueingNanos());
     boolean complete =
         frames.drainTo(
             (session, frame, push) -> {

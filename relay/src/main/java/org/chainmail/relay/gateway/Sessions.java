@@ -144,8 +144,7 @@ final class Sessions {
   void onEcho(int shard, Probe probe) {
     Outlet outlet = Iterables.get(outlets.values(), probe.getLoop(), null);
     if (outlet != null) {
-      outlet.execute(
-          () -> outlet.turnstiles().of(shard, probe.getTraffic()).onEcho(probe.getNumber()));
+      outlet.execute(() -> outlet.turnstiles().onEcho(shard, probe));
     }
   }
 

@@ -18,10 +18,14 @@ import org.chainmail.relay.peer.Traffic;
 final class Turnstiles {
   private static final long WAITING_BYTES = 64 << 20;
 
+  /** A message meets a standing queue on its way in, to and from its shard, and on its way out. */
+  private static final int CROSSINGS = 3;
+
   private record Way(int shard, Traffic traffic) {}
 
   private final int loop;
   private final Ticker clock;
+  private final StandingQueue standing;
   private final IntFunction<ShardRoute> routes;
   private final Turnstile.Budget budget = new Turnstile.Budget(WAITING_BYTES);
   private final Map<Way, Turnstile<Session>> byWay = new LinkedHashMap<>();
@@ -30,6 +34,7 @@ final class Turnstiles {
   Turnstiles(int loop, IntFunction<ShardRoute> routes, Ticker clock) {
     this.loop = loop;
     this.clock = clock;
+    standing = new StandingQueue(clock.nanoTime());
     this.routes = routes;
   }
 
@@ -48,7 +53,17 @@ final class Turnstiles {
 
   private void probe(Way way, long number) {
     Probe.Builder probe = Probe.newBuilder().setLoop(loop).setTraffic(way.traffic);
-    routes.apply(way.shard).probe(probe.setNumber(number).build());
+    routes.apply(way.shard).probe(probe.setNumber(number).setLeftNanos(clock.nanoTime()).build());
+  }
+
+  void onEcho(int shard, Probe probe) {
+    standing.onTransit(clock.nanoTime() - probe.getLeftNanos(), clock.nanoTime());
+    of(shard, probe.getTraffic()).onEcho(probe.getNumber());
+  }
+
+  /** How long a message is delayed by this gateway's being behind, all told. */
+  long queueingNanos() {
+    return Math.max(usualWaitNanos(), CROSSINGS * standing.delayNanos(clock.nanoTime()));
   }
 
   /** As {@link Turnstile#afterWaiting}, for all of them. */
@@ -67,7 +82,7 @@ final class Turnstiles {
   }
 
   /** How long appends wait for most shards, so that one slow shard does not pass for a surge. */
-  long usualWaitNanos() {
+  private long usualWaitNanos() {
     long[] waits = new long[appends.size()];
     Arrays.setAll(waits, i -> appends.get(i).waitNanos());
     Arrays.sort(waits);

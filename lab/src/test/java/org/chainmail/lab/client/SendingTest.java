@@ -121,6 +121,7 @@ class SendingTest {
     Device ann = hospital.open(Device.with(hospital.enrol("ann"), new MemoryStore()).clock(slow));
     Device ben = hospital.open(Device.with(hospital.enrol("ben"), new MemoryStore()).clock(fast));
     Conversation ward = found(ann, ben);
+    eventually(() -> get(ben.time()).errorMillis() > 0); // Only the authority can tell it so.
     Queue<Message> live = new ConcurrentLinkedQueue<>();
     ward.follow(0, live::add);
     for (int i = 0; i < 10; i++) {

@@ -3,7 +3,12 @@ package org.chainmail.device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Keys;
 import java.util.Optional;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Outcome;
@@ -93,6 +98,40 @@ class ReceivingTest {
     ward.pass(Duration.ofMinutes(1));
     assertThat(tablet.texts).containsExactly("stop dose");
     assertThat(tablet.summary(id).title()).isEqualTo("Ward 7");
+  }
+
+  @Test
+  void aStallOfTheDevicesOwnLinkDoesNotUseUpItsPatienceForAKey() {
+    List<RelayFrame> stalled = new ArrayList<>();
+    withholdTheNextKey(stalled::add);
+    ward.pass(Duration.ofSeconds(5));
+    nurse.onTheWay = Optional::of;
+    nurse.inbox.addAll(stalled);
+    ward.pass(Duration.ofSeconds(2));
+
+    assertThat(nurse.texts).containsExactly("stop dose");
+  }
+
+  /** The nurse finds no wrap and wishes for one. All that is sent to that device after that is diverted. */
+  private void withholdTheNextKey(Consumer<RelayFrame> diverted) {
+    ward.relay.loses = DeviceFrame::hasFetchKeys;
+    doctor.step(
+        () ->
+            doctor
+                .core
+                .conversation(id)
+                .changeMembers(
+                    List.of(new UserId("nobody")), List.of(), doctor.core.newSendId(), SendWatcher.NONE));
+    say("stop dose");
+    ward.relay.loses = _ -> false;
+    DeviceFrame fetch = ward.relay.received.stream().filter(DeviceFrame::hasFetchKeys).toList().getLast();
+    nurse.inbox.add(
+        RelayFrame.newBuilder().setRequest(fetch.getRequest()).setKeys(Keys.getDefaultInstance()).build());
+    nurse.onTheWay =
+        frame -> {
+          diverted.accept(frame);
+          return Optional.empty();
+        };
   }
 
   @Test

@@ -82,6 +82,10 @@ public final class Gap {
     return answered >= ticket;
   }
 
+  public boolean isOnline() {
+    return relay.isOnline();
+  }
+
   public boolean isLevel() {
     View view = state.view();
     return hinted <= view.head().index() && view.standing().owed() == null;

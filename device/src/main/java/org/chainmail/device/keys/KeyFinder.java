@@ -69,6 +69,7 @@ public final class KeyFinder {
   private Set<Hash> lastWished = Set.of();
   private boolean fetchDue;
   private Requests.@Nullable Request fetching;
+  private long askedAtMillis;
   private long quietUntilMillis = Long.MIN_VALUE;
 
   // Epochs go by the index at which they opened.
@@ -144,8 +145,10 @@ public final class KeyFinder {
     }
     Map<Hash, Long> missing = ImmutableMap.copyOf(Epochs.newest(unopened, ASKED_AT_ONCE));
     newestMissing = Collections.max(missing.values());
+    boolean awaitsLastLook =
+        fetching != null && askedAtMillis < patientUntilMillis && gap.isOnline();
     if (state.steps().nowMillis() >= patientUntilMillis) {
-      givenUpThrough = Math.max(givenUpThrough, newestWished);
+      givenUpThrough = awaitsLastLook ? givenUpThrough : Math.max(givenUpThrough, newestWished);
     } else if (patientUntilMillis != Long.MAX_VALUE) {
       task.at(patientUntilMillis);
     }
@@ -193,12 +196,21 @@ public final class KeyFinder {
     Consumer<RelayFrame> onReply =
         reply -> {
           fetching = null;
+          extendPatience();
           reply.getKeys().getWantedList().forEach(events::onWanted);
           if (!unwrapAny(reply.getKeys().getWrapsList(), missing.keySet()) && mayWish) {
             wish(missing);
           }
         };
+    askedAtMillis = state.steps().nowMillis();
     fetching = state.askInBackground(task, DeviceFrame.newBuilder().setFetchKeys(fetch), onReply);
+  }
+
+  /** While the device's own link stalls, no member can hear its wish or be heard. */
+  private void extendPatience() {
+    if (askedAtMillis < patientUntilMillis && patientUntilMillis != Long.MAX_VALUE) {
+      patientUntilMillis += state.steps().nowMillis() - askedAtMillis;
+    }
   }
 
   /** Patience is spent once, so a member who keeps posting bad wraps delays nobody again. */

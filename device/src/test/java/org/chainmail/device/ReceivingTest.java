@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import org.chainmail.protocol.UserId;
-import org.chainmail.wire.relay.DeviceFrame;
-import org.chainmail.wire.relay.Keys;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
@@ -21,7 +18,10 @@ import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.Keys;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
 
@@ -112,7 +112,10 @@ class ReceivingTest {
     assertThat(nurse.texts).containsExactly("stop dose");
   }
 
-  /** The nurse finds no wrap and wishes for one. All that is sent to that device after that is diverted. */
+  /**
+   * The nurse finds no wrap and wishes for one. All that is sent to that device after that is
+   * diverted.
+   */
   private void withholdTheNextKey(Consumer<RelayFrame> diverted) {
     ward.relay.loses = DeviceFrame::hasFetchKeys;
     doctor.step(
@@ -121,12 +124,19 @@ class ReceivingTest {
                 .core
                 .conversation(id)
                 .changeMembers(
-                    List.of(new UserId("nobody")), List.of(), doctor.core.newSendId(), SendWatcher.NONE));
+                    List.of(new UserId("nobody")),
+                    List.of(),
+                    doctor.core.newSendId(),
+                    SendWatcher.NONE));
     say("stop dose");
     ward.relay.loses = _ -> false;
-    DeviceFrame fetch = ward.relay.received.stream().filter(DeviceFrame::hasFetchKeys).toList().getLast();
+    DeviceFrame fetch =
+        ward.relay.received.stream().filter(DeviceFrame::hasFetchKeys).toList().getLast();
     nurse.inbox.add(
-        RelayFrame.newBuilder().setRequest(fetch.getRequest()).setKeys(Keys.getDefaultInstance()).build());
+        RelayFrame.newBuilder()
+            .setRequest(fetch.getRequest())
+            .setKeys(Keys.getDefaultInstance())
+            .build());
     nurse.onTheWay =
         frame -> {
           diverted.accept(frame);

@@ -82,10 +82,6 @@ public final class Gap {
     return answered >= ticket;
   }
 
-  public boolean isOnline() {
-    return relay.isOnline();
-  }
-
   public boolean isLevel() {
     View view = state.view();
     return hinted <= view.head().index() && view.standing().owed() == null;

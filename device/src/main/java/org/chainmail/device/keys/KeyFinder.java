@@ -146,7 +146,7 @@ public final class KeyFinder {
     Map<Hash, Long> missing = ImmutableMap.copyOf(Epochs.newest(unopened, ASKED_AT_ONCE));
     newestMissing = Collections.max(missing.values());
     boolean awaitsLastLook =
-        fetching != null && askedAtMillis < patientUntilMillis && gap.isOnline();
+        fetching != null && askedAtMillis < patientUntilMillis && state.relay().isOnline();
     if (state.steps().nowMillis() >= patientUntilMillis) {
       givenUpThrough = awaitsLastLook ? givenUpThrough : Math.max(givenUpThrough, newestWished);
     } else if (patientUntilMillis != Long.MAX_VALUE) {

@@ -43,15 +43,20 @@ public final class Outbox {
 
     /** Sends wait in a restored conversation. */
     void carryOn();
+
+    Footing footing();
   }
+
+  /** The view on which sends are sealed: the device's own, or one that has gone ahead of it. */
+  public record Footing(ConversationState state, Gap gap, KeyFinder keys) {}
 
   /** A node may hear of a new shard a little later than the others. */
   private static final long NEW_SHARD_MILLIS = 3000;
 
-  private final ConversationState state;
-  private final Gap gap;
+  private ConversationState state;
+  private Gap gap;
+  private KeyFinder keys;
   private final Waiters waiters;
-  private final KeyFinder keys;
   private final Events events;
   private final SendingServices services;
 
@@ -71,17 +76,11 @@ public final class Outbox {
   private long launchedSeq;
   private boolean busy;
 
-  public Outbox(
-      ConversationState state,
-      Gap gap,
-      Waiters waiters,
-      KeyFinder keys,
-      Events events,
-      SendingServices services) {
-    this.state = state;
-    this.gap = gap;
+  public Outbox(Footing own, Waiters waiters, Events events, SendingServices services) {
+    state = own.state;
+    gap = own.gap;
+    keys = own.keys;
     this.waiters = waiters;
-    this.keys = keys;
     this.events = events;
     this.services = services;
     steps = state.steps();
@@ -197,6 +196,7 @@ public final class Outbox {
   }
 
   public void onOffer(Offer offer) {
+    standOn(events.footing());
     if (flight != null && isStillWanted(flight.run)) {
       flight.onOffer(offer);
     }
@@ -245,6 +245,7 @@ public final class Outbox {
 
   /** Settles the run that has landed, seals the next, and sends whichever is due. */
   private void flush() {
+    standOn(events.footing());
     if (store.isShared()) {
       outcomes.collect();
     }
@@ -351,6 +352,18 @@ public final class Outbox {
         .filter(SendOutcomes::isFounding)
         .forEach(send -> outcomes.refuse(send, Refusal.RESTORED));
     task.soon();
+  }
+
+  /** As after a restart, a run that has left competes with the next for the same seq. */
+  private void standOn(Footing footing) {
+    if (!footing.state.equals(state)) {
+      state = footing.state;
+      gap = footing.gap;
+      keys = footing.keys;
+      flight = null;
+      sealer = null;
+      window.onEnded(state.id(), steps.nowMillis());
+    }
   }
 
   private void rest() {

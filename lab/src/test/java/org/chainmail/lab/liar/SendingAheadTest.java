@@ -8,7 +8,10 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.MemoryStore;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
@@ -126,19 +129,25 @@ class SendingAheadTest extends Story {
   }
 
   @Test
-  void aRelayThatDropsWhatWasSentAheadIsCaught() {
+  void aRelayThatDropsWhatWasSentAheadIsCaughtEvenAfterARestart() {
+    Credentials credentials = hospital.credentialsOf(bob);
+    DeviceStore store = new MemoryStore();
+    bob.close();
+    bob = Device.with(credentials, store).open();
+    awaitTexts(bob, "good morning");
     bob.suspend();
     fillBacklog();
     wakeBobBehind();
     relay.fork(ward, alice.user());
     long index = say(bob, "stop dose").index();
-    bob.suspend();
+    bob.close();
     relay.show(relay.branchOf(ward, alice.user()));
     relay.reunite(ward);
     assertThat(say(alice, "give dose").index()).isEqualTo(index);
 
     supplyBacklog();
-    bob.resume();
-    awaitEvidence(bob);
+    try (Device reopened = Device.with(credentials, store).open()) {
+      awaitEvidence(reopened);
+    }
   }
 }

@@ -11,8 +11,6 @@ import java.util.stream.Stream;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
-import org.chainmail.client.crypto.Aead;
-import org.chainmail.client.crypto.Entropy;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.MemoryStore;
@@ -47,8 +45,6 @@ final class TestWard {
 
   TestWard(long seed) {
     this.seed = seed;
-    // The JDK refuses the key and nonce that it used last, which the same seed could give again.
-    var _ = Aead.seal(authority.secret(), new byte[0], new byte[0], Entropy.SOURCE);
   }
 
   long nowMillis() {

@@ -5,6 +5,7 @@ import com.google.common.primitives.Bytes;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.Provider;
+import java.security.spec.AlgorithmParameterSpec;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -33,10 +34,27 @@ public final class Primitives {
   private static final Supplier<Provider> CONSCRYPT = Suppliers.memoize(Conscrypt::newProvider);
   private static final ThreadLocal<Mac> MACS =
       ThreadLocal.withInitial(() -> surely(() -> Mac.getInstance(HMAC)));
-  private static final ThreadLocal<Cipher> AES_GCM =
-      ThreadLocal.withInitial(() -> surely(() -> Cipher.getInstance("AES/GCM/NoPadding")));
-  private static final ThreadLocal<Cipher> CHACHA_POLY =
-      ThreadLocal.withInitial(() -> surely(Primitives::newChaChaPoly));
+  private static final Ciphers AES_GCM = new Ciphers(() -> Cipher.getInstance("AES/GCM/NoPadding"));
+  private static final Ciphers CHACHA_POLY =
+      new Ciphers(() -> Cipher.getInstance("ChaCha20/Poly1305/NoPadding", CONSCRYPT.get()));
+
+  /**
+   * A thread keeps one for decrypting. One that has encrypted would refuse to repeat its last
+   * message, as a second run from the same seed does.
+   */
+  private record Ciphers(Call<Cipher> fresh, ThreadLocal<Cipher> kept) {
+    Ciphers(Call<Cipher> fresh) {
+      this(fresh, ThreadLocal.withInitial(() -> surely(fresh)));
+    }
+
+    Cipher start(int mode, SecretKeySpec key, AlgorithmParameterSpec nonce, byte[] context)
+        throws GeneralSecurityException {
+      Cipher cipher = mode == Cipher.ENCRYPT_MODE ? fresh.run() : kept.get();
+      cipher.init(mode, key, nonce);
+      cipher.updateAAD(context);
+      return cipher;
+    }
+  }
 
   private Primitives() {}
 
@@ -111,23 +129,14 @@ public final class Primitives {
 
   private static Cipher aesGcm(int mode, byte[] key, byte[] nonce, byte[] context)
       throws GeneralSecurityException {
-    Cipher cipher = AES_GCM.get();
-    cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(8 * TAG_BYTES, nonce));
-    cipher.updateAAD(context);
-    return cipher;
+    return AES_GCM.start(
+        mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(8 * TAG_BYTES, nonce), context);
   }
 
   private static Cipher chaChaPoly(int mode, byte[] key, byte[] nonce, byte[] context)
       throws GeneralSecurityException {
-    // A used cipher refuses to repeat its last message, as a run from the same seed would have it.
-    Cipher cipher = mode == Cipher.ENCRYPT_MODE ? newChaChaPoly() : CHACHA_POLY.get();
-    cipher.init(mode, new SecretKeySpec(key, "ChaCha20"), new IvParameterSpec(nonce));
-    cipher.updateAAD(context);
-    return cipher;
-  }
-
-  private static Cipher newChaChaPoly() throws GeneralSecurityException {
-    return Cipher.getInstance("ChaCha20/Poly1305/NoPadding", CONSCRYPT.get());
+    return CHACHA_POLY.start(
+        mode, new SecretKeySpec(key, "ChaCha20"), new IvParameterSpec(nonce), context);
   }
 
   private static Optional<byte[]> decrypt(Call<Cipher> cipher, byte[] bytes, int start) {

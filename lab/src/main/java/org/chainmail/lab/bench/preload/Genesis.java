@@ -134,9 +134,6 @@ public final class Genesis {
       firstKey = key;
       Certificate founder = cast.certificate(population.firstDevice(members[0]));
       keyring = Keyring.of(title, key, opener(founder, 0), assignment.getCreatedMillis());
-      // A cipher refuses the key and nonce that it used last, as it would if this thread had just
-      // derived the same conversation. So it first seals something else.
-      var _ = sealEpoch(founder, title, List.of());
       List<Control.Seat> seats = Arrays.stream(members).mapToObj(this::seat).toList();
       foundingBody =
           new Control.Found(

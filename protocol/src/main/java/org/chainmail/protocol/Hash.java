@@ -1,6 +1,5 @@
 package org.chainmail.protocol;
 
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -24,11 +23,7 @@ public record Hash(long a, long b, long c, long d) implements Comparable<Hash> {
   }
 
   public static Hash of(byte[] bytes) {
-    if (bytes.length != BYTES) {
-      throw new MalformedException("a hash is " + BYTES + " bytes, not " + bytes.length);
-    }
-    ByteBuffer in = ByteBuffer.wrap(bytes);
-    return new Hash(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+    return Decoder.whole(bytes, "hash", Decoder::hash);
   }
 
   /** Plain SHA-256, for bodies, chunks and Merkle nodes. All else goes through {@link Purpose}. */

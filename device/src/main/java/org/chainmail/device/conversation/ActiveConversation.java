@@ -344,8 +344,7 @@ public final class ActiveConversation implements Follower.Owner, Announcer.Event
   }
 
   public Timeline timeline() {
-    return new Timeline(
-        state, waiters, follower.backfill(), announcer, keys);
+    return new Timeline(state, waiters, follower.backfill(), announcer, keys);
   }
 
   public Grants grants() {
@@ -359,11 +358,6 @@ public final class ActiveConversation implements Follower.Owner, Announcer.Event
   @Override
   public JoinBacklog newBacklog(long checkpoint) {
     return new JoinBacklog(
-        state,
-        catchUp,
-        waiters,
-        follower.backfill(),
-        device.foreground(),
-        checkpoint);
+        state, catchUp, waiters, follower.backfill(), device.foreground(), checkpoint);
   }
 }

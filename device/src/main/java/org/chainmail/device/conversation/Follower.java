@@ -55,16 +55,8 @@ final class Follower implements Fetcher.Detours {
     waiters = new Waiters(state, catchUp, sending);
     keys =
         new KeyFinder(
-            state,
-            catchUp,
-            gap,
-            waiters,
-            device.wrappingKey(),
-            device.verifier().trust(),
-            owner);
-    intake =
-        new Intake(
-            state, catchUp, gap, device.verifier(), device.verified(), owner);
+            state, catchUp, gap, waiters, device.wrappingKey(), device.verifier().trust(), owner);
+    intake = new Intake(state, catchUp, gap, device.verifier(), device.verified(), owner);
   }
 
   /** Takes in the entries that have arrived, and asks for more. False if none is wanted. */
@@ -82,9 +74,7 @@ final class Follower implements Fetcher.Detours {
   /** False while there is nothing to do. */
   boolean verifyRoster() {
     if (rosterCheck == null && RosterCheck.isNeeded(state)) {
-      rosterCheck =
-          new RosterCheck(
-              state, catchUp, device.verifier(), owner::onRosterVerified);
+      rosterCheck = new RosterCheck(state, catchUp, device.verifier(), owner::onRosterVerified);
     }
     return rosterCheck != null && rosterCheck.verify();
   }
@@ -108,13 +98,6 @@ final class Follower implements Fetcher.Detours {
 
   @Override
   public Join newJoin() {
-    return new Join(
-        state,
-        catchUp,
-        gap,
-        device.verifier(),
-        intake,
-        keys,
-        owner::hasInheritedSends);
+    return new Join(state, catchUp, gap, device.verifier(), intake, keys, owner::hasInheritedSends);
   }
 }

@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class SendOutcomes {
   private static final int MOST_WAITING = 100_000;
   private static final Duration OWN_EXPIRY = Duration.ofDays(365);
+
+  /** Among a message's bodies, it says that another copy of the device may have sent it. */
   private static final Hash UNKNOWN_BODY = Hash.ZERO;
 
   /**
@@ -238,10 +240,12 @@ final class SendOutcomes {
       if (isCarriedBy(send, entry)) {
         return send;
       }
-      if (isInherited(send)) {
-        Outgoing known = mayBeErasedAs(send, stored) ? send.asExposedIn(UNKNOWN_BODY) : send;
-        state.store().put(known);
-        stop(known, Refusal.SUPERSEDED);
+      if (isInherited(send) && mayBeErasedAs(send, stored)) {
+        Refusal why = Objects.requireNonNullElse(send.stopReason(), Refusal.SUPERSEDED);
+        state.store().put(send.asExposedIn(UNKNOWN_BODY).stoppedFor(why));
+        task.soon();
+      } else if (isInherited(send)) {
+        stop(send, Refusal.SUPERSEDED);
       }
     }
     return null;

@@ -147,6 +147,22 @@ class PromiseTest {
     events.add(new Observation.Healed(20, 5, 100));
     events.remove(shown("bob-1", 1, "ann", "give", false, true));
     assertBroken(Promise.SETTLES);
+    events.add(new Observation.LiedTo(5, "bob-1"));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.Holds(6, "bob-1", WARD, 2));
+    assertBroken();
+  }
+
+  @Test
+  void onlyACopyThatHeldAnErasedSendMayGiveUpOnIt() {
+    events.add(new Observation.Abandoned(55, "ann-1", "stop"));
+    events.add(new Observation.Erased(60, WARD, 2));
+    events.add(new Restored(51, "ann-1", 15));
+    assertBroken(Promise.SETTLES);
+    events.add(new Restored(52, "ann-1", 25));
+    assertBroken();
+    events.add(new Observation.Refused(56, "stop", "SUPERSEDED"));
+    assertBroken(Promise.EXACTLY_ONCE);
   }
 
   @Test

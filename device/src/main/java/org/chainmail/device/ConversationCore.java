@@ -3,7 +3,6 @@ package org.chainmail.device;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
@@ -39,6 +38,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.heads.RosterChange;
 
 /**
  * The commands of one conversation, under the rules of {@link DeviceCore}. Sends and changes land
@@ -65,6 +65,20 @@ public final class ConversationCore {
 
   public ReadMarkKeeper readMarks() {
     return parts.readMarks(id);
+  }
+
+  public Chunks chunks() {
+    Optional<ConversationId> predecessor =
+        Optional.ofNullable(parts.conversations.view(id))
+            .flatMap(view -> view.access().charter().restored())
+            .map(Charter.Restored::predecessor);
+    return new Chunks(id, predecessor, steps, parts.callerRequests, new KeptChunks(parts.store));
+  }
+
+  /** The messages of some dates and their files, in a form that {@code Audit} checks. */
+  public Extraction extract(long fromMillis, long untilMillis) {
+    return new Extraction(
+        parts.setup.signer(), parts.conversations, chunks(), fromMillis, untilMillis);
   }
 
   public SendId send(Payload payload, SendOptions options, SendWatcher watcher) {
@@ -120,12 +134,6 @@ public final class ConversationCore {
     active().outbox().enqueue(send, intent, SendOptions.DEFAULT.expiry(), watcher);
   }
 
-  /** The messages of some dates and their files, in a form that {@code Audit} checks. */
-  public Extraction extract(long fromMillis, long untilMillis) {
-    return new Extraction(
-        parts.setup.signer(), parts.conversations, chunks(), fromMillis, untilMillis);
-  }
-
   public void cancel(SendId send) {
     holding(send).outbox().cancel(send);
   }
@@ -133,14 +141,12 @@ public final class ConversationCore {
   /** This device's pending and refused messages, oldest first. */
   public List<Unsent> unsent() {
     List<Unsent> unsent = new ArrayList<>();
-    for (Outgoing send :
-        line().stream()
-            .flatMap(
-                each ->
-                    Stream.concat(
-                        parts.store.setbacks(each).stream(),
-                        parts.store.pending(each, Integer.MAX_VALUE).stream()))
-            .toList()) {
+    List<Outgoing> open = new ArrayList<>();
+    for (ConversationId each : line()) {
+      open.addAll(parts.store.setbacks(each));
+      open.addAll(parts.store.pending(each, Integer.MAX_VALUE));
+    }
+    for (Outgoing send : open) {
       if (send.intent() instanceof Outgoing.Post post && !send.isOverruled()) {
         boolean stopping = send.stopReason() != null && send.isPending();
         unsent.add(
@@ -228,26 +234,19 @@ public final class ConversationCore {
         Callback.of(
             successor -> parts.founder().found(successor, send, watcher),
             why -> steps.afterCommit(() -> watcher.onFailed(why)));
+    // The witness first: it may show that entries are missing, and the relay then gets its turn.
+    parts.findings.heads().removals(id, removals -> describeSuccessor(removals, found));
+  }
+
+  private void describeSuccessor(
+      Optional<List<RosterChange>> removals, Callback<NewConversation> result) {
     boolean hasWitness = parts.findings.heads().hasWitness();
-    // In this order: the witness may show that entries are missing, and the relay then gets its
-    // turn.
-    parts
-        .findings
-        .heads()
-        .removals(
-            id,
-            removals ->
-                active()
-                    .whenCaughtUp(
-                        found.after(
-                            summary ->
-                                Succession.describe(
-                                    active().state,
-                                    summary.status(),
-                                    removals,
-                                    hasWitness,
-                                    leavers(),
-                                    found))));
+    active()
+        .whenCaughtUp(
+            result.after(
+                it ->
+                    Succession.describe(
+                        active().state, it.status(), removals, hasWitness, leavers(), result)));
   }
 
   /** Empty if the device has not heard of this conversation. */
@@ -263,7 +262,6 @@ public final class ConversationCore {
    * Once the device has verified all that the relay has, and has asked for any key that it lacks.
    */
   public void catchUp(Callback<Summary> result) {
-
     active()
         .whenCaughtUp(
             result.after(
@@ -299,19 +297,8 @@ public final class ConversationCore {
         .toList();
   }
 
-  public Chunks chunks() {
-    return new Chunks(
-        id, predecessor(id), steps, parts.callerRequests, new KeptChunks(parts.store));
-  }
-
   private List<ConversationId> line() {
     return parts.sequels.line(id);
-  }
-
-  private Optional<ConversationId> predecessor(ConversationId of) {
-    return Optional.ofNullable(parts.conversations.view(of))
-        .flatMap(view -> view.access().charter().restored())
-        .map(Charter.Restored::predecessor);
   }
 
   /** A send that is known stays one send, on whichever side of a restore it is repeated. */

@@ -27,7 +27,6 @@ import org.chainmail.device.host.Done;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Founding;
-import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.device.step.Countdown;
 import org.chainmail.device.wards.OnCallRoles;
@@ -54,7 +53,6 @@ import org.chainmail.wire.authority.Revoke;
  * MalformedException} before anything has changed.
  */
 public final class DeviceCore {
-  private static final long SHARED_STORE_POLL_MILLIS = 1000;
   private static final String APPLICATION_NOTES = "app/";
 
   private final DeviceParts parts;
@@ -87,35 +85,7 @@ public final class DeviceCore {
    * First of all. It takes up what the store shows to be unfinished, and dials at {@link #resume}.
    */
   public void start() {
-    parts.nodes.load();
-    parts.clock.load();
-    parts.revocations.load();
-    parts.decrees.load();
-    parts.findings.load();
-    parts.listeners.load(parts.steps.wallMillis());
-    if (parts.listeners.toldThrough().isEmpty()) {
-      parts.firstFetch.begin();
-    }
-    parts.listeners.tellNotices();
-    parts.directory.onRevocations();
-    parts.spareKeys.start();
-
-    boolean copied = parts.store.claimIfCopied();
-    for (ConversationId id : parts.store.withPendingSends()) {
-      Outbox outbox = parts.conversations.review(id).outbox();
-      outbox.adopt();
-      if (copied) {
-        outbox.stopInherited();
-      }
-    }
-    parts.errands.start();
-    parts
-        .store
-        .unfinished()
-        .forEach(id -> parts.findings.watchIfProvisional(parts.conversations.get(id).state));
-    if (parts.store.isShared()) {
-      parts.steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
-    }
+    parts.start();
   }
 
   public void resume() {
@@ -357,19 +327,5 @@ public final class DeviceCore {
 
   public void putNote(String name, byte[] value) {
     parts.store.putNote(APPLICATION_NOTES + name, value);
-  }
-
-  /** Another process may have settled this one's sends, or died and left its own. */
-  private void pollSharedStore() {
-    parts.conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::wake));
-    parts
-        .store
-        .changedElsewhere()
-        .forEach(id -> parts.conversations.review(id).state.onChangedElsewhere());
-    parts
-        .store
-        .withPendingSends()
-        .forEach(id -> parts.conversations.get(id).outbox().adoptIfStuck());
-    parts.steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
   }
 }

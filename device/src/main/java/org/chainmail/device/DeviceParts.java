@@ -51,8 +51,12 @@ import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the parts that a device has one of, and hands each what it needs of the others. */
+/**
+ * Makes, starts and releases the parts that a device has one of. Each is handed only what it needs.
+ */
 final class DeviceParts {
+  private static final long SHARED_STORE_POLL_MILLIS = 1000;
+
   final Setup setup;
   final DeviceStore store;
   final Steps steps;
@@ -185,6 +189,43 @@ final class DeviceParts {
                     directory,
                     callerRequests,
                     () -> listeners.tell(DeviceListener::onPeopleChanged)));
+  }
+
+  void start() {
+    nodes.load();
+    clock.load();
+    revocations.load();
+    decrees.load();
+    findings.load();
+    listeners.load(steps.wallMillis());
+    if (listeners.toldThrough().isEmpty()) {
+      firstFetch.begin();
+    }
+    listeners.tellNotices();
+    directory.onRevocations();
+    spareKeys.start();
+
+    boolean copied = store.claimIfCopied();
+    for (ConversationId id : store.withPendingSends()) {
+      Outbox outbox = conversations.review(id).outbox();
+      outbox.adopt();
+      if (copied) {
+        outbox.stopInherited();
+      }
+    }
+    errands.start();
+    store.unfinished().forEach(id -> findings.watchIfProvisional(conversations.get(id).state));
+    if (store.isShared()) {
+      steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
+    }
+  }
+
+  /** Another process may have settled this one's sends, or died and left its own. */
+  private void pollSharedStore() {
+    conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::wake));
+    store.changedElsewhere().forEach(id -> conversations.review(id).state.onChangedElsewhere());
+    store.withPendingSends().forEach(id -> conversations.get(id).outbox().adoptIfStuck());
+    steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
   }
 
   UserId user() {

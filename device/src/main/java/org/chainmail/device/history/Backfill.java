@@ -102,17 +102,18 @@ public final class Backfill {
   private void request(long from, long through) {
     requestedFrom = from;
     pending++;
-    RangeFetch.fetch(
-        state,
-        task,
-        verifier,
-        from,
-        through,
-        whole -> {
-          pending--;
-          failed |= whole.isEmpty();
-          whole.ifPresent(range -> arrived.put(through, range.page()));
-        });
+    new RangeFetch(
+            state,
+            task,
+            verifier,
+            from,
+            through,
+            whole -> {
+              pending--;
+              failed |= whole.isEmpty();
+              whole.ifPresent(range -> arrived.put(through, range.page()));
+            })
+        .readNext();
   }
 
   private void storeArrived() throws BrokenChain {

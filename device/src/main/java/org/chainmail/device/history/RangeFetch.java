@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Fetches the entries between two indexes, however many reads that takes. Nothing is verified. */
 public final class RangeFetch {
   /** All of the range, with the receipt that came with its last entry. */
-  public record Whole(EntryPage page, Receipt receipt) {}
+  record Whole(EntryPage page, Receipt receipt) {}
 
   private final ConversationState state;
   private final Task task;
@@ -34,7 +34,8 @@ public final class RangeFetch {
   private final List<Entry> entries = new ArrayList<>();
   private Head previous = Head.NONE;
 
-  private RangeFetch(
+  /** {@code onEnd} gets nothing if the relay refuses, stops short or earns an alarm. */
+  RangeFetch(
       ConversationState state,
       Task task,
       Verifier verifier,
@@ -49,24 +50,13 @@ public final class RangeFetch {
     this.onEnd = onEnd;
   }
 
-  /** Gives nothing if the relay refuses, stops short or earns an alarm. */
-  public static void fetch(
-      ConversationState state,
-      Task task,
-      Verifier verifier,
-      long from,
-      long through,
-      Consumer<Optional<Whole>> onEnd) {
-    new RangeFetch(state, task, verifier, from, through, onEnd).readNext();
-  }
-
   public static DeviceFrame.Builder read(ConversationId id, long index, int limit) {
     return DeviceFrame.newBuilder()
         .setRead(
             Read.newBuilder().setConversation(Protos.bytes(id)).setIndex(index).setLimit(limit));
   }
 
-  private void readNext() {
+  void readNext() {
     long next = from + entries.size();
     state.ask(
         task, read(state.id(), next, (int) (through - next + 1)), reply -> onRead(reply, next));

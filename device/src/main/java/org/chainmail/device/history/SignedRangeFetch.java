@@ -58,13 +58,8 @@ public final class SignedRangeFetch {
     SignedRangeFetch range = new SignedRangeFetch(state, verifier, onEnd);
     for (long first = from; first <= through; first += PIECE_ENTRIES) {
       range.pending++;
-      RangeFetch.fetch(
-          state,
-          task,
-          verifier,
-          first,
-          Math.min(through, first + PIECE_ENTRIES - 1),
-          range::onPiece);
+      long last = Math.min(through, first + PIECE_ENTRIES - 1);
+      new RangeFetch(state, task, verifier, first, last, range::onPiece).readNext();
     }
   }
 

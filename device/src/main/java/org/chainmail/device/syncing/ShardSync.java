@@ -52,8 +52,8 @@ public final class ShardSync implements Gap.Listings {
   private int knownShards;
   private int retries;
 
-  /** Whether all shards have been synced, and the device has been in touch ever since. */
-  private boolean inStep;
+  /** How many shards there were when all were last synced, if it has been in touch ever since. */
+  private int shardsInStep;
 
   /** Whether the last request may still be waiting its turn at the node. */
   private boolean mayBeQueued;
@@ -93,7 +93,7 @@ public final class ShardSync implements Gap.Listings {
    */
   @Override
   public boolean isInStep(int shard) {
-    return isSynced(shard) || (relay.isOnline() && inStep);
+    return isSynced(shard) || (relay.isOnline() && shard < shardsInStep);
   }
 
   public boolean isComplete() {
@@ -101,7 +101,7 @@ public final class ShardSync implements Gap.Listings {
   }
 
   public void onConnected() {
-    inStep &= relay.isSeamless();
+    shardsInStep = relay.isSeamless() ? shardsInStep : 0;
     knownShards = 0;
     retries = 0;
     unsynced.clear();
@@ -145,7 +145,7 @@ public final class ShardSync implements Gap.Listings {
     }
     unsynced.remove(shard);
     if (unsynced.isEmpty()) {
-      inStep = true;
+      shardsInStep = knownShards;
       timer.cancel();
       repeats.reset();
       retries = 0;

@@ -3,11 +3,12 @@
 import unittest
 
 from blackbox import judge
-from blackbox.calls import ALARM, Call, Json
+from blackbox.calls import ALARM, ERROR, Call, Json
 
 
 def message(index: int, sender: str, text: str, crossed: bool = False) -> Json:
-    return {"index": index, "hash": f"h{index}", "sender": sender, "text": text, "crossed": crossed}
+    words = {"kind": "message", "sender": sender, "body": text, "urgent": False}
+    return {"index": index, "hash": f"h{index}", "crossed": crossed, **words}
 
 
 def saved(index: int) -> Json:
@@ -34,6 +35,19 @@ class JudgeTest(unittest.TestCase):
         self.final = call("ben-new", "read W", 20, *chain())
         self.calls = [self.feed, self.send, self.strict, self.read, self.final]
         self.outages = [(10.0, 15.0)]
+        self.add_handover()
+
+    def add_handover(self) -> None:
+        self.urgent = message(1, "fay", "d1") | {"urgent": True, "acknowledged_by": ["gus"]}
+        self.answer = message(2, "gus", "") | {"kind": "acknowledgement", "cites": 1}
+        self.handover = call("fay-new", "read H", 20, self.urgent, self.answer)
+        self.opened = call("fay-new", "opened H 1 d1", 22)
+        handovers = [{"number": number, "time": number, "holder": "gus"} for number in (2, 1)]
+        self.rota = call("fay-new", "oncall R --record", 24, *handovers)
+        self.calls += [self.handover, self.opened, self.rota]
+        self.calls.append(call("fay-desk", "send H d1 --urgent --file scan", 0, saved(1)))
+        self.calls.append(call("gus-desk", "acknowledge H 1", 2, saved(2)))
+        self.calls.append(call("gus-desk", "oncall R --take", 4, {"since": 2}))
 
     def broken(self) -> list[str]:
         history = judge.History(self.calls, self.outages)
@@ -108,6 +122,40 @@ class JudgeTest(unittest.TestCase):
         self.calls.insert(1, call("ben-desk", "read W --last 1", 1, chain()[1]))
         self.assertEqual([], self.broken())
         self.test_a_missing_mark()
+
+    def test_another_file(self) -> None:
+        self.opened.args[3] = "d2"
+        self.assertEqual(["files_stay"], self.broken())
+
+    def test_a_lost_file(self) -> None:
+        self.calls.remove(self.opened)
+        self.assertEqual(["files_stay"], self.broken())
+
+    def test_lost_urgency(self) -> None:
+        self.urgent["urgent"] = False
+        self.assertEqual(["unaltered"], self.broken())
+
+    def test_a_second_acknowledgement(self) -> None:
+        self.handover.printed.append((21, self.answer | {"index": 3}))
+        self.assertEqual(["acknowledged_once"], self.broken())
+
+    def test_an_acknowledgement_that_does_not_count(self) -> None:
+        self.urgent["acknowledged_by"] = []
+        self.assertEqual(["acknowledged_once"], self.broken())
+
+    def test_a_lost_handover(self) -> None:
+        del self.rota.printed[0]
+        self.assertEqual(["handovers_stay"], self.broken())
+
+    def test_swapped_handovers(self) -> None:
+        self.rota.printed.reverse()
+        self.assertEqual(["handovers_stay"], self.broken())
+
+    def test_a_failed_sign_in_whose_message_lands(self) -> None:
+        self.calls.append(Call("fay-pc", "send H hi --shared page".split(), 6, 7, ERROR))
+        self.assertEqual([], self.broken())
+        self.handover.printed.append((21, message(3, "fay", "hi")))
+        self.assertEqual(["unaltered"], self.broken())
 
     def test_a_receipt_without_a_majority(self) -> None:
         self.outages.append((1.5, 3.5))

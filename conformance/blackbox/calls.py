@@ -1,7 +1,9 @@
 """The record: one JSON line for each run of a command. Times are seconds since 1970."""
 
 import json
+import os
 import subprocess
+import sys
 import threading
 import time
 import uuid
@@ -11,7 +13,8 @@ from typing import IO, Any
 
 Json = dict[str, Any]
 
-SAVED, REFUSED, PENDING, ALARM = 0, 3, 4, 5
+SAVED, ERROR, REFUSED, PENDING, ALARM = 0, 1, 3, 4, 5
+PATIENCE = ("--wait", "180")
 MARKER = "blackbox-plaintext"
 
 
@@ -45,10 +48,17 @@ class Recorder:
     def __init__(self, launcher: str, out: Path) -> None:
         self.launcher = launcher
         self.out = out
+        self.phrase = ""
         self._lock = threading.Lock()
 
     def run(self, device: str, *args: str, kill_after: float | None = None) -> Call:
         return Running(self, device, *args).finish(kill_after)
+
+    def must(self, device: str, *args: str) -> Call:
+        call = self.run(device, *args)
+        if call.status:
+            sys.exit(f"'{' '.join(args)}' exited with {call.status}: {call.errors}")
+        return call
 
     def write(self, call: Call) -> None:
         with self._lock, open(self.out / "calls.jsonl", "a") as record:
@@ -59,9 +69,15 @@ class Running:
     def __init__(self, recorder: Recorder, device: str, *args: str) -> None:
         self.call = Call(device, list(args), time.time())
         self._recorder = recorder
-        command = [recorder.launcher, *args, "--json", "--home", str(recorder.out / device)]
-        pipe = subprocess.PIPE
-        self._process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
+        home = [] if "--shared" in args else ["--home", str(recorder.out / device)]
+        self._process = subprocess.Popen(
+            [recorder.launcher, *args, "--json", *home],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            env=os.environ | {"CHAINMAIL_PHRASE": recorder.phrase},
+        )
         self._readers = [
             threading.Thread(target=self._read_output, args=[self._process.stdout]),
             threading.Thread(target=self._read_errors, args=[self._process.stderr]),

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .calls import ALARM, PENDING, REFUSED, SAVED, Call, Json, load
+from .calls import ALARM, ERROR, PENDING, REFUSED, SAVED, Call, Json, load
 
 Faults = Iterator[str]
 
@@ -29,20 +29,18 @@ class Send:
 
 class History:
     def __init__(self, calls: list[Call], outages: list[tuple[float, float]]) -> None:
-        self.calls = calls
+        self.calls = [call for call in calls if not is_turned_away(call)]
         self.outages = outages
         self.reads = [call for call in calls if call.args[0] == "read"]
         self.sends: dict[str, Send] = {}
-        for call in calls:
+        for call in self.calls:
             if call.args[0] == "send":
                 self._note(call)
         # What the relay gave at the end to a device that had nothing.
         self.chains = {
             read.args[1]: shown(read) for read in self.reads if read.device.endswith("-new")
         }
-        self.landed = {
-            message["text"]: message for chain in self.chains.values() for message in chain.values()
-        }
+        self.landed = {message["body"]: message for _, message in self.messages()}
         self.removals = {
             (call.args[1], call.args[2]): answer["index"]
             for call in calls
@@ -55,6 +53,10 @@ class History:
             self.sends.setdefault(text, Send(text, call, at)).answers += call.printed[
                 number : number + 1
             ]
+
+    def messages(self, kind: str = "message") -> Iterator[tuple[str, Json]]:
+        for conversation, chain in self.chains.items():
+            yield from ((conversation, each) for each in chain.values() if each["kind"] == kind)
 
     def due(self, read: Call) -> list[int]:
         """The indexes of the messages that its user may see."""
@@ -70,6 +72,11 @@ class History:
         return {index for read in reads if read.ended <= send.began for index in shown(read)}
 
 
+def is_turned_away(call: Call) -> bool:
+    """Signing in and taking a role need the authority, and a rival may take the role first."""
+    return call.status == ERROR and not call.printed and bool({"--shared", "--take"} & {*call.args})
+
+
 def shown(read: Call) -> dict[int, Json]:
     return {message["index"]: message for _, message in read.printed}
 
@@ -78,14 +85,12 @@ def saved_stays(history: History) -> Faults:
     for send in history.sends.values():
         for _, receipt in send.told("saved"):
             found = history.chains[send.conversation].get(receipt["index"], {})
-            if (found.get("hash"), found.get("text")) != (receipt["hash"], send.text):
+            if (found.get("hash"), found.get("body")) != (receipt["hash"], send.text):
                 yield f"{receipt} is now {found}"
 
 
 def exactly_once(history: History) -> Faults:
-    copies = Counter(
-        message["text"] for chain in history.chains.values() for message in chain.values()
-    )
+    copies = Counter(message["body"] for _, message in history.messages())
     for send in history.sends.values():
         saved, refused = bool(send.told("saved")), bool(send.told("refused"))
         if saved == refused or copies[send.text] != saved:
@@ -103,8 +108,11 @@ def refused_for_cause(history: History) -> Faults:
 def unaltered(history: History) -> Faults:
     for conversation, chain in history.chains.items():
         for message in chain.values():
-            send = history.sends.get(message["text"])
-            if not send or (send.call.user, send.conversation) != (message["sender"], conversation):
+            if message["kind"] == "acknowledgement":
+                continue
+            send = history.sends.get(message["body"])
+            sent = send and (send.call.user, send.conversation, "--urgent" in send.call.args)
+            if sent != (message["sender"], conversation, message["urgent"]):
                 yield f"nobody sent {message}"
 
 
@@ -179,7 +187,7 @@ def crossed(history: History) -> Faults:
             unseen = [
                 other
                 for index, other in history.chains[send.conversation].items()
-                if index < message["index"] and index not in read
+                if index < message["index"] and index not in read and other["kind"] == "message"
             ]
             between = [other for other in unseen if other["index"] > seen]
             crossing = any(other["sender"] != message["sender"] for other in unseen)
@@ -189,6 +197,52 @@ def crossed(history: History) -> Faults:
                 or (between and "--strict" in send.call.args)
             ):
                 yield f"{message} was written after {seen} by {send.call.args}"
+
+
+def files_stay(history: History) -> Faults:
+    """Whoever opens a file gets what was sent, and the new device opens them all."""
+    opened = [call for call in history.calls if call.args[0] == "opened"]
+    for call in opened:
+        _, conversation, index, digest = call.args
+        if not history.chains[conversation].get(int(index), {}).get("body", "").endswith(digest):
+            yield f"{call.device} found {digest} in the file of message {index}"
+    at_the_end = {int(call.args[2]) for call in opened if call.device.endswith("-new")}
+    for send in history.sends.values():
+        for _, receipt in send.told("saved"):
+            if "--file" in send.call.args and receipt["index"] not in at_the_end:
+                yield f"{receipt} has lost its file"
+
+
+def acknowledged_once(history: History) -> Faults:
+    told = {
+        (call.args[1], int(call.args[2]), call.user, answer["index"])
+        for call in history.calls
+        for _, answer in call.printed
+        if call.args[0] == "acknowledge" and answer["outcome"] == "saved"
+    }
+    landed = {
+        (conversation, remark["cites"], remark["sender"], remark["index"])
+        for conversation, remark in history.messages("acknowledgement")
+    }
+    for difference in told ^ landed:
+        yield f"the receipts and the chain disagree on the acknowledgement {difference}"
+    for conversation, message in history.messages():
+        users = [user for *cited, user, _ in landed if cited == [conversation, message["index"]]]
+        if sorted(users) != sorted(message.get("acknowledged_by", [])):
+            yield f"{users} acknowledged {message}"
+
+
+def handovers_stay(history: History) -> Faults:
+    """The last record numbers them without a gap, and has each one that its taker was told of."""
+    calls = [call for call in history.calls if call.args[0] == "oncall"]
+    record = [each for call in calls if "--record" in call.args for _, each in call.printed]
+    if [each["number"] for each in record] != list(range(len(record), 0, -1)):
+        yield f"the handovers are out of order: {record}"
+    kept = Counter((each["time"], each["holder"]) for each in record)
+    for call in calls:
+        for _, role in call.printed:
+            if "--take" in call.args and kept[role["since"], call.user] != 1:
+                yield f"{call.device} was told {role}, which is not on record once"
 
 
 def no_minority(history: History) -> Faults:
@@ -217,7 +271,8 @@ def no_errors(history: History) -> Faults:
 
 PROMISES: list[Callable[[History], Faults]] = [
     saved_stays, exactly_once, refused_for_cause, unaltered, sender_order, one_history, no_gaps,
-    never_backwards, reads_are_current, crossed, no_minority, no_false_alarm, no_errors,
+    never_backwards, reads_are_current, crossed, files_stay, acknowledged_once, handovers_stay,
+    no_minority, no_false_alarm, no_errors,
 ]  # fmt: skip
 
 
@@ -230,10 +285,12 @@ def summary(history: History) -> str:
     refused = sum(bool(send.told("refused")) for send in sends)
     killed = sum(call.killed and call.args[0] in ("send", "kill") for call in history.calls)
     lines = sum(len(read.printed) for read in history.reads)
+    done = Counter(word for call in history.calls if call.status == SAVED for word in call.args)
     return (
         f"{len(sends)} sends: {len(waits)} saved, {refused} refused, "
         f"{stranded} begun with no majority. The slowest took {max(waits, default=0):.1f} s. "
-        f"{killed} senders were killed. {len(history.reads)} reads showed {lines} messages."
+        f"{killed} senders were killed. {len(history.reads)} reads showed {lines} messages. "
+        f"{done['--file']} urgent files, {done['--take']} handovers, {done['--shared']} sign-ins."
     )
 
 

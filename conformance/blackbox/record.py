@@ -3,16 +3,15 @@
 import argparse
 import random
 import subprocess
-import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .browser import Browser
-from .calls import MARKER, REFUSED, SAVED, Call, Recorder, Running, fresh_text
+from .calls import MARKER, PATIENCE, REFUSED, SAVED, Recorder, Running, fresh_text
+from .handover import Handover
 
-PATIENCE = ("--wait", "180")
 LINES_A_SECOND = 10
 
 
@@ -30,7 +29,7 @@ class Ward:
             name + self.suffix for name in ("ada", "ben", "cleo", "dan", "eve")
         ]
         for user in self.users:
-            self.must(f"{user}-desk", "enroll", user, "--dir", cluster)
+            self.recorder.must(f"{user}-desk", "enroll", user, "--dir", cluster)
 
     def add_browser(self, chromium: str) -> None:
         user = f"nurse{len(self.browsers)}{self.suffix}"
@@ -43,7 +42,7 @@ class Ward:
         members = ",".join(self.users[1:])
         by_shard: dict[str, str] = {}
         while len(by_shard) < shards:
-            founding = self.must(f"{self.ada}-desk", "new", MARKER, "--with", members)
+            founding = self.recorder.must(f"{self.ada}-desk", "new", MARKER, "--with", members)
             conversation = founding.printed[0][1]["conversation"]
             by_shard.setdefault(conversation[:4], conversation)
         self.conversations = list(by_shard.values())
@@ -51,13 +50,7 @@ class Ward:
             for conversation in self.conversations:
                 browser.wait_for(conversation)
 
-    def must(self, device: str, *args: str) -> Call:
-        call = self.recorder.run(device, *args)
-        if call.status:
-            sys.exit(f"'{' '.join(args)}' exited with {call.status}: {call.errors}")
-        return call
-
-    def chat(self, seconds: float) -> None:
+    def chat(self, seconds: float, handover: Handover) -> None:
         followers = [
             Running(self.recorder, f"{user}-desk", "read", conversation, "--follow", *PATIENCE)
             for user in (self.ben, self.dan)
@@ -66,7 +59,7 @@ class Ward:
         try:
             self.ends = time.time() + seconds
             print("Faults may begin.", flush=True)
-            with ThreadPoolExecutor(2 * len(self.conversations) + len(self.browsers) + 3) as pool:
+            with ThreadPoolExecutor(2 * len(self.conversations) + len(self.browsers) + 4) as pool:
                 jobs = [
                     pool.submit(self.feed, user, each)
                     for user in (self.ada, self.ben)
@@ -78,9 +71,12 @@ class Ward:
                     for browser in self.browsers
                 ]
                 jobs.append(pool.submit(self.remove_dan, seconds / 2))
+                jobs.append(pool.submit(handover.work, self.ends))
                 for job in jobs:
                     job.result()
-            self.read_back()
+                jobs = [pool.submit(self.read_back), pool.submit(handover.read_back)]
+                for job in jobs:
+                    job.result()
         finally:
             for follower in followers:
                 follower.finish(kill_after=0)
@@ -116,7 +112,7 @@ class Ward:
     def read_back(self) -> None:
         """Every old device reads all, and then a new one, which has only the relay to go by."""
         newcomer = f"{self.ben}-new"
-        self.must(newcomer, "enroll", self.ben, "--dir", self.cluster)
+        self.recorder.must(newcomer, "enroll", self.ben, "--dir", self.cluster)
         devices = [f"{user}-desk" for user in (self.ada, self.ben, self.cleo, self.dan, self.eve)]
         for device in [*devices, newcomer]:
             for conversation in self.conversations:
@@ -128,7 +124,7 @@ class Ward:
                 browser.read(conversation, whole=True)
         for conversation in self.conversations:
             export = self.recorder.out / f"{conversation[:8]}.export"
-            self.must(newcomer, "export", conversation, str(export), "--keys", *PATIENCE)
+            self.recorder.must(newcomer, "export", conversation, str(export), "--keys", *PATIENCE)
 
 
 if __name__ == "__main__":
@@ -142,10 +138,11 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--browsers", type=int, default=0, help="how many take part")
     parser.add_argument("--chromium", default="chromium", help="its command, with any flags")
+    parser.add_argument("--page", help="where a spare key alone signs in at a shared PC")
     options = parser.parse_args()
     options.out.mkdir(parents=True)
     ward = Ward(Recorder(options.launcher, options.out), options.cluster)
     for _ in range(options.browsers):
         ward.add_browser(options.chromium)
     ward.found(options.shards)
-    ward.chat(options.seconds)
+    ward.chat(options.seconds, Handover(ward.recorder, options.cluster, options.page))

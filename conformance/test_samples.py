@@ -81,6 +81,33 @@ class MessageKeysTest(unittest.TestCase):
         self.assertEqual([], texts(history))
 
 
+class LetterTest(unittest.TestCase):
+    def test_skipped_spans_must_be_apart_and_seen(self) -> None:
+        def letter(*edges: int) -> bytes:
+            spans = (len(edges) // 2).to_bytes(4, "big") + b"".join(map(u64, edges))
+            return b"\1" + u64(0) + u64(9) + b"\4text" + bytes(4) + spans
+
+        self.assertEqual(("text", b""), parse(letter(1, 1, 3, 9), messages.read_letter))
+        for edges in [(), (2, 1), (1, 2, 3, 4), (5, 6, 1, 2), (1, 10)]:
+            self.assertRaises(Invalid, parse, letter(*edges), messages.read_letter)
+
+
+class ExtractTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.file = (SAMPLES / "january.extract").read_bytes()
+        self.trust = Trust(parse((SAMPLES / "january.anchor").read_bytes(), read_anchor))
+
+    def test_gives_its_range(self) -> None:
+        history = export.verify(self.file, self.trust)
+        self.assertEqual(2, history.first)
+        expected = ["[file scan.txt, 5 bytes] the scan", "[urgent] stop dose"]
+        self.assertEqual(expected, texts(history))
+
+    def test_any_alteration_is_refused(self) -> None:
+        for altered in alterations(self.file):
+            self.assertRaises(Invalid, export.verify, altered, self.trust)
+
+
 class EvidenceTest(unittest.TestCase):
     def setUp(self) -> None:
         reader = Reader(EVIDENCE[5:])

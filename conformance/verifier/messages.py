@@ -19,6 +19,7 @@ _CITING = (
     "calls the backup to",
 )
 _FIRST_REMARK = 2
+_MOST_SPANS = 16
 
 
 def text_of(index: int, history: History) -> str | None:
@@ -31,7 +32,7 @@ def text_of(index: int, history: History) -> str | None:
         plain = _plaintext(entry, entry.body, context + entry.body[:16], history.disclosures[index])
         if plain is None:
             return None
-        content_type, content = parse(plain, _read)
+        content_type, content = parse(plain, read_letter)
         if content_type == "post/1":
             return parse(content, describe_post)
         return content.decode() if content_type == "text" else None
@@ -72,10 +73,13 @@ def _plaintext(entry: Entry, body: bytes, context: bytes, disclosure: Disclosure
     return ChaCha20Poly1305(given).decrypt(nonce, ciphertext, context)
 
 
-def _read(reader: Reader) -> tuple[str, bytes]:
+def read_letter(reader: Reader) -> tuple[str, bytes]:
     reader.expect(b"\x01")
-    _written_at, _seen = reader.u64(), reader.u64()
+    _written_at, seen = reader.u64(), reader.u64()
     content_type, content = reader.name(), reader.blob()
     if not reader.at_end():
-        _skipped = reader.many(lambda span: (span.u64(), span.u64()))
+        spans = reader.many(lambda span: (span.u64(), span.u64()))
+        edges = [edge for first, last in spans for edge in (first, last + 1)]
+        if not 0 < len(spans) <= _MOST_SPANS or edges != sorted(set(edges)) or spans[-1][1] > seen:
+            raise Malformed("the skipped spans are out of order or range")
     return content_type, content

@@ -1,5 +1,6 @@
 package org.chainmail.consensus.replica;
 
+import com.google.protobuf.CodedInputStream;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -206,7 +207,9 @@ final class InboundRaft {
 
   static <T> T parse(Parser<T> parser, ByteString bytes) {
     try {
-      return parser.parseFrom(bytes);
+      CodedInputStream in = bytes.newCodedInput();
+      in.enableAliasing(true); // Spares a copy of the entries.
+      return parser.parseFrom(in);
     } catch (InvalidProtocolBufferException e) {
       throw new RefusedException("a Raft message is malformed: " + e.getMessage());
     }

@@ -1,5 +1,6 @@
 package org.chainmail.consensus.storage;
 
+import java.util.OptionalLong;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -20,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  * One file of a log. One thread writes, and any may read.
  *
  * <pre>
- * file   = format u32, salt u64, first index u64, CRC u32, record*, zeros
+ * file   = format u32, salt u64, first index u64, CRC u32, record*, zeros or stale bytes
  * record = length u32, batch u32, term u64, index u64, is voters u8, payload CRC u32, CRC u32, payload
  * </pre>
  *
  * <p>{@code batch} is the offset at which the record's write began. A write begins only once the
  * one before is synced, so a bad record that is followed by a later batch is damage, and any other
- * is a torn write. The salt is part of each header's CRC, so no payload can pose as a record.
+ * is a torn write. The salt is part of each header's CRC, so neither a payload nor a stale
+ * record can pose as one of this file's.
  */
 final class Segment implements AutoCloseable {
   static final String SUFFIX = ".log";
@@ -50,6 +52,7 @@ final class Segment implements AutoCloseable {
   private int[] offsets = {FILE_HEADER_BYTES};
 
   private int count;
+  private OptionalLong createdNanos = OptionalLong.empty();
   private volatile boolean scanned;
 
   Segment(Path file) throws IOException {
@@ -71,14 +74,45 @@ final class Segment implements AutoCloseable {
   }
 
   static Segment create(Path folder, long firstIndex) throws IOException {
+    Path file = fileFor(folder, firstIndex);
+    PrivateFiles.write(file, newHeader(firstIndex).array());
+    return openEmpty(file);
+  }
+
+  /** As {@link #create}, over the start of a file that no segment uses any more. */
+  static Segment reuse(Path spare, int keptBytes, Path folder, long firstIndex) throws IOException {
+    try (FileChannel channel = FileChannel.open(spare, WRITE)) {
+      ByteBuffer header = newHeader(firstIndex);
+      while (header.hasRemaining()) {
+        channel.write(header);
+      }
+      channel.truncate(keptBytes).force(true);
+    }
+    Path file = fileFor(folder, firstIndex);
+    Disk.rename(spare, file);
+    return openEmpty(file);
+  }
+
+  private static ByteBuffer newHeader(long firstIndex) {
     ByteBuffer header = ByteBuffer.allocate(FILE_HEADER_BYTES);
     header.putInt(FORMAT).putLong(random.nextLong()).putLong(firstIndex);
-    header.putInt(Disk.crc(header.slice(0, header.position())));
-    Path file = folder.resolve(String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX));
-    PrivateFiles.write(file, header.array());
+    return header.putInt(Disk.crc(header.slice(0, header.position()))).flip();
+  }
+
+  private static Path fileFor(Path folder, long firstIndex) {
+    return folder.resolve(String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX));
+  }
+
+  private static Segment openEmpty(Path file) throws IOException {
     Segment created = new Segment(file);
     created.scanned = true;
+    created.createdNanos = OptionalLong.of(System.nanoTime());
     return created;
+  }
+
+  /** Empty if that was before this process. */
+  OptionalLong createdNanos() {
+    return createdNanos;
   }
 
   Path file() {
@@ -123,7 +157,8 @@ final class Segment implements AutoCloseable {
     scan(bytes, found);
     int end = usedBytes();
     for (int at = end + 1; at + HEADER_BYTES <= bytes.limit(); at++) {
-      if (bytes.getInt(at + 4) > end && isHeader(bytes, at)) {
+      int batch = bytes.getInt(at + 4);
+      if (batch > end && batch <= at && isHeader(bytes, at)) {
         throw new DamageException(file, "entry " + nextIndex() + " is bad, and later ones follow");
       }
     }

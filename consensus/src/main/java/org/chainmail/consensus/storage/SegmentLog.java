@@ -1,5 +1,6 @@
 package org.chainmail.consensus.storage;
 
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -35,6 +36,7 @@ public final class SegmentLog implements AutoCloseable {
 
   private final Path folder;
   private final int segmentBytes;
+  private final SpareFiles spares;
   private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final ConcurrentNavigableMap<Long, LogRecord> configurations =
       new ConcurrentSkipListMap<>();
@@ -45,6 +47,7 @@ public final class SegmentLog implements AutoCloseable {
   private SegmentLog(Path folder, int segmentBytes) {
     this.folder = folder;
     this.segmentBytes = segmentBytes;
+    spares = new SpareFiles(folder, segmentBytes);
   }
 
   /** Reads only the files that reach past the snapshot. Older ones are checked when first used. */
@@ -62,6 +65,7 @@ public final class SegmentLog implements AutoCloseable {
 
   private void load(long snapshotIndex) throws IOException {
     Disk.createFolder(folder);
+    spares.deleteLeftovers();
     for (Path file : Disk.list(folder)) {
       if (Disk.name(file).endsWith(Segment.SUFFIX)) {
         add(new Segment(file));
@@ -140,7 +144,7 @@ public final class SegmentLog implements AutoCloseable {
     }
     Segment segment = lastSegment();
     if (segment.usedBytes() >= segmentBytes) {
-      segment = add(Segment.create(folder, segment.nextIndex()));
+      segment = add(spares.newSegment(segment.nextIndex()));
     }
     segment.append(records);
     for (LogRecord record : records) {
@@ -163,8 +167,9 @@ public final class SegmentLog implements AutoCloseable {
       // A quiet shard might never fill this file, and would keep erased messages in it for ever.
       add(Segment.create(folder, newest.nextIndex()));
     }
+    spares.deleteOld();
     Long kept = segments.floorKey(index);
-    remove(segments.headMap(kept == null ? 0 : kept).values());
+    remove(segments.headMap(kept == null ? 0 : kept).values(), true);
     configurations.headMap(index).clear();
   }
 
@@ -172,7 +177,7 @@ public final class SegmentLog implements AutoCloseable {
     if (index < last.getIndex()) {
       Segment holder = scanned(Objects.requireNonNull(segments.floorEntry(index + 1)).getValue());
       forgetAfter(index);
-      remove(segments.tailMap(index + 1, false).descendingMap().values());
+      remove(segments.tailMap(index + 1, false).descendingMap().values(), false);
       holder.truncate(index + 1);
       findLast();
     }
@@ -181,7 +186,7 @@ public final class SegmentLog implements AutoCloseable {
   /** Drops every entry, to continue after a snapshot. */
   public void restartAt(long nextIndex) throws IOException {
     forgetAfter(0);
-    remove(segments.descendingMap().values());
+    remove(segments.descendingMap().values(), false);
     add(Segment.create(folder, nextIndex));
     findLast();
   }
@@ -194,6 +199,9 @@ public final class SegmentLog implements AutoCloseable {
       Path copy = destination.resolve(Disk.name(segment.file()));
       int synced = segment.usedBytes();
       Files.copy(segment.file(), copy);
+      if (!segments.containsValue(segment)) {
+        throw new NoSuchFileException(segment.file().toString()); // It may be being written over.
+      }
       try (var channel = FileChannel.open(copy, StandardOpenOption.WRITE)) {
         channel.truncate(synced).force(true); // What was written meanwhile may have holes.
       }
@@ -230,11 +238,13 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   /** In the order given, which must leave the remaining files consecutive after a crash. */
-  private void remove(Collection<Segment> doomed) throws IOException {
+  private void remove(Collection<Segment> doomed, boolean reusable) throws IOException {
     List<Segment> removed = List.copyOf(doomed);
     for (Segment segment : removed) {
       segments.remove(segment.firstIndex());
-      Files.delete(segment.file());
+      if (!reusable || !spares.take(segment)) {
+        Files.delete(segment.file());
+      }
     }
     if (!removed.isEmpty()) {
       PrivateFiles.syncFolder(folder);

@@ -100,6 +100,25 @@ class SegmentLogTest {
   }
 
   @Test
+  void droppedFilesAreWrittenOverAndTheirEntriesNeverComeBack() throws IOException {
+    try (SegmentLog log = filled(20)) {
+      log.dropBefore(18);
+      int files = Disk.list(folder).size();
+      for (long index = 21; index <= 27; index++) {
+        log.append(entries(2, index, index));
+      }
+      assertThat(Disk.list(folder)).hasSize(files);
+    }
+    try (SegmentLog log = open(17, SMALL_FILES)) {
+      assertThat(log.last()).isEqualTo(Positions.of(2, 27));
+      for (long index = 18; index <= 27; index++) {
+        assertThat(log.read(index)).isEqualTo(entry(index <= 20 ? 1 : 2, index));
+      }
+      assertThat(Disk.list(folder)).allMatch(file -> Disk.name(file).endsWith(Segment.SUFFIX));
+    }
+  }
+
+  @Test
   void quietLogLetsGoOfItsOnlyFileByTheNextCompaction() throws IOException {
     try (SegmentLog log = open(0, ONE_FILE)) {
       log.append(entries(1, 1, 5));

@@ -30,8 +30,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes that one transaction makes to one conversation. */
 final class ChainEdit {
-  /** A large state is stored this often, and brought up to date from its entries when loaded. */
-  private static final int LARGE_STATE_INTERVAL = 32;
+  /**
+   * A large state is stored only now and then, and brought up to date from its entries when loaded.
+   * That reads each from the disk, so the wait is just long enough to spread the cost of storing.
+   */
+  private static final int ITEMS_STORED_AN_ENTRY = 16;
+
+  private static final int LONGEST_INTERVAL = 32;
 
   /**
    * The conversation as it will be committed.
@@ -345,13 +350,12 @@ final class ChainEdit {
     if (ChainRecord.canHold(state)) {
       return state.encode();
     }
-    if (!before.isLarge() || period(before.summary().length()) != period(length())) {
+    // A power of two, so that the longest interval's ends are ends of every other.
+    int interval =
+        Math.min(LONGEST_INTERVAL, Integer.highestOneBit(ChainRecord.items(state) / ITEMS_STORED_AN_ENTRY));
+    if (!before.isLarge() || (before.summary().length() - 1) / interval != (length() - 1) / interval) {
       changes.put(Table.LARGE_STATE, Table.LARGE_STATE.key(conversation).toBytes(), state.encode());
     }
     return Changes.NOTHING;
-  }
-
-  private static long period(long length) {
-    return (length - 1) / LARGE_STATE_INTERVAL;
   }
 }

@@ -1,7 +1,5 @@
 package org.chainmail.storage;
 
-import java.util.Comparator;
-import org.rocksdb.SstFileMetaData;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 
@@ -14,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +35,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileMetaData;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -288,7 +288,8 @@ public final class RocksDatabase implements Database {
           List<SstFileMetaData> files =
               rocks.getColumnFamilyMetaData(family(space)).levels().stream()
                   .flatMap(level -> level.files().stream())
-                  .sorted(Comparator.comparing(SstFileMetaData::smallestKey, Arrays::compareUnsigned))
+                  .sorted(
+                      Comparator.comparing(SstFileMetaData::smallestKey, Arrays::compareUnsigned))
                   .toList();
           List<SstFileMetaData> run = new ArrayList<>();
           if (files.stream().filter(RocksDatabase::isSmall).count() > allowed) {

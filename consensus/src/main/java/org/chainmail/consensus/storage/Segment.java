@@ -1,6 +1,5 @@
 package org.chainmail.consensus.storage;
 
-import java.util.OptionalLong;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.chainmail.wire.identity.PrivateFiles;
@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@code batch} is the offset at which the record's write began. A write begins only once the
  * one before is synced, so a bad record that is followed by a later batch is damage, and any other
- * is a torn write. The salt is part of each header's CRC, so neither a payload nor a stale
- * record can pose as one of this file's.
+ * is a torn write. The salt is part of each header's CRC, so neither a payload nor a stale record
+ * can pose as one of this file's.
  */
 final class Segment implements AutoCloseable {
   static final String SUFFIX = ".log";

@@ -22,7 +22,8 @@ class HandoverRuleTest {
   private static final int SLOW = 300_000;
 
   private final NodeReports reports = new NodeReports();
-  private HandoverRule handover = new HandoverRule("a", SHARD, reports, -TimeUnit.HOURS.toNanos(1), 0);
+  private HandoverRule handover =
+      new HandoverRule("a", SHARD, reports, -TimeUnit.HOURS.toNanos(1), 0);
   private final Placement.Builder placement =
       Placement.newBuilder().addAllVoters(List.of("a", "b", "c")).setLeader("a");
   private long bytesASecond;

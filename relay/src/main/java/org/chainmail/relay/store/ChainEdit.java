@@ -352,8 +352,11 @@ final class ChainEdit {
     }
     // A power of two, so that the longest interval's ends are ends of every other.
     int interval =
-        Math.min(LONGEST_INTERVAL, Integer.highestOneBit(ChainRecord.items(state) / ITEMS_STORED_AN_ENTRY));
-    if (!before.isLarge() || (before.summary().length() - 1) / interval != (length() - 1) / interval) {
+        Math.min(
+            LONGEST_INTERVAL,
+            Integer.highestOneBit(ChainRecord.items(state) / ITEMS_STORED_AN_ENTRY));
+    if (!before.isLarge()
+        || (before.summary().length() - 1) / interval != (length() - 1) / interval) {
       changes.put(Table.LARGE_STATE, Table.LARGE_STATE.key(conversation).toBytes(), state.encode());
     }
     return Changes.NOTHING;

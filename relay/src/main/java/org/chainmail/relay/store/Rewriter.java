@@ -8,7 +8,10 @@ import org.chainmail.storage.Database;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Paces the rewriting of a replica's files without their {@link Garbage}, or into fewer. For one thread. */
+/**
+ * Paces the rewriting of a replica's files without their {@link Garbage}, or into fewer. For one
+ * thread.
+ */
 public final class Rewriter {
   private static final Logger LOG = LoggerFactory.getLogger(Rewriter.class);
   private static final long AWAIT_ROOM_NANOS = TimeUnit.MINUTES.toNanos(10);

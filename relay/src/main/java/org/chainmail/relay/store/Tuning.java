@@ -92,7 +92,8 @@ public final class Tuning {
         family(partitioned(tables(cache))).setEnableBlobFiles(true).setMinBlobSize(128);
     // An address that is looked for exists, and lies in the range of one file: no filter helps.
     ColumnFamilyOptions entries =
-        family(partitioned(new BlockBasedTableConfig().setBlockCache(cache))).setTargetFileSizeBase(512 * MIB);
+        family(partitioned(new BlockBasedTableConfig().setBlockCache(cache)))
+            .setTargetFileSizeBase(512 * MIB);
     // Rewritten with every message, so apart from the facts, which compaction would drag along.
     // Each compaction copies all of them, and few reads get past the memory, so it is put off.
     ColumnFamilyOptions chains =

@@ -33,8 +33,8 @@ the product. Every fault below came after adding a deed or a stricter rule.
 
 `FoundBySimulationTest` and `ContentionTest` keep these, and each of those tests fails without its fix.
 
-Two findings became stated limits. A joiner cannot mark a message for crossing entries that it has not fetched. A restored copy
-cannot recognise an erased message that the original first sent after the copy was made. A third was known: a large run from a
+One finding became a stated limit: a joiner cannot mark a message for crossing entries that it has not fetched. Another was that a restored copy
+[cannot recognise an erased message](unknown-outcomes.md). A third was known: a large run from a
 distant device waits for a lull, so distant devices send 2 KB at most here.
 
 ## 100,000 seeds
@@ -54,6 +54,19 @@ None lost, repeated or reordered a message. The simulation and its rules were th
 At `86957144`, 23,151 further seeds ran on one 32-core machine: 3,151 from 300,000, and 4,000 from each of 310,000 to 350,000 in steps of 10,000.
 One failed, and is not fixed. In seed 322135 a distant device's addition took 7.8 s against the bound of 5. Leavers and
 revocations kept coming, and it posted each of those first, with pauses of 1.5 to 2.7 s between them. The full 100,000 have not been run again.
+
+## Excuses that were too broad
+
+A second reading of the judge found three, and the liar spared welcomes.
+
+| Excuse | Now |
+|---|---|
+| A revoked device might hold a key if its user was added later | Only if the key was first sent after the message, by a device that did not know of the revocation |
+| A device that was lied to might miss any announcement | Only where it joined at a checkpoint |
+| Any restored device might call an erased send `SUPERSEDED` | None may. It may give up without an outcome if the copy held the send |
+
+Of the first 600 seeds one failed, and the rule was at fault. A device that is restored, queues a send and is restarted before it has
+caught up cannot tell that send from one that the copy held. The rule now allows that.
 
 ## Faults put back
 

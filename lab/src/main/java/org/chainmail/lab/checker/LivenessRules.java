@@ -150,7 +150,7 @@ final class LivenessRules {
   private static boolean isBeyondKnowing(EventIndex ledger, Abandoned abandoned) {
     Sending sending = ledger.send(abandoned.id()).orElse(null);
     if (sending == null) {
-      return ledger.wasLiedTo(abandoned.device());
+      return abandoned.founding() && ledger.wasLiedTo(abandoned.device());
     }
     FinalChain chain = ledger.chain(sending.conversation());
     return ledger.mayBeCopied(sending, abandoned.at())

@@ -77,7 +77,7 @@ public sealed interface Observation {
   record Refused(long at, String send, String reason) implements Observation {}
 
   /** A device has stopped trying a send or a founding, and says that it cannot tell the outcome. */
-  record Abandoned(long at, String device, String id) implements Observation {}
+  record Abandoned(long at, String device, String id, boolean founding) implements Observation {}
 
   /** A receipt reached a device, whatever the library then made of it. */
   record Receipted(

@@ -395,7 +395,7 @@ final class Shift {
               core.found(
                   NewConversation.ofAdmins(name, members),
                   Texts.idOf(name),
-                  founder.recorder().watchChange(name)));
+                  founder.recorder().watchFounding(name)));
     }
   }
 

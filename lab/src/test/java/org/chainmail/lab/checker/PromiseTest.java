@@ -155,7 +155,7 @@ class PromiseTest {
 
   @Test
   void onlyACopyThatHeldAnErasedSendMayGiveUpOnIt() {
-    events.add(new Observation.Abandoned(55, "ann-1", "stop"));
+    events.add(new Observation.Abandoned(55, "ann-1", "stop", false));
     events.add(new Observation.Erased(60, WARD, 2));
     events.add(new Restored(51, "ann-1", 15));
     assertBroken(Promise.SETTLES);
@@ -308,6 +308,26 @@ class PromiseTest {
     events.add(new Observation.Undecided(41, "ann-1", 7, List.of()));
     assertBroken(Promise.SETTLES);
     events.add(new Observation.Undecided(42, "bob-1", 7, List.of()));
+    assertBroken();
+  }
+
+  @Test
+  void onlyAFoundingThatALiarMisledMayBeGivenUp() {
+    events.add(new Observation.Abandoned(55, "bob-1", "founding", true));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.LiedTo(5, "bob-1"));
+    assertBroken();
+    events.add(new Observation.Abandoned(55, "bob-1", "removal", false));
+    assertBroken(Promise.SETTLES);
+  }
+
+  @Test
+  void aSendIsSupersededThoughNoCopyHeldIt() {
+    events.add(new Restored(38, "bob-1", 35));
+    events.add(sending(40, "bob-1", "hello", 4, false));
+    events.add(new Refused(45, "hello", "SUPERSEDED"));
+    assertBroken(Promise.SETTLES);
+    events.add(new Restored(42, "bob-1", 41));
     assertBroken();
   }
 

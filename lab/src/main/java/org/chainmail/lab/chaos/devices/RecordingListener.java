@@ -60,7 +60,7 @@ public abstract class RecordingListener implements DeviceListener {
                       at, send, prefix(receipt.conversation()), index, prefix(hash));
               case Outcome.Refused(Refusal reason) ->
                   new Observation.Refused(at, send, reason.name());
-              case Outcome.Pending _ -> new Observation.Abandoned(at, name(), send);
+              case Outcome.Pending _ -> new Observation.Abandoned(at, name(), send, false);
             });
   }
 

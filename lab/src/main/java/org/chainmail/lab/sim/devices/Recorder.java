@@ -3,6 +3,7 @@ package org.chainmail.lab.sim.devices;
 import static org.chainmail.lab.chaos.devices.Texts.prefix;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class Recorder extends RecordingListener {
   /** For each send that the device was given, whether it is a change and not a message. */
   private final Map<String, Boolean> isChange = new HashMap<>();
 
+  private final Set<String> foundings = new HashSet<>();
   private final Set<String> undecided = new LinkedHashSet<>();
   private final Set<ConversationId> heardOf = new LinkedHashSet<>();
   private final Map<ConversationId, Long> readBackTo = new LinkedHashMap<>();
@@ -48,7 +50,11 @@ public final class Recorder extends RecordingListener {
     this.device = device;
   }
 
-  /** For a founding or a change of members. */
+  public SendWatcher watchFounding(String name) {
+    foundings.add(name);
+    return watchChange(name);
+  }
+
   public SendWatcher watchChange(String name) {
     isChange.put(name, true);
     return whenQueued(name, at -> new Observation.Changing(at, device.name(), name));
@@ -196,7 +202,9 @@ public final class Recorder extends RecordingListener {
   @Override
   protected void onOutcome(String name, Outcome outcome) {
     device.onceDurable(() -> undecided.remove(name));
-    if (isChange.getOrDefault(name, false) && !outcome.equals(Outcome.PENDING)) {
+    if (outcome.equals(Outcome.PENDING)) {
+      record(at -> new Observation.Abandoned(at, name(), name, foundings.contains(name)));
+    } else if (isChange.getOrDefault(name, false)) {
       String word = outcome instanceof Outcome.Refused it ? it.reason().name() : "saved";
       record(at -> new Observation.Changed(at, name, word));
     } else {

@@ -1,11 +1,9 @@
 package org.chainmail.lab.sim.servers;
 
 import java.util.List;
-import org.chainmail.client.crypto.Entropy;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.World;
-import org.chainmail.protocol.crypto.Primitives;
 
 /** A hospital's servers. */
 public record SimulatedServers(
@@ -17,7 +15,7 @@ public record SimulatedServers(
 
   /** Draws its shape, and starts it. */
   public static SimulatedServers start(World world) {
-    forgetLastNonces();
+
     Dice dice = world.dice().split();
     Network network = new Network();
     SimulatedAuthority authority = new SimulatedAuthority(world);
@@ -28,15 +26,6 @@ public record SimulatedServers(
     relay.nodes().forEach(SimulatedNode::start);
     witnesses.forEach(SimulatedWitness::start);
     return new SimulatedServers(world, network, authority, relay, witnesses);
-  }
-
-  /**
-   * A thread's ciphers refuse to repeat their last nonce, as the replay of a seed may ask them to.
-   */
-  private static void forgetLastNonces() {
-    byte[] nothing = new byte[0];
-    Primitives.aesGcmEncrypt(Entropy.bytes(32), new byte[12], nothing, nothing);
-    Primitives.chaChaPolyEncrypt(Entropy.bytes(32), new byte[12], nothing, nothing);
   }
 
   @Override

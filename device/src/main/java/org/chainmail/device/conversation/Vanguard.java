@@ -1,6 +1,5 @@
 package org.chainmail.device.conversation;
 
-import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,6 +17,8 @@ import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Receipt;
@@ -87,8 +88,7 @@ final class Vanguard implements Follower.Owner {
   }
 
   private static long lastSettledSeq(ConversationState own) {
-    byte[] note = own.store().note(NOTE + own.id());
-    return note == null ? 0 : Longs.fromByteArray(note);
+    return own.store().note(NOTE + own.id(), Decoder::u64).orElse(0L);
   }
 
   private static Keyring provedKeysOf(Keyring keyring) {
@@ -222,7 +222,7 @@ final class Vanguard implements Follower.Owner {
           && stored.entry().sender().equals(state.self())
           && seq > knownSeq()) {
         behind.outbox().onOwnEntry(stored, receipt);
-        behind.state.store().putNote(NOTE + state.id(), Longs.toByteArray(seq));
+        behind.state.store().putNote(NOTE + state.id(), new Encoder().u64(seq).toBytes());
         behind.intake.holdTo(receipt);
       }
     }

@@ -18,6 +18,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Legible;
 import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
@@ -48,6 +49,7 @@ final class SendOutcomes {
 
   private final ConversationState state;
   private final Task task;
+  private final DeviceStore store;
   private final Wakes.Posted onPosted;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
 
@@ -55,6 +57,7 @@ final class SendOutcomes {
     this.onPosted = onPosted;
     this.state = state;
     this.task = task;
+    store = state.store();
   }
 
   boolean hasTickets() {
@@ -78,7 +81,7 @@ final class SendOutcomes {
   }
 
   void enqueue(SendId id, Outgoing.Intent intent, Duration expiry, SendWatcher watcher) {
-    Outgoing send = state.store().outgoing(id);
+    Outgoing send = store.outgoing(id);
     if (send != null && !send.conversation().equals(state.id())) {
       String why = "send " + id + " belongs to another conversation";
       state.steps().afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
@@ -95,7 +98,7 @@ final class SendOutcomes {
     send =
         new Outgoing(
             id, state.id(), intent, now, now + expiry.toMillis(), false, null, Outcome.PENDING);
-    state.store().put(send);
+    store.put(send);
 
     state.markChanged();
     if (tickets.size() > MOST_WAITING) {
@@ -118,7 +121,7 @@ final class SendOutcomes {
     if (isFounding(send)) {
       return false; // There is no chain yet on which to void it.
     }
-    state.store().put(send.stoppedFor(why));
+    store.put(send.stoppedFor(why));
     state.markChanged();
     task.soon();
     return true;
@@ -133,9 +136,8 @@ final class SendOutcomes {
       stop(send, Refusal.CANCELLED);
     } else if (send.outcome() instanceof Outcome.Saved
         || (send.isPending() && send.stopReason() == null)) {
-      state
-          .store()
-          .put(send.stoppedFor(Refusal.CANCELLED)); // If it is too late, its author must hear that.
+      store.put(
+          send.stoppedFor(Refusal.CANCELLED)); // If it is too late, its author must hear that.
       state.markChanged();
     }
   }
@@ -143,18 +145,16 @@ final class SendOutcomes {
   /** For a change that the device makes by itself. */
   void queue(Control control) {
     long now = state.steps().wallMillis();
-    state
-        .store()
-        .put(
-            new Outgoing(
-                SendId.random(state.steps().secrets()),
-                state.id(),
-                new Outgoing.Change(control),
-                now,
-                now + OWN_EXPIRY.toMillis(),
-                false,
-                null,
-                Outcome.PENDING));
+    store.put(
+        new Outgoing(
+            SendId.random(state.steps().secrets()),
+            state.id(),
+            new Outgoing.Change(control),
+            now,
+            now + OWN_EXPIRY.toMillis(),
+            false,
+            null,
+            Outcome.PENDING));
   }
 
   /** Release 0.1.0 queued a void of its own after a cancellation. */
@@ -175,7 +175,7 @@ final class SendOutcomes {
   }
 
   void refuseAll(Refusal why, Predicate<Outgoing> which) {
-    for (Outgoing send : state.store().pending(state.id(), Integer.MAX_VALUE)) {
+    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
       if (which.test(send)) {
         settle(send, new Outcome.Refused(Objects.requireNonNullElse(send.stopReason(), why)));
       }
@@ -193,27 +193,23 @@ final class SendOutcomes {
     }
     Outgoing moved =
         kind == Kind.MESSAGE && handedBack
-            ? Optional.ofNullable(MessageBody.sendId(entry))
-                .map(state.store()::outgoing)
-                .orElse(null)
+            ? Optional.ofNullable(MessageBody.sendId(entry)).map(store::outgoing).orElse(null)
             : null;
     if (moved != null && moved.outcome() instanceof Outcome.Refused(Refusal reason)) {
       // It was voided in the successor, and had landed here in entries that only now came back.
-      state
-          .store()
-          .put(
-              new Outgoing(
-                  moved.id(),
-                  state.id(),
-                  moved.intent(),
-                  moved.writtenAtMillis(),
-                  moved.expiresAtMillis(),
-                  true,
-                  reason,
-                  new Outcome.Saved(stored.index(), stored.hash(), receipt)));
+      store.put(
+          new Outgoing(
+              moved.id(),
+              state.id(),
+              moved.intent(),
+              moved.writtenAtMillis(),
+              moved.expiresAtMillis(),
+              true,
+              reason,
+              new Outcome.Saved(stored.index(), stored.hash(), receipt)));
       return;
     }
-    Outgoing first = state.store().pending(state.id(), 1).stream().findFirst().orElse(null);
+    Outgoing first = store.pending(state.id(), 1).stream().findFirst().orElse(null);
     if (first == null || (kind == Kind.VOID && first.stopReason() != null)) {
       return;
     }
@@ -236,13 +232,13 @@ final class SendOutcomes {
    */
   private @Nullable Outgoing supersedeUpTo(StoredEntry stored) {
     Entry entry = stored.entry();
-    for (Outgoing send : state.store().pending(state.id(), Integer.MAX_VALUE)) {
+    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
       if (isCarriedBy(send, entry)) {
         return send;
       }
       if (isInherited(send) && mayBeErasedAs(send, stored)) {
         Refusal why = Objects.requireNonNullElse(send.stopReason(), Refusal.SUPERSEDED);
-        state.store().put(send.asExposedIn(UNKNOWN_BODY).stoppedFor(why));
+        store.put(send.asExposedIn(UNKNOWN_BODY).stoppedFor(why));
         task.soon();
       } else if (isInherited(send)) {
         stop(send, Refusal.SUPERSEDED);
@@ -296,19 +292,17 @@ final class SendOutcomes {
             ? new Outgoing.Post(
                 post.payload(), 0, post.skipped().through(0), post.strict(), post.chunks())
             : send.intent();
-    state.store().forget(send.id());
-    state
-        .store()
-        .put(
-            new Outgoing(
-                send.id(),
-                next.state.id(),
-                intent,
-                send.writtenAtMillis(),
-                send.expiresAtMillis(),
-                send.exposed(),
-                send.stopReason(),
-                Outcome.PENDING));
+    store.forget(send.id());
+    store.put(
+        new Outgoing(
+            send.id(),
+            next.state.id(),
+            intent,
+            send.writtenAtMillis(),
+            send.expiresAtMillis(),
+            send.exposed(),
+            send.stopReason(),
+            Outcome.PENDING));
     for (Ticket ticket : tickets.removeAll(send.id())) {
       next.tickets.put(send.id(), ticket);
       state.steps().afterCommit(() -> ticket.watcher.onQueued(next.state.id()));
@@ -320,7 +314,7 @@ final class SendOutcomes {
   /** Every run that held these sends competed for the seq that a void has now taken. */
   void onVoided(Set<SendId> victims) {
     for (SendId id : victims) {
-      Outgoing send = state.store().outgoing(id);
+      Outgoing send = store.outgoing(id);
       if (send != null && send.isPending()) {
         refuse(send, Objects.requireNonNullElse(send.stopReason(), Refusal.EARLIER_SEND_VOIDED));
       }
@@ -330,7 +324,7 @@ final class SendOutcomes {
   /** Reports what another process on the same store has settled. */
   void collect() {
     while (!tickets.isEmpty()) {
-      Outgoing send = state.store().outgoing(tickets.entries().iterator().next().getKey());
+      Outgoing send = store.outgoing(tickets.entries().iterator().next().getKey());
       if (send == null || !report(send)) {
         return;
       }
@@ -339,7 +333,7 @@ final class SendOutcomes {
 
   /** No relay can take these sends. But only its word says that none took those that have left. */
   void onShardMissing() {
-    for (Outgoing send : state.store().pending(state.id(), Integer.MAX_VALUE)) {
+    for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
       if (send.exposed() || isInherited(send)) {
         abandon(send);
       } else {
@@ -369,7 +363,7 @@ final class SendOutcomes {
                 Notice.Kind.UNSENT,
                 Legible.line(text),
                 state.steps().wallMillis()));
-    state.store().put(send.abandoned());
+    store.put(send.abandoned());
     report(send.abandoned());
   }
 
@@ -379,9 +373,9 @@ final class SendOutcomes {
       return;
     }
     Outgoing settled = send.settled(outcome);
-    state.store().put(settled);
+    store.put(settled);
     if (isTrace(send)) {
-      state.store().forget(send.id()); // Nobody asked for it, so nobody hears of it.
+      store.forget(send.id()); // Nobody asked for it, so nobody hears of it.
       task.soon();
     } else {
       report(settled);

@@ -31,6 +31,12 @@ public final class Connector<F> {
   /** A connection that ends sooner counts as a failed attempt. */
   private static final long STEADY_MILLIS = 2000;
 
+  /** Each refusal costs a node a handshake. With more than these, a round of them is too dear. */
+  private static final int FEW_NODES = 8;
+
+  /** Once many nodes have all refused, a round ends after this many refusals. */
+  private static final int SAMPLED_NODES = 2;
+
   /** Whoever speaks over the connection. */
   public interface Owner<F> {
     /** In order of preference. */
@@ -74,9 +80,7 @@ public final class Connector<F> {
   private final Task timer;
   private final Backoff rounds;
 
-  /**
-   * For when every witness is full. Each refusal costs it a handshake, and no send waits for it.
-   */
+  /** For when every witness is full, or a whole large cluster is out. Nobody's haste shortens it. */
   private final Backoff refusedRounds;
 
   private final List<ServerLink<F>> dialling = new ArrayList<>(1);
@@ -104,7 +108,7 @@ public final class Connector<F> {
     this.owner = owner;
     timer = steps.task(this::onTimer);
     rounds = new Backoff(timer, 100, 3000);
-    refusedRounds = new Backoff(timer, 1000, 60_000);
+    refusedRounds = new Backoff(timer, 1000, server == ServerRole.RELAY ? 4000 : 60_000);
   }
 
   /** Empty while online. Thread-safe. */
@@ -261,9 +265,35 @@ public final class Connector<F> {
     servers = order.size();
     refusalsThisRound = 0;
     Collections.rotate(order, -(order.indexOf(lastUsed) + 1));
+    if (isSampling()) {
+      // The first stays, so that a user's devices end up together. The others take turns.
+      Collections.rotate(order.subList(1, servers), 1 - refusedRounds.failures());
+    }
     dialling.forEach(link -> order.remove(link.address));
     untried.addAll(order);
     rounds.fail(); // Until a connection has lasted.
+  }
+
+  private boolean isSampling() {
+    return server == ServerRole.RELAY && refusedRounds.failures() > 0 && servers > FEW_NODES;
+  }
+
+  /** The server answered, and then would not have the device. */
+  private void onRefused() {
+    refusalsThisRound++;
+    boolean enough =
+        switch (server) {
+          case WITNESS -> refusalsThisRound == servers;
+          case RELAY ->
+              isSampling()
+                  ? refusalsThisRound == SAMPLED_NODES
+                  : refusalsThisRound > FEW_NODES && untried.isEmpty();
+          case AUTHORITY -> false;
+        };
+    if (enough) {
+      untried.clear();
+      refusedRounds.fail();
+    }
   }
 
   void onOpen(ServerLink<F> link) {
@@ -312,10 +342,8 @@ public final class Connector<F> {
       rest();
     } else if (active == null) {
       problem = why;
-      if (server == ServerRole.WITNESS
-          && link.patience.isAnswered()
-          && ++refusalsThisRound == servers) {
-        refusedRounds.fail();
+      if (link.patience.isAnswered()) {
+        onRefused();
       }
       if (isUnreachable()) {
         owner.onUnreachable();

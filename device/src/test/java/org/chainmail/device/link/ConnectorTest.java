@@ -1,5 +1,7 @@
 package org.chainmail.device.link;
 
+import java.util.stream.IntStream;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -9,14 +11,15 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.wire.identity.ServerRole;
 import org.junit.jupiter.api.Test;
 
-/** Two witnesses that will not have the device, for ten minutes. */
+/** Servers that will not have the device, for ten minutes. */
 class ConnectorTest implements Connector.Owner<byte[]> {
   private static final long TEN_MINUTES = 600_000;
 
   private final TestHost host = new TestHost(1);
   private final Steps steps = host.newSteps();
-  private final Connector<byte[]> connector =
-      new Connector<>(ServerRole.WITNESS, host, steps, this);
+  private Connector<byte[]> connector = new Connector<>(ServerRole.WITNESS, host, steps, this);
+  private int servers = 2;
+  private boolean waiting;
 
   @Test
   void fullWitnessesAreAskedAboutOnceAMinute() {
@@ -26,6 +29,18 @@ class ConnectorTest implements Connector.Owner<byte[]> {
   @Test
   void witnessesThatAreDownAreTriedEveryFewSeconds() {
     assertThat(roundsOfDialling(false)).isGreaterThan(150);
+  }
+
+  @Test
+  void aLargeClusterThatIsOutIsSampledEvenByADeviceThatWaits() {
+    connector = new Connector<>(ServerRole.RELAY, host, steps, this);
+    servers = 20;
+    waiting = true;
+    assertThat(roundsOfDialling(true) * servers).isBetween(200, 500);
+
+    List<HostAndPort> later = host.dialled.stream().skip(100).map(dial -> dial.address).toList();
+    assertThat(later).containsAll(addresses());
+    assertThat(Collections.frequency(later, addresses().getFirst())).isGreaterThan(later.size() / 3);
   }
 
   private int roundsOfDialling(boolean answered) {
@@ -47,7 +62,7 @@ class ConnectorTest implements Connector.Owner<byte[]> {
 
   @Override
   public List<HostAndPort> addresses() {
-    return List.of(HostAndPort.fromString("w1:7410"), HostAndPort.fromString("w2:7410"));
+    return IntStream.range(0, servers).mapToObj(i -> HostAndPort.fromParts("s" + i, 7410)).toList();
   }
 
   @Override
@@ -57,7 +72,7 @@ class ConnectorTest implements Connector.Owner<byte[]> {
 
   @Override
   public boolean isWaiting() {
-    return false;
+    return waiting;
   }
 
   @Override

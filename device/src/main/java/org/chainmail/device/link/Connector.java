@@ -80,7 +80,9 @@ public final class Connector<F> {
   private final Task timer;
   private final Backoff rounds;
 
-  /** For when every witness is full, or a whole large cluster is out. Nobody's haste shortens it. */
+  /**
+   * For when every witness is full, or a whole large cluster is out. Nobody's haste shortens it.
+   */
   private final Backoff refusedRounds;
 
   private final List<ServerLink<F>> dialling = new ArrayList<>(1);

@@ -1,11 +1,11 @@
 package org.chainmail.device.link;
 
-import java.util.stream.IntStream;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.chainmail.device.TestHost;
 import org.chainmail.device.step.Steps;
 import org.chainmail.wire.identity.ServerRole;
@@ -40,7 +40,8 @@ class ConnectorTest implements Connector.Owner<byte[]> {
 
     List<HostAndPort> later = host.dialled.stream().skip(100).map(dial -> dial.address).toList();
     assertThat(later).containsAll(addresses());
-    assertThat(Collections.frequency(later, addresses().getFirst())).isGreaterThan(later.size() / 3);
+    assertThat(Collections.frequency(later, addresses().getFirst()))
+        .isGreaterThan(later.size() / 3);
   }
 
   private int roundsOfDialling(boolean answered) {

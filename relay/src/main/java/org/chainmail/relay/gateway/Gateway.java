@@ -77,7 +77,13 @@ public final class Gateway implements Gate {
     clock = loops.next().ticker();
     allowances = Caffeine.newBuilder().weakValues().build(_ -> new Allowance(clock.nanoTime()));
     sessions =
-        new Sessions(cluster, loops, this::route, mostUnsentBytes, scheduler.random().nextLong());
+        new Sessions(
+            cluster,
+            loops,
+            this::route,
+            mostUnsentBytes,
+            scheduler.random().nextLong(),
+            meters.counter("chainmail.pushes.held"));
     Screening screening = new Screening(trust, mirror.directory()::isRevoked);
     requests =
         new RequestRouter(

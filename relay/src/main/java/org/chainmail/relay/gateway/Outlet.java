@@ -1,6 +1,7 @@
 package org.chainmail.relay.gateway;
 
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Counter;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ final class Outlet {
 
   private final EventLoop loop;
   private final Turnstiles turnstiles;
+  private final Counter holds;
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final Set<Session> lagging = new LinkedHashSet<>();
   private final Runnable drain = this::drain;
@@ -37,7 +39,8 @@ final class Outlet {
   private WaitingFrames<Session> spare = new WaitingFrames<>();
   private boolean awake;
 
-  Outlet(EventLoop loop, Turnstiles turnstiles, long mostUnsentBytes) {
+  Outlet(EventLoop loop, Turnstiles turnstiles, long mostUnsentBytes, Counter holds) {
+    this.holds = holds;
     this.loop = loop;
     this.turnstiles = turnstiles;
     Runnable tick =
@@ -93,6 +96,7 @@ final class Outlet {
               boolean first = session.write(frame, push);
               if (push && first && held.isHolding()) {
                 held.add(session, nowNanos);
+                holds.increment();
               } else if (first || !push) {
                 (session.hasJustAppended(nowNanos) ? senders : readers).add(session);
               }

@@ -2,6 +2,7 @@ package org.chainmail.relay.gateway;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Counter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
@@ -46,14 +47,16 @@ final class Sessions {
       EventLoopGroup loops,
       IntFunction<ShardRoute> routes,
       long mostUnsentBytes,
-      long randomId) {
+      long randomId,
+      Counter holds) {
     this.cluster = cluster;
     ids = new AtomicLong(randomId);
     users = new LocalUsers<>(randomId);
     long share = mostUnsentBytes / Iterables.size(loops);
     for (EventLoop loop : Iterables.filter(loops, EventLoop.class)) {
       outlets.put(
-          loop, new Outlet(loop, new Turnstiles(outlets.size(), routes, loop.ticker()), share));
+          loop,
+          new Outlet(loop, new Turnstiles(outlets.size(), routes, loop.ticker()), share, holds));
     }
   }
 

@@ -7,7 +7,6 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.chain.Waiters;
@@ -35,7 +34,7 @@ public final class Backfill {
   private final Backoff failures;
 
   /** Pages that have arrived, by last index. */
-  private final Map<Long, EntryPage> arrived = new HashMap<>();
+  private final Map<Long, List<StoredEntry>> arrived = new HashMap<>();
 
   private long wanted = Long.MAX_VALUE;
   private long requestedFrom = Long.MAX_VALUE;
@@ -102,27 +101,26 @@ public final class Backfill {
   private void request(long from, long through) {
     requestedFrom = from;
     pending++;
-    new RangeFetch(
-            state,
-            task,
-            verifier,
-            from,
-            through,
-            whole -> {
-              pending--;
-              failed |= whole.isEmpty();
-              whole.ifPresent(range -> arrived.put(through, range.page()));
-            })
-        .readNext();
+    RangeFetch.fetch(
+        state,
+        task,
+        verifier,
+        from,
+        through,
+        PAGE_ENTRIES,
+        whole -> {
+          pending--;
+          failed |= whole.isEmpty();
+          whole.ifPresent(range -> arrived.put(through, range.entries()));
+        });
   }
 
   private void storeArrived() throws BrokenChain {
-    EntryPage page;
-    while ((page = arrived.remove(state.view().origin().oldest() - 1)) != null) {
+    List<StoredEntry> entries;
+    while ((entries = arrived.remove(state.view().origin().oldest() - 1)) != null) {
       View view = state.view();
-      List<StoredEntry> entries = page.signed(verifier);
       if (!entries.getLast().hash().equals(hashBefore(view))) {
-        throw new BrokenChain(page.last(), "the next entry does not link to it");
+        throw new BrokenChain(entries.getLast().index(), "the next entry does not link to it");
       }
       if (!explainsErasures(entries, view)) {
         failed = true;
@@ -130,7 +128,7 @@ public final class Backfill {
       }
       state.store(entries);
       state.put(
-          view.with(view.origin().withOldest(page.first()))
+          view.with(view.origin().withOldest(entries.getFirst().index()))
               .with(Epochs.afterOlder(view.keyring(), entries)));
       failures.reset();
       task.soon();

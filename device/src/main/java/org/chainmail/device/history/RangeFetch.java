@@ -2,52 +2,68 @@ package org.chainmail.device.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.Protos;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Read;
-import org.chainmail.wire.relay.RelayFrame;
-import org.jspecify.annotations.Nullable;
 
-/** Fetches the entries between two indexes, however many reads that takes. Nothing is verified. */
+/**
+ * Fetches the entries between two indexes in pieces that travel at once, and checks the signatures
+ * of each while the rest are on their way. No rule is checked.
+ */
 public final class RangeFetch {
-  /** All of the range, with the receipt that came with its last entry. */
-  record Whole(EntryPage page, Receipt receipt) {}
+  /** Linked entries, each signed for its position, and the receipt that came with the last. */
+  public record Whole(List<StoredEntry> entries, Receipt receipt) {
+    public EntryPage page() {
+      StoredEntry first = entries.getFirst();
+      return new EntryPage(
+          new Head(first.index() - 1, first.previous()),
+          entries.stream().map(StoredEntry::entry).toList());
+    }
+  }
 
   private final ConversationState state;
   private final Task task;
   private final Verifier verifier;
-  private final long from;
-  private final long through;
   private final Consumer<Optional<Whole>> onEnd;
-  private final List<Entry> entries = new ArrayList<>();
-  private Head previous = Head.NONE;
+  private final NavigableMap<Long, Whole> pieces = new TreeMap<>();
+  private int pending;
+  private boolean failed;
 
-  /** {@code onEnd} gets nothing if the relay refuses, stops short or earns an alarm. */
-  RangeFetch(
+  private RangeFetch(
+      ConversationState state, Task task, Verifier verifier, Consumer<Optional<Whole>> onEnd) {
+    this.state = state;
+    this.task = task;
+    this.verifier = verifier;
+    this.onEnd = onEnd;
+  }
+
+  /** Gives nothing if the relay refuses, stops short or earns an alarm. */
+  public static void fetch(
       ConversationState state,
       Task task,
       Verifier verifier,
       long from,
       long through,
+      int pieceEntries,
       Consumer<Optional<Whole>> onEnd) {
-    this.state = state;
-    this.task = task;
-    this.verifier = verifier;
-    this.from = from;
-    this.through = through;
-    this.onEnd = onEnd;
+    RangeFetch range = new RangeFetch(state, task, verifier, onEnd);
+    for (long first = from; first <= through; first += pieceEntries) {
+      range.ask(first, Math.min(through, first + pieceEntries - 1));
+    }
   }
 
   public static DeviceFrame.Builder read(ConversationId id, long index, int limit) {
@@ -56,38 +72,58 @@ public final class RangeFetch {
             Read.newBuilder().setConversation(Protos.bytes(id)).setIndex(index).setLimit(limit));
   }
 
-  void readNext() {
-    long next = from + entries.size();
+  private void ask(long first, long last) {
+    pending++;
     state.ask(
-        task, read(state.id(), next, (int) (through - next + 1)), reply -> onRead(reply, next));
+        task,
+        read(state.id(), first, (int) (last - first + 1)),
+        reply -> onPiece(reply.getDelivery(), first, last));
   }
 
-  private void onRead(RelayFrame reply, long next) {
-    Delivery delivery = reply.getDelivery();
+  private void onPiece(Delivery delivery, long first, long last) {
+    pending--;
+    Whole whole = null;
     try {
-      Receipt receipt = delivery.getEntriesCount() == 0 ? null : receipt(delivery, next);
-      if (receipt == null) {
-        onEnd.accept(Optional.empty());
-        return;
-      }
-      EntryPage page = EntryPage.of(state.id(), delivery).through(through);
-      previous = entries.isEmpty() ? page.previous() : previous;
-      entries.addAll(page.entries());
-      if (page.last() < through) {
-        readNext();
-      } else {
-        onEnd.accept(Optional.of(new Whole(new EntryPage(previous, entries), receipt)));
-      }
+      failed = failed || !take(delivery, first, last);
+      whole = pending == 0 && !failed ? joined() : null;
     } catch (BrokenChain broken) {
+      failed = true;
       state.brokenLink(broken);
-      onEnd.accept(Optional.empty());
+    }
+    if (pending == 0) {
+      onEnd.accept(Optional.ofNullable(whole));
     }
   }
 
-  private @Nullable Receipt receipt(Delivery delivery, long next) throws BrokenChain {
-    if (delivery.getIndex() != next) {
-      throw BrokenChain.holeAt(next);
+  /** False if it brings nothing that can be relied on. */
+  private boolean take(Delivery delivery, long first, long last) throws BrokenChain {
+    if (delivery.getEntriesCount() == 0) {
+      return false;
     }
-    return verifier.receiptOf(state.id(), delivery);
+    if (delivery.getIndex() != first) {
+      throw BrokenChain.holeAt(first);
+    }
+    Receipt receipt = verifier.receiptOf(state.id(), delivery);
+    if (receipt == null) {
+      return false;
+    }
+    EntryPage page = EntryPage.of(state.id(), delivery).through(last);
+    pieces.put(first, new Whole(page.signed(verifier), receipt));
+    if (page.last() < last) {
+      ask(page.last() + 1, last);
+    }
+    return true;
+  }
+
+  private Whole joined() throws BrokenChain {
+    List<StoredEntry> entries = new ArrayList<>();
+    for (Whole piece : pieces.values()) {
+      StoredEntry first = piece.entries.getFirst();
+      if (!entries.isEmpty() && !entries.getLast().hash().equals(first.previous())) {
+        throw new BrokenChain(first.index(), "it does not link to the entry before it");
+      }
+      entries.addAll(piece.entries);
+    }
+    return new Whole(entries, pieces.lastEntry().getValue().receipt);
   }
 }

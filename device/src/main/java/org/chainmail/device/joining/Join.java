@@ -20,7 +20,7 @@ import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.history.RangeFetch;
-import org.chainmail.device.history.SignedRangeFetch;
+import org.chainmail.device.host.Host;
 import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.receiving.Intake;
@@ -72,7 +72,7 @@ public final class Join {
   private int failures;
   private boolean failed;
   private @Nullable ChainState snapshot;
-  private SignedRangeFetch.@Nullable Whole range;
+  private RangeFetch.@Nullable Whole range;
   private @Nullable Checked checked;
   private @Nullable List<EntryProof> lineage;
 
@@ -159,12 +159,13 @@ public final class Join {
       state.ask(task, DeviceFrame.newBuilder().setFetchCheckpoint(fetch), this::onCheckpoint);
     }
     pending++;
-    SignedRangeFetch.fetch(
+    RangeFetch.fetch(
         state,
         task,
         verifier,
         from,
         head,
+        Host.BULK,
         whole -> {
           pending--;
           range = whole.orElse(null);
@@ -185,7 +186,7 @@ public final class Join {
     failed |= snapshot == null || snapshot.head().index() != checkpoint;
   }
 
-  private void check(ChainState start, SignedRangeFetch.Whole whole) throws BrokenChain {
+  private void check(ChainState start, RangeFetch.Whole whole) throws BrokenChain {
     EntryPage after = whole.page().after(start.head());
     if (after.oldestBase() < from) {
       from = Math.max(0, after.oldestBase());

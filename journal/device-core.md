@@ -63,8 +63,7 @@ every one, took 1.4 and 4.1 s. A new device that waits for all its keys uses 0.7
 The first row took 85 and 97 s until a profile showed why. Each post to the witness loaded every chain in which the witness
 was ahead, only to find that it still was. A chain is now looked at again only when something has changed.
 
-The last row stays. An entry can land only on a recent verified head, and skipping ahead to a checkpoint would leave a
-device that could have verified everything trusting another member's word.
+The last row was later brought to 0.5 s by [sending ahead](sending-ahead.md).
 
 ## A joiner's roster
 

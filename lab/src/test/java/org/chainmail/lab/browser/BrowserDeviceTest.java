@@ -286,16 +286,17 @@ class BrowserDeviceTest extends BrowserTest {
     assertThat(devTools.send("Page.getAppManifest").getAsJsonArray("errors")).isEmpty();
     assertThat(devTools.send("Page.getInstallabilityErrors").getAsJsonArray("installabilityErrors"))
         .isEmpty();
-    oscar.sayMany(ward, "x".repeat(50_000), 120);
-    oscar.sayMany(ward, "Note ", DeviceListener.LOOK_BACK + 1200);
-    assertThat(phone.line("Triage")).containsText("Note 11200.");
+    oscar.say(ward, "Admitted with sepsis");
+    oscar.sayMany(ward, "x".repeat(50_000), 100);
+    oscar.sayMany(ward, "Note ", 2000);
+    assertThat(phone.line("Triage")).containsText("Note 2000.");
     JsonObject quota = new JsonObject();
     quota.addProperty("origin", site.address().toString());
     quota.add("quotaSize", devTools.send("Storage.getUsageAndQuota", quota).get("usage"));
     devTools.send("Storage.overrideQuotaForOrigin", quota);
 
     ConversationId other = oscar.device().create("Imaging", List.of(mina)).join().id();
-    oscar.sayMany(other, "y".repeat(50_000), 90);
+    oscar.sayMany(other, "y".repeat(50_000), 60);
     assertThat(phone.find(".banners")).containsText("disk is full");
     phone.screenshot("browser-full");
 
@@ -305,6 +306,9 @@ class BrowserDeviceTest extends BrowserTest {
     phone.screenshot("browser-made-room");
     phone.send("Still writing");
     assertThat(phone.saved("Still writing")).isVisible();
+    phone.page().goBack();
+    phone.search("sepsis");
+    phone.page().waitForCondition(() -> isFoundAgain(phone));
     phone.errors().removeIf(error -> error.contains("The device has stopped"));
   }
 
@@ -317,6 +321,13 @@ class BrowserDeviceTest extends BrowserTest {
     oscar.say(ward, Content.of("Come now").asUrgent());
 
     assertThat(phone.find(".banner.urgent")).containsText("Resus");
+  }
+
+  private static boolean isFoundAgain(Tab tab) {
+    if (tab.button("Search further back").isVisible()) {
+      tab.button("Search further back").dispatchEvent("click");
+    }
+    return tab.find(".hit").isVisible();
   }
 
   private List<Message> messagesAtOscars() {

@@ -22,6 +22,7 @@ function takeInvitation() {
 }
 
 let invitation = takeInvitation();
+export const isInvited = () => invitation !== "";
 addEventListener("hashchange", () => {
   invitation = takeInvitation() || invitation;
   redraw();

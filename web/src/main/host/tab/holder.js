@@ -2,6 +2,7 @@
 // the next in line starts another when that tab goes.
 
 import { abandonCalls } from "./calls.js";
+import { isInvited } from "./entrance.js";
 import { workerScript } from "./scripts.js";
 
 /** Why this browser cannot run the device, if this tab has found that it cannot. */
@@ -12,7 +13,7 @@ let turn = new AbortController();
 /** @param {AbortSignal} ended */
 function hold(ended) {
   return new Promise((release) => {
-    const worker = new Worker(workerScript, { type: "module" });
+    const worker = new Worker(workerScript, { type: "module", name: isInvited() ? "invited" : "" });
     const stop = () => {
       worker.terminate();
       abandonCalls();

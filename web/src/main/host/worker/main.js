@@ -33,12 +33,19 @@ async function site() {
   return response.text();
 }
 
+/** For someone who came by a link, it is made while the device is fetched. If that fails, joining says why. */
+async function openStorage() {
+  const kept = await openKept();
+  if (kept.table || self.name !== "invited") return kept;
+  return { ...kept, table: await openNew().catch(() => null) };
+}
+
 async function run() {
   // All three are fetched side by side, and the browser parses each while the rest are on their way.
   loadSqlite().catch(() => {});
   const [{ start, call }, { table, crowded }] = await Promise.all([
     import("#device"),
-    openKept(),
+    openStorage(),
     import("#libraries").then(({ ready }) => ready),
   ]);
   // `org.chainmail.web.js.Browser` is the Java face of this object.

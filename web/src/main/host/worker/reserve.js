@@ -4,8 +4,14 @@
 const FILE = "reserve";
 export const RESERVE_BYTES = 32 << 20;
 
+/** The file can be open only once. */
+let turn = Promise.resolve(true);
+
 /** False if the browser refuses. No byte is written. @param {number} bytes */
-export async function holdInReserve(bytes) {
+export const holdInReserve = (bytes) => (turn = turn.then(() => resize(bytes)));
+
+/** @param {number} bytes */
+async function resize(bytes) {
   try {
     const folder = await navigator.storage.getDirectory();
     const file = await folder.getFileHandle(FILE, { create: true });

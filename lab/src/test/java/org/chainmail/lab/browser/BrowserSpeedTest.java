@@ -233,28 +233,32 @@ class BrowserSpeedTest extends BrowserTest {
         new BackgroundBench(hospital, List.of(file.toString(), "--workers", FULL ? "4" : "1"));
 
     List<Long> millis = new ArrayList<>();
+    List<Long> behind = new ArrayList<>();
     cpu = new SlowCpu(SLOWDOWN);
     for (PersonRecord member : hospital.peopleNamed("Bench user").subList(0, VISITS)) {
       URI link = site.link(hospital.invitation(new UserId(member.getUser()), member.getName()));
       try (Tab phone = open(member.getUser(), network, link)) {
         phone.page().evaluate("void (window.opens = 'Conversation')");
         millis.add(drawnAt(phone, "readable") - drawnAt(phone, "online"));
-        if (HISTORY <= DeviceListener.LOOK_BACK) {
-          phone.press("New messages"); // It opened at the first unread one.
+        // It opens at the first unread message if that is within reach, and else at the newest.
+        long shown = Long.parseLong(phone.find("[data-index]").last().getAttribute("data-index"));
+        behind.add(Math.max(0, HISTORY - shown));
+        assertThat(shown).isGreaterThan(HISTORY - DeviceListener.LOOK_BACK);
+        if (shown < HISTORY) {
+          phone.find(".to-newest").click();
         }
         phone
             .page()
             .waitForFunction(
                 "n => [...document.querySelectorAll('[data-index]')].some(row => row.dataset.index >= n)",
                 HISTORY);
-        assertThat(phone.find(".missed")).containsText("Unread messages above");
       }
     }
     cpu.close();
-    colleagues.finish();
     report(
-        "A channel of %d, from a new device's first connection until readable: %s ms",
-        HISTORY, millis);
+        "A channel of %d, from a new device's first connection until readable: %s ms, %s from its end",
+        HISTORY, millis, behind);
+    colleagues.finish();
   }
 
   private Tab open(String profile, Network through, URI address) {

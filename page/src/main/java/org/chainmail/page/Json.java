@@ -51,7 +51,7 @@ public final class Json {
             .filter(field -> !Modifier.isStatic(field.getModifiers()))
             .toList();
     if (components.isEmpty()) {
-      throw new IllegalStateException("the browser's build must list " + type + " in ViewFields");
+      throw new IllegalStateException("the browser's build must list " + type + " in ShownFields");
     }
     components.forEach(field -> field.setAccessible(true));
     return components;

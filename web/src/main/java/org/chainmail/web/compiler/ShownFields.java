@@ -3,7 +3,7 @@ package org.chainmail.web.compiler;
 import org.teavm.extension.spi.reflection.SimpleReflectionPolicy;
 
 /** Keeps the names of the fields of the records that the page is sent as JSON, and of no others. */
-public final class ViewFields extends SimpleReflectionPolicy {
+public final class ShownFields extends SimpleReflectionPolicy {
   @Override
   protected void setup() {
     selectClasses(

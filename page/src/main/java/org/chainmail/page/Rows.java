@@ -89,7 +89,7 @@ final class Rows {
 
   /** Between Unicode's isolates, so that a right-to-left name cannot reorder the sentence. */
   private static String isolated(Shown.Person person) {
-    return "%c%s%c".formatted(0x2068, person.name(), 0x2069);
+    return (char) 0x2068 + person.name() + (char) 0x2069;
   }
 
   private Shown.Row bare(Item item, String kind, String text) {

@@ -21,8 +21,7 @@ public final class Legible {
       CharMatcher.javaIsoControl()
           .and(CharMatcher.isNot('\n'))
           .or(between(0x2028, 0x202e)) // Line separators, embeddings and overrides
-          .or(between(0x2066, 0x206f)) // Isolates, and the deprecated shaping controls
-          .precomputed();
+          .or(between(0x2066, 0x206f)); // Isolates, and the deprecated shaping controls
 
   /** These come round pasted names and numbers, which read in the same order without them. */
   private static final CharMatcher BRACKETS = between(0x202a, 0x202d).or(between(0x2066, 0x2069));

@@ -1,19 +1,25 @@
 package org.chainmail.web.patch;
 
+import java.util.Locale;
+import com.google.common.base.Strings;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.Formatter;
 import org.chainmail.web.compiler.Patch;
 
-/** TeaVM's formatter does not know "%n", and its strings cannot indent. */
+/** TeaVM's formatter brings calendars and currencies into the download, so only %s, %d and %n are known. Its strings cannot indent. */
 @Patch("java.lang.String")
 public final class StringPatch {
   private StringPatch() {}
 
   @Patch.Static
   public static String format(String format, Object[] values) {
-    return new Formatter().format(format.replace("%n", "\n"), values).toString();
+    return Strings.lenientFormat(format.replace("%n", "\n").replace("%d", "%s"), values);
+  }
+
+  @Patch.Static
+  public static String format(Locale locale, String format, Object[] values) {
+    return format(format, values);
   }
 
   public static String formatted(String format, Object[] values) {

@@ -106,8 +106,8 @@ const notice = ({ id, kind, text }) =>
   banner(
     "caution",
     kind === "new-device" ? "key" : "info",
-    html`${text}
-      <button class="link dismiss" @click=${() => attempt(() => device.dismiss(id))}>Dismiss</button>`,
+    html`<span class="notice-text">${text}</span>
+      <button class="link" @click=${() => attempt(() => device.dismiss(id))}>Dismiss</button>`,
     kind === "new-device" ? thisDevice : undefined,
   );
 

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
-import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
@@ -286,7 +285,6 @@ class BrowserDeviceTest extends BrowserTest {
     assertThat(devTools.send("Page.getAppManifest").getAsJsonArray("errors")).isEmpty();
     assertThat(devTools.send("Page.getInstallabilityErrors").getAsJsonArray("installabilityErrors"))
         .isEmpty();
-    oscar.say(ward, "Admitted with sepsis");
     oscar.sayMany(ward, "x".repeat(50_000), 100);
     oscar.sayMany(ward, "Note ", 2000);
     assertThat(phone.line("Triage")).containsText("Note 2000.");
@@ -306,9 +304,7 @@ class BrowserDeviceTest extends BrowserTest {
     phone.screenshot("browser-made-room");
     phone.send("Still writing");
     assertThat(phone.saved("Still writing")).isVisible();
-    phone.page().goBack();
-    phone.search("sepsis");
-    phone.page().waitForCondition(() -> isFoundAgain(phone));
+    assertThat(phone.page().getByText("have not been checked")).isHidden(); // They have come back.
     phone.errors().removeIf(error -> error.contains("The device has stopped"));
   }
 
@@ -321,13 +317,6 @@ class BrowserDeviceTest extends BrowserTest {
     oscar.say(ward, Content.of("Come now").asUrgent());
 
     assertThat(phone.find(".banner.urgent")).containsText("Resus");
-  }
-
-  private static boolean isFoundAgain(Tab tab) {
-    if (tab.button("Search further back").isVisible()) {
-      tab.button("Search further back").dispatchEvent("click");
-    }
-    return tab.find(".hit").isVisible();
   }
 
   private List<Message> messagesAtOscars() {

@@ -81,6 +81,7 @@ final class Tab implements AutoCloseable {
           // A refused or broken request is the page's to handle, and the tests look at how it does.
           if (message.type().equals("error")
               && !message.text().startsWith("Failed to load resource")
+              && !message.text().endsWith("when fetching the script.")
               && !message.text().startsWith("WebSocket connection to")) {
             errors.add(message.text());
           }

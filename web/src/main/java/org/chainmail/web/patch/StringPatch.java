@@ -1,13 +1,16 @@
 package org.chainmail.web.patch;
 
-import java.util.Locale;
 import com.google.common.base.Strings;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 import org.chainmail.web.compiler.Patch;
 
-/** TeaVM's formatter brings calendars and currencies into the download, so only %s, %d and %n are known. Its strings cannot indent. */
+/**
+ * TeaVM's formatter brings calendars and currencies into the download, so only %s, %d and %n are
+ * known. Its strings cannot indent.
+ */
 @Patch("java.lang.String")
 public final class StringPatch {
   private StringPatch() {}

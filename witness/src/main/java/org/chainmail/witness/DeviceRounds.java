@@ -205,6 +205,16 @@ final class DeviceRounds {
     return granted;
   }
 
+  /**
+   * Whether a device may sign the heads in its listing. The rate of reports would show a crowd's
+   * answers only after they had all been sent.
+   */
+  boolean grantSignatures(int heads) {
+    boolean granted = backlogLeft > 0;
+    backlogLeft = Math.max(0, backlogLeft - heads);
+    return granted;
+  }
+
   void onLinked(OwnerLink ownerLink) {
     turns.forEach(
         turn ->

@@ -257,8 +257,8 @@ final class DeviceSession implements FrameHandler {
     Bulletin.Builder bulletin =
         Bulletin.newBuilder()
             .setPartitions(ownerLinks.size())
-            .setBusy(rounds.isBusy())
-            .setBacklog(rounds.grantBacklog(backlog));
+            .setBacklog(rounds.grantBacklog(backlog))
+            .setBusy(rounds.isBusy() || !(newlyListed.isEmpty() || rounds.grantSignatures(notices.size())));
     backlog -= bulletin.getBacklog();
     for (int partition = 0; partition < ownerLinks.size(); partition++) {
       if (!listed.get(partition) || !ownerLinks.get(partition).isUsable()) {

@@ -258,7 +258,9 @@ final class DeviceSession implements FrameHandler {
         Bulletin.newBuilder()
             .setPartitions(ownerLinks.size())
             .setBacklog(rounds.grantBacklog(backlog))
-            .setBusy(rounds.isBusy() || !(newlyListed.isEmpty() || rounds.grantSignatures(notices.size())));
+            .setBusy(
+                rounds.isBusy()
+                    || !(newlyListed.isEmpty() || rounds.grantSignatures(notices.size())));
     backlog -= bulletin.getBacklog();
     for (int partition = 0; partition < ownerLinks.size(); partition++) {
       if (!listed.get(partition) || !ownerLinks.get(partition).isUsable()) {

@@ -36,10 +36,13 @@ import org.chainmail.wire.identity.TrustAnchor;
 
 /** A worker's devices, and the TLS contexts and checked signatures that they share. */
 final class Fleet {
-  private static final int CONNECTING_AT_ONCE = 256;
+  private static final int CONNECTING_AT_ONCE = 512;
 
-  /** Hundreds of workers would otherwise keep more handshakes waiting than end in time. */
-  private static final int CONNECTING_IN_ALL = 8192;
+  /**
+   * More would keep handshakes waiting until they are dialled again. A device counts until the
+   * witness has answered too, since that has one thread for them where a gateway has several.
+   */
+  private static final int CONNECTING_IN_ALL = 4096;
 
   private static final int CONNECT_PATIENCE_SECONDS = 120;
 
@@ -152,11 +155,11 @@ final class Fleet {
       var _ =
           actor
               .connect()
-              .thenRun(room::release)
               .thenCompose(_ -> new FirstSync(stage, actor).finish())
               .thenRun(
                   () -> {
                     connected.incrementAndGet();
+                    room.release();
                     synced.release();
                   })
               .exceptionally(stage::crash);

@@ -135,6 +135,9 @@ final class Liar {
     private final int oneIn;
     private final List<byte[]> sent = new ArrayList<>();
 
+    /** The deliveries that the victim has been given in the step that is under way. */
+    private final List<Delivery> inThisStep = new ArrayList<>();
+
     Telling(SimulatedDevice victim, ServerRole liar, Lie lie, Dice own) {
       this.liar = liar;
       this.victim = victim;
@@ -146,6 +149,10 @@ final class Liar {
     List<byte[]> rewrite(byte[] bytes) {
       sent.add(bytes);
       if (!own.oneIn(oneIn)) {
+        if (lie == Lie.ALTER_ENTRY) {
+          inThisStep.add(parse(bytes).getDelivery());
+          victim.afterStep(inThisStep::clear);
+        }
         return List.of(bytes);
       }
       RelayFrame frame = liar == ServerRole.RELAY ? parse(bytes) : RelayFrame.getDefaultInstance();
@@ -177,7 +184,15 @@ final class Liar {
               .map(View::head)
               .filter(it -> it.index() + 1 == delivery.getIndex())
               .isPresent();
-      if (isNext && frame.getRequest() == 0) {
+      // The store lags until the step ends, and a second copy of what has been verified is ignored.
+      boolean isRepeat =
+          inThisStep.stream()
+              .anyMatch(
+                  it ->
+                      it.getConversation().equals(delivery.getConversation())
+                          && it.getIndex() <= delivery.getIndex()
+                          && delivery.getIndex() < it.getIndex() + it.getEntriesCount());
+      if (isNext && !isRepeat && frame.getRequest() == 0) {
         victim.onceDurable(
             () ->
                 world.record(

@@ -105,7 +105,7 @@ final class Simulation {
       site.witnesses().forEach(witness -> witness.machine().unplug());
     }
     shift.openWard();
-    world.runUntil(() -> !staff.conversations().isEmpty(), PATIENCE);
+    world.runUntil(() -> !staff.sister().recorder().heardOf().isEmpty(), PATIENCE);
     shift.greet();
     world.runFor(Duration.ofMillis(700));
     if (relay == Relay.LYING && dice.nextBoolean()) {

@@ -115,6 +115,11 @@ public final class SimulatedDevice implements Program {
   }
 
   /** From inside a step. */
+  public void afterStep(Runnable effect) {
+    Objects.requireNonNull(host).core().afterCommit(effect);
+  }
+
+  /** From inside a step. */
   public void onceDurable(Runnable effect) {
     if (host != null) {
       host.onceDurable(effect);

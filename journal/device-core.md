@@ -41,6 +41,36 @@ alternating runs on an idle 32-core machine, just before and just after the move
 We had hoped for fewer lines, and that was wrong. Imports alone grew by 550. Each part now declares and assigns what it
 used to reach for, and every command exists twice, with a callback and with a future. One connection manager saved little.
 
+## A second attempt at fewer lines
+
+Both modules were read through for what could go. It came to 634 lines, so the aim is still missed.
+
+| Change | Lines |
+|---|---|
+| `Device`, `Conversation`, `Send`, `Colleagues` and `OnCall` are classes, where each had been an interface with one implementation. `CoreThread` holds results back until the commit, so the core's commands need not | -385 |
+| A conversation's parts take steps, connection and listeners from its state. Stored notes and malformed input are read in one way | -282 |
+| Smaller tidying | -36 |
+| `DeviceCore` (851 lines) is split in four | +69 |
+
+| Lines, by `wc -l` of `src/main` | Before the move, `5a9c684` | After it, `a13d2ab` | Before this attempt, `4201a964` | After it, `dcc169c4` |
+|---|---|---|---|---|
+| `client`: the API and its host | 5,183 | 3,005 | 3,154 | 2,835 |
+| `client.store` | 2,157 | 1,183 | 1,216 | 1,289 |
+| Values, ciphers and the store's interface, in `device` | Among the API | 4,108 | 4,633 | 4,860 |
+| The core | 13,411 | 15,598 | 20,603 | 21,195 |
+| All | 20,751 | 23,894 | 29,606 | 30,179 |
+| Without imports and blank lines | 15,793 | 17,930 | 22,363 | 22,884 |
+
+Features went on being added meanwhile. Like for like, the size after the move less the four changes is 23,260, 12% over the size before it.
+That flatters us a little, since some of the lines that went belonged to later features.
+
+What was kept, and why:
+
+- `MemoryStore` and `SqliteStore` share an interface and no logic. A browser, a shared PC and the simulation need the first.
+- Each part still names what it depends on, at four lines for each. One object that gave access to everything would save several hundred, and is what the move set out to end.
+- `Chains`, `Chain` and the parts' `Events` keep the packages free of cycles, and let the witness be tested without devices.
+- Everything that reads an older format reads one that 0.1.0 wrote.
+
 ## A user in 20,000 conversations
 
 `BusyUser`, among `lab`'s tests, measures this against three local nodes. Give it a new folder and `start waiting backlog`. These figures are from a busy machine.
@@ -52,7 +82,8 @@ used to reach for, and every command exists twice, with a callback and with a fu
 | Until a send is saved | 56 ms | 104 ms |
 
 As whole commands, `send` took 1.7 and 2.0 s, and `status` of one conversation 1.5 and 2.1 s. `status` of all, which prints
-every one, took 1.4 and 4.1 s. A new device that waits for all its keys uses 0.7 s of CPU a minute.
+every one, took 1.4 and 4.1 s while it summarised each twice, and takes 1.6 and 2.7 s now (medians of five). `new`, `chatWith` and writing to a role summarised all too. They now
+look up a label in the store's index, and `new` takes 0.7 and 0.9 s (medians of twelve). Four earlier runs of it took 3.3 to 3.9 s for the busy user, and we did not find out why. A new device that waits for all its keys uses 0.7 s of CPU a minute.
 
 | 300,000 messages behind, one run | First send saved | Caught up |
 |---|---|---|

@@ -52,8 +52,8 @@ were repeated on another machine, and gave the same digests. 103 failed. We sort
 None lost, repeated or reordered a message. The simulation and its rules were then corrected, which redraws every seed.
 
 At `86957144`, 23,151 further seeds ran on one 32-core machine: 3,151 from 300,000, and 4,000 from each of 310,000 to 350,000 in steps of 10,000.
-One failed, and is not fixed. In seed 322135 a distant device's addition took 7.8 s against the bound of 5. Leavers and
-revocations kept coming, and it posted each of those first, with pauses of 1.5 to 2.7 s between them. The full 100,000 have not been run again.
+One failed. In seed 322135 a distant device's addition took 7.8 s against the bound of 5. Leavers and
+revocations kept coming, and it posted each of those first, with pauses of 1.5 to 2.7 s between them: its random wait grew with its own round trip, and no longer does. The full 100,000 have not been run again.
 
 ## Excuses that were too broad
 

@@ -1,6 +1,7 @@
 package org.chainmail.wire;
 
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.List;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
@@ -46,6 +47,10 @@ public final class HeadDigests {
   public boolean agreesOn(ConversationId conversation, List<Long> other) {
     int range = rangeOf(conversation);
     return digests[range] == other.get(range);
+  }
+
+  public boolean isEmpty() {
+    return Arrays.stream(digests).allMatch(digest -> digest == 0);
   }
 
   public List<Long> digests() {

@@ -1,6 +1,5 @@
 package org.chainmail.device.syncing;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -197,23 +196,29 @@ public final class ShardSync implements Gap.Listings {
     if (shards.size() < knownShards) {
       sync.addAllShards(shards);
     }
-    requests.tell(
-        DeviceFrame.newBuilder().setSync(sync.addAllHeld(held(ImmutableSet.copyOf(shards)))));
+    requests.tell(DeviceFrame.newBuilder().setSync(sync.addAllHeld(held(shards))));
   }
 
-  private List<HeldHeads> held(Set<Integer> shards) {
-    return heads.get().entrySet().stream()
-        .filter(head -> head.getValue() >= 0 && shards.contains(head.getKey().shard()))
-        .collect(Collectors.groupingBy(head -> head.getKey().shard()))
-        .entrySet()
-        .stream()
-        .map(shard -> describe(shard.getKey(), shard.getValue()))
+  private List<HeldHeads> held(List<Integer> shards) {
+    Map<ConversationId, Long> all = heads.get();
+    // Conversations are spread evenly, and an uneven share only makes a listing longer.
+    int ranges = HeadDigests.rangesFor(all.size() / knownShards);
+    HeadDigests[] byShard = new HeadDigests[knownShards];
+    shards.forEach(shard -> byShard[shard] = new HeadDigests(ranges));
+    all.forEach(
+        (id, index) -> {
+          if (index >= 0 && id.shard() < byShard.length && byShard[id.shard()] != null) {
+            byShard[id.shard()].add(id, index);
+          }
+        });
+    return shards.stream()
+        .filter(shard -> !byShard[shard].isEmpty())
+        .map(
+            shard ->
+                HeldHeads.newBuilder()
+                    .setShard(shard)
+                    .addAllDigests(byShard[shard].digests())
+                    .build())
         .toList();
-  }
-
-  private static HeldHeads describe(int shard, List<Map.Entry<ConversationId, Long>> heads) {
-    HeadDigests digests = new HeadDigests(HeadDigests.rangesFor(heads.size()));
-    heads.forEach(head -> digests.add(head.getKey(), head.getValue()));
-    return HeldHeads.newBuilder().setShard(shard).addAllDigests(digests.digests()).build();
   }
 }

@@ -161,7 +161,8 @@ class ContentionTest {
     ward.runFor(12);
     // Those who sign earn one rare turn, in which a handful of messages are sent.
     assertThat(honest.stream().flatMap(member -> member.waitsMs.stream()).filter(ms -> ms >= 100))
-        .hasSizeLessThanOrEqualTo(signs ? 8 : 0);
+        .hasSizeLessThanOrEqualTo(signs ? 8 : 0)
+        .allMatch(ms -> ms < 1250);
   }
 
   @Test

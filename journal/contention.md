@@ -59,6 +59,38 @@ Frequent turns showed an old fault. A member who never signs, but sends anew, wa
 because its new run happened to extend the offered head. It then got turns to spoil, and the others' p99 went from 53 to 122 ms in
 simulation. An answer must now carry the same headers.
 
+## Further than half a second
+
+Devices over 700 ms away got no turn, and those over 500 ms one for a part in 150 of the time, which is every 90 s at 600 ms. But the ward
+has already agreed to wait half a second. So only what a turn takes beyond that is rationed, and the same share now reaches 1.2 s.
+The price: a member who feigns 1.1 s used to cost the others nothing, and now stops the ward for that long every 100 s. Their p99 stays under 600 ms
+in simulation. Some limit must remain, since a turn of any length could be feigned.
+
+A second wait hid in the device. Before a chore that any member could do, it waits a random number of intervals, and an interval was two
+of its own round trips. At 387 ms that was up to 2.6 s for each revocation, with no rival in sight (seed 322135). An interval is now 120 ms at most.
+
+## A deadline that the race itself broke
+
+At scale 1 a race took 2.0 to 2.6 signatures a message, and behind one narrow gateway 4.3. A deadline came from earlier answers and from
+the time that commits take. Neither sees the queue that 300 offers make on their own way, so the plan was cut, and all behind the cut queued again.
+
+| Option | Verdict |
+|---|---|
+| Count open offers' ages in the typical answer | Not built: one silent racer in a small group is a majority, and would stop it for 1.5 s |
+| Extend deadlines while more than 8 offers are open | Six racers who vanish and three who stall held up a simulated race |
+| **The same, and more than a tenth of the plan** | Through a path that takes 0.2 to 3 ms for each offer, 300 racers sign twice and end within 55 ms of what the path needs |
+
+In `ward-churn.json` races went from 3.6 signatures to 2.9 (one run each, side by side on 16 cores each). `dense.json` did not change.
+
+## Can a loser be spared its second trip?
+
+Not while each sender signs its predecessor. That hash covers the rival's header, which must travel to the loser, and a signature must come back.
+A device already signs on the first news of it, be that the offer or the delivery. A race is open for a round trip and a commit, so
+only those make it rarer. Telling a ward of an entry before it commits would close the race a commit sooner, for twice the pushes. A
+gateway that signs for its devices would end the promise.
+
+It also matters less than we thought. In the published runs at scale 1, the wards' p99 was 4 to 28 ms above that of direct messages, which hardly ever race.
+
 ## Every run
 
 One 32-core AMD EPYC virtual machine. Times are in ms. A is `4017705`, B is `135fceb`, and C has the

@@ -94,3 +94,40 @@ p99 often falls as the rate rises, which points at the compiler. In a profile at
 `chainmail tune` did not lessen the compiler's share. The hottest conversation has 8% of the messages, so its races are the p99, and
 each crosses some twenty hand-offs between threads that wait for four busy cores. NATS's test avoids that conversation's races. With one shard in
 place of three, one run under G1 took a fifth less CPU at 4,000 a second.
+
+## What the p99 is made of
+
+With cheaper applying and socket writes, the relay now keeps up with 11,000 a second, at a p99 of 0.3 to 0.5 s where it was 0.7 to 3.4. **At 100 ms it is still at half
+of NATS or less.** The same command ran three times, on 16 of the 32 cores, with a variant beside it on the others and NATS just after.
+
+| Delivery p99 in ms, at | 4,000 | 5,000 | 6,000 | 7,000 | 8,000 | 9,000 | 10,000 | 11,000 | NATS held |
+|---|---|---|---|---|---|---|---|---|---|
+| As released | 62 | 84 | 179 | 148 | 255 | 318 | 424 | 268 | 9,217 |
+| | 36 | 74 | 130 | 189 | 375 | 258 | 287 | 403 | 12,000 |
+| | 47 | 158 | 484 | 474 | 249 | 302 | 280 | 504 | 10,200 |
+| Smoother background work (`70dccfe2`), rejected | 78 | 72 | 100 | 153 | 310 | 280 | 1,118 | 370 | |
+| | 37 | 51 | 134 | 229 | 316 | 243 | 415 | 416 | |
+| | 83 | 102 | 157 | 162 | 238 | 389 | 558 | 593 | |
+
+The median stays under 65 ms up to 10,000. Two things multiply it.
+
+- **A hot conversation takes two flights.** A device has one run on its way in each conversation, so a message waits for the last one's race and then runs
+  its own. With the traffic split by heat, at 5,000 to 8,000 a second, the hottest conversation's p50 / p99 was 41 / 158 ms and the cold ones' 20 / 72. No plan was cut.
+- **Bursts of background work.** At 7,000 a second most seconds have a p99 of 50 to 130 ms. About every tenth second, three nodes collect garbage or flush
+  RocksDB at once on cores that were 95% busy, and those seconds are the step's p99.
+
+Our guess was the compiler and Shenandoah's barriers. Over these steps the cores went to links and gateways (2.2), applying (0.44), sequencers (0.38), the log (0.18), the compiler (0.17),
+the collector (0.09) and flushes (0.07). Each variant below is one or two shortened runs beside another, on hosts whose speed varied by more than most of the effects.
+
+| Variant | Seen |
+|---|---|
+| G1, Parallel | A tenth less CPU at best, the same bursts, and pauses of up to 88 and 65 ms. A leader is suspected after 100 |
+| ZGC | Nearly three times the collector's CPU, and it fell over at 9,000 where Shenandoah did not |
+| The quick compiler alone | Fell over at 6,000 |
+| Less inlining, and no speculation | Two fifths less compiling, and slower code |
+| A proposal every 20 ms | 0.2 to 0.5 cores less, and the same p99 |
+| No longer gathering while commits are slow | Worse from 6,000 on |
+| Collections that start earlier, and write buffers that differ between nodes (the table above) | Ended the 2 s a run for which the collector held up allocating threads, for a quarter more of its CPU. No gain in p99 |
+| Collector and compiler at a lower priority | 104 to 304 ms from 7,000 to 10,000, against 266 to 818 beside it. Not taken: on a full host the collector's pauses would wait for a core too, and depose leaders |
+
+Not built: a second run in flight, which would remove the first cause. Sends land exactly once because all of a device's runs compete for one seq, and that proof would have to be redone.

@@ -27,5 +27,9 @@ A wrong guess: we let the last remover open the epoch, so that exactly one would
 moment, so the last to land is the one on the slowest link, every time. Now all of them race, and the losers drop
 their runs.
 
+That had a cost which we saw only later. A loser's epoch is valid, so the leader gave it a firm place, with time to send its wraps again. The
+device had dropped it and never answered, so the ward stood still for about 200 ms and then signed again. Such a run now gets a loose place. Side by side, one run
+each with `--light`, the median delivery went from 147 to 113 ms, mobile senders' p99 from 1,101 to 948, and signatures from 2.8 to 2.5 a message.
+
 Not built: sending the wraps ahead of a removal, which hides the gap only until the first rival; and a key tree, which
 makes a removal logarithmic but needs the state that `epoch-keys.md` turned MLS down for.

@@ -28,7 +28,7 @@ import org.chainmail.consensus.storage.Positions;
  */
 final class OutboundRaft implements RpcClient {
   /** A replica that lags is sent this, plus twice what its shard logs. */
-  private static final long CATCH_UP_BYTES_A_SECOND = 16 << 20;
+  private static final long CATCH_UP_BYTES_A_SECOND = 10 << 20;
 
   private RaftNode node;
   private ReplicaContext context;

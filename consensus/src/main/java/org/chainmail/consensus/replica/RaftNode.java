@@ -71,6 +71,8 @@ final class RaftNode extends NodeImpl {
   private final Lag committing = new Lag(Duration.ofMillis(80));
   private volatile long leadersCommit;
   private volatile boolean behind;
+  private volatile boolean stalled;
+  private long commitAtLastTick;
   private int timeoutMillis = VOTE_TIMEOUT_MILLIS;
   private long ledAtNanos = System.nanoTime();
   private long awaitWinnerUntilNanos = System.nanoTime();
@@ -153,6 +155,9 @@ final class RaftNode extends NodeImpl {
   void measureLag(long nowNanos) {
     applying.onTick(isLeader(false) || getLeaderId() == null ? 0 : leadersCommit, nowNanos);
     committing.onTick(context.store().last().getIndex(), nowNanos);
+    long commit = commitShown.get();
+    stalled = commit == commitAtLastTick && committing.trails(commit);
+    commitAtLastTick = commit;
     behind = applying.trails(getLastAppliedLogIndex());
   }
 
@@ -161,9 +166,9 @@ final class RaftNode extends NodeImpl {
     return behind;
   }
 
-  /** Whether this leader has yet to commit what it had logged a tenth of a second ago. */
+  /** Whether entries wait and none has committed for a tick. Commits that are only slow do not count. */
   boolean isStalled() {
-    return committing.trails(commitShown.get());
+    return stalled;
   }
 
   void paceElections(long nowNanos) {

@@ -27,8 +27,8 @@ Memory-mapped reads and universal compaction gained less than the noise, and wer
 
 ## Decisions
 
-- **The replicated log is the only write-ahead log.** RocksDB's own would write each entry a third
-  time, and need a second sync.
+- **The replicated log was the only write-ahead log.** RocksDB's own writes each entry a third
+  time. It was [switched on later](restarting.md), for quick restarts.
 - **Ciphertext goes to blob files.** Keys are random, so levelled compaction would rewrite every
   body many times. The price: erasure has to rewrite a replica's blob files, in the background.
 - **A large state is written every 32 entries.** A ward's is 50 KB, against 700 bytes for an entry.

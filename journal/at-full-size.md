@@ -25,7 +25,7 @@ That run unplugged the store that it had just killed. It led nothing by then, so
 | `b02d776`, 6 + 18 nodes, 6 witnesses, 24 generators | A store stopped on a corrupt heap | [Another collector](collector.md) |
 | The same | One generator of 24 saturated, and 4.5% of deliveries never came. Six witnesses hold 113,000 devices, and the rest kept dialling them | A full witness is now cheap and says so. Nine witnesses, 28 generators |
 | `6dc72f81`, 3 GiB heaps | A store fell silent for over 100 ms and lost its shard. Its successor then collected garbage without a break | 6 GiB |
-| Four faults | A restarted store says that it serves once it has reached its floor, but is still behind. A second fault in that time stalled a shard for 2 s | Not fixed: catching up is paced until the other link is known to be down |
+| Four faults | A restarted store says that it serves once it has reached its floor, but is still behind. A second fault in that time stalled a shard for 2 s | [Catching up is no longer paced then](restarting.md) |
 
 A join across 2,000 changes of members ran the generator out of memory: its former members were online, held no view, and each fetched its whole
 time in the channel. They are now drawn from users who are offline. That run then showed joins of 1.6 MB, whenever the roster's links arrived before the key.

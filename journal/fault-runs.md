@@ -84,7 +84,7 @@ Neither takes much over a second. With a nearly empty log, on one loaded machine
 Under load, the first run's shards took 13 to 15 s from confirmed to leading, both times, while the meta group, whose log is tiny, took 0.3 s or less.
 A shard's database has no write-ahead log of its own, so a crash loses its memtables, and a leader serves only once it has applied
 the log again. When one node restarts, another leads meanwhile. We read this from the logs and the code, and took no profile.
-Flushing more often would shorten it, at the price of more compaction all day. That trade was not measured, so nothing was changed.
+Flushing more often would shorten it, at the price of more compaction all day. [RocksDB now keeps a log of its own](restarting.md) instead.
 
 ## Earlier runs
 

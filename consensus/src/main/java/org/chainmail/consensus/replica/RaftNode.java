@@ -166,7 +166,10 @@ final class RaftNode extends NodeImpl {
     return behind;
   }
 
-  /** Whether entries wait and none has committed for a tick. Commits that are only slow do not count. */
+  /**
+   * Whether entries wait and none has committed for a tick. Commits that are only slow do not
+   * count.
+   */
   boolean isStalled() {
     return stalled;
   }

@@ -21,6 +21,9 @@ final class Turnstiles {
   /** A message meets a standing queue on its way in, to and from its shard, and on its way out. */
   private static final int CROSSINGS = 3;
 
+  /** A race, or the end of a stall, makes sends wait this long, and needs no remedy. */
+  private static final long BURST_NANOS = 200_000_000;
+
   private record Way(int shard, Traffic traffic) {}
 
   private final int loop;
@@ -63,7 +66,9 @@ final class Turnstiles {
 
   /** How long a message is delayed by this gateway's being behind, all told. */
   long queueingNanos() {
-    return Math.max(usualWaitNanos(), CROSSINGS * standing.delayNanos(clock.nanoTime()));
+    long waitNanos = usualWaitNanos();
+    return Math.max(
+        waitNanos < BURST_NANOS ? 0 : waitNanos, CROSSINGS * standing.delayNanos(clock.nanoTime()));
   }
 
   /** As {@link Turnstile#afterWaiting}, for all of them. */

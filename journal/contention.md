@@ -89,7 +89,7 @@ A device already signs on the first news of it, be that the offer or the deliver
 only those make it rarer. Telling a ward of an entry before it commits would close the race a commit sooner, for twice the pushes. A
 gateway that signs for its devices would end the promise.
 
-It also matters less than we thought. In the published runs at scale 1, the wards' p99 was 4 to 28 ms above that of direct messages, which hardly ever race.
+It also matters less than we thought. In the published runs at scale 1, the wards' p99 was 6 to 28 ms above that of direct messages, which hardly ever race.
 
 ## Every run
 

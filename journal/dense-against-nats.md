@@ -97,12 +97,12 @@ place of three, one run under G1 took a fifth less CPU at 4,000 a second.
 
 ## What the p99 is made of
 
-With cheaper applying and socket writes, the relay now keeps up with 11,000 a second, at a p99 of 0.3 to 0.5 s where it was 0.7 to 3.4. **At 100 ms it is still at half
-of NATS or less.** The same command ran three times, on 16 of the 32 cores, with a variant beside it on the others and NATS just after.
+With cheaper applying and socket writes, the relay now keeps up with 11,000 a second, at a p99 of 0.3 to 0.5 s where it was 0.7 to 3.4. **At 100 ms it is still at 4,000 to 5,000,
+about half of NATS.** The same command ran three times, on 16 of the 32 cores, with a variant beside it on the others and NATS just after.
 
 | Delivery p99 in ms, at | 4,000 | 5,000 | 6,000 | 7,000 | 8,000 | 9,000 | 10,000 | 11,000 | NATS held |
 |---|---|---|---|---|---|---|---|---|---|
-| As released | 62 | 84 | 179 | 148 | 255 | 318 | 424 | 268 | 9,217 |
+| Defaults | 62 | 84 | 179 | 148 | 255 | 318 | 424 | 268 | 9,217 |
 | | 36 | 74 | 130 | 189 | 375 | 258 | 287 | 403 | 12,000 |
 | | 47 | 158 | 484 | 474 | 249 | 302 | 280 | 504 | 10,200 |
 | Smoother background work (`70dccfe2`), rejected | 78 | 72 | 100 | 153 | 310 | 280 | 1,118 | 370 | |

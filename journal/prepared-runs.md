@@ -31,8 +31,9 @@ The price is that a leader with corrupt memory could now store a wrong state on 
 
 ## What a cluster showed
 
-**A store costs what it did, and halving it is missed.** Under `store-faults.json`, two stores took 1.27 and 1.69 cores at `ca5ed987`, against 1.31 and 1.76 at `4201a964`, in one run each.
-What followers saved went on RocksDB's log, and on the trails that make reconnecting cheap, which arrived at the same time.
+**A store costs a little more than it did, and halving it is missed.** Under `store-faults.json`, the busy threads of two stores took 1.40 and 1.85 cores at `ca5ed987`, against
+1.27 and 1.71 at `4201a964`, in one run each. The applying thread is unchanged: what followers saved went on RocksDB's log, and on the trails that make reconnecting cheap, which
+arrived at the same time. The sequencer, which now packs entries, took 0.05 to 0.07 more, and the collector 0.05.
 
 | A store's threads | Cores | Mostly |
 |---|---|---|

@@ -51,7 +51,7 @@ connections between threads was not built: a session's waiting requests and fram
 moves nothing. A loop changes threads whole, between two turns, so it can be decided afresh each millisecond. Idle threads then
 cost nothing, so there are four where there were two. The old design is commit `802294c`.
 
-The risk is the links thread's own work. `SpareTime` hands the loops back when a turn runs late, and after a turn of over 10 ms it
+The risk is the links thread's own work. `SpareTime` hands the loops back when a turn has worked for 3 ms, and after one of over 10 ms it
 borrows nothing for fifty times as long.
 
 ## Smaller things
@@ -71,13 +71,51 @@ of the profile, where they were 46%. The hosts' speed changed by a factor of 1.8
 [Performance](../docs/performance.md) has the totals, which include the stores' changes. Borrowing was not compared alone on nodes that
 also hold replicas.
 
+## Counting again
+
+At full size gateways still took 15.3 cores, and p99 followed the rate of packets. So we counted what one gateway sends, from its sockets' counters.
+
+| For each | Packets | System calls |
+|---|---|---|
+| Delivery, of 1,040 bytes on average | One, and its ACK | One |
+| Request | One. Its ACK rides on the answer | One read |
+| Ping. They are 1% of all packets at the peak | Two, and an ACK | One read and one write |
+
+That is the floor. The machines' own counters showed a third more segments, which were those of their network's tunnel.
+
+**A late turn is no reason for more threads.** At full size 31% of the work ran on the loops' own threads, which spent two thirds as long
+again waiting for a processor, on machines that were a third busy. The rule had counted time by the clock, so each hiccup of the host woke four threads.
+It now counts the thread's processor time. One gateway on a slow virtual machine of 4 cores switched rule every 0.2 s, with wards cut to
+the 20 members that each of 20 gateways sees (one run, about 13 s of each rule at the peak):
+
+| Rule | µs a delivery at 28,000 a second | Seconds a second waiting for a processor | µs at 7,500 a second |
+|---|---|---|---|
+| By the clock | 30.5 | 0.45 | 43.9 |
+| **By processor time** | 27.8 | 0.27 | 42.0 |
+| The same, with all deliveries before any read | 27.6 | 0.24 | 41.4 |
+| Never hand a loop back | 24.9 | 0.06 | 41.7 |
+| The same, with turns of 2 ms | 24.5 | 0.05 | 40.2 |
+
+Never handing back is cheapest, but it is paid for in delay. In a like run on one loaded machine, a push waited 1.9 ms on average under the chosen rule,
+3.2 ms with limits of 6 ms and 93% busy, and 4.2 ms with none, for 42, 34 and 32 µs. A relinked message crosses a gateway four times, so the limits stay.
+
+**A quiet day is not spent polling.** Sleeping, waking and polling are 16% of a gateway then, and pings about 8%. Everything else costs half as much again as at the
+peak, the kernel's send and TLS included, presumably because the caches go cold between uses. Fewer, fuller gateways should so be cheaper.
+
+| Also tried | Seen | Kept |
+|---|---|---|
+| A push is framed as it is sealed, and a batch's recipients are queued under one lock | Queueing went from 10% of the profile to 8%, in different runs | Yes. It is less code |
+| Sealing 32 records before sending any | From 4% better to 2% worse | No |
+
 ## Not built
 
+- **Delaying devices' ACKs.** Linux holds one for 40 ms at most, in which a fifth of deliveries have a successor (computed). That would save
+  8% of the packets, for a system call and a timer on each delivery to a device.
 - **A TLS record layer of our own.** Encrypting a kilobyte is a small part of its 2.4 µs; the rest looks like cache misses in
   BoringSSL's structures. Keeping each connection's key in an array might save a core at scale 1, for security code that nobody else
   maintains. These kernels have no TLS of their own to try.
 - **Checking signatures in batches.** That needs the cofactored equation, which [the acceptance rule](signatures.md) excludes.
-- **Fewer pings.** Answering them is 1% of a gateway at the peak and 4% on a quiet day, and they are how a device finds an unplugged node.
+- **Fewer pings.** Answering them is 1% of a gateway at the peak and 4% on a quiet day, reading them about as much, and they are how a device finds an unplugged node.
 
 ## A wrong guess
 

@@ -109,6 +109,12 @@ machines two witnesses took 0.83 cores. Over a quarter of that is one write and 
 We expected a quarter from the first row. Much of what looked like the cost of encoding was the first touch of memory, and only moved.
 What would reach 3 cores is a weaker promise: longer rounds, or heads that come from the relay and that no member signs.
 
+**A first listing made a device sign all its old heads,** unless the witness was busy, which it learnt only from the answers. Connecting 7,485 new
+devices brought 171,000 reports. Those signatures now come out of the same budget as old heads, and it brings 14,000 (one run each).
+
+**One thread does all of a witness's handshakes,** at about 1 ms each. The generator used to limit only the devices that waited for the relay, and at scale 3
+its set-up stalled on the witnesses. We think that their queues of handshakes grew until devices dialled again, but did not reproduce it. The generator's limit now covers both.
+
 **A full witness looked like a slow one.** A run at scale 1 with six witnesses cost 7.4 cores, and a quarter of the profile was
 handshakes. Each had room for 19,000 devices, so 36,000 dialled all six every 3 s, and nothing said so. The limit now follows the
 descriptors, a full witness warns, and a device that all of them turn away waits for up to a minute.

@@ -19,19 +19,26 @@ KILL_CHANCE = 0.01
 CALL = """(async ([path, body, seconds]) => {
   const tab = `tab-${crypto.randomUUID()}`;
   const [inbox, outbox] = [new BroadcastChannel(tab), new BroadcastChannel("to-device")];
+  let hellos;
   return navigator.locks.request(tab, () => new Promise((resolve) => {
     const parts = [];
+    let called = false;
+    const hello = () => called || outbox.postMessage({ kind: "hello", tab });
     inbox.onmessage = async ({ data }) => {
-      if (data.kind === "here") return outbox.postMessage({ kind: "call", tab, id: 1, path,
-          method: body ? "POST" : "GET", body: new TextEncoder().encode(body ?? "").buffer });
+      if (data.kind === "here") {
+        if (!called) outbox.postMessage({ kind: "call", tab, id: 1, path,
+            method: body ? "POST" : "GET", body: new TextEncoder().encode(body ?? "").buffer });
+        return (called = true);
+      }
       if (data.kind !== "part" || (parts.length === 0 && data.status !== 200)) return resolve(null);
       parts.push(data.bytes);
       if (data.last) resolve(await new Blob(parts).text());
       else outbox.postMessage({ kind: "more", tab, id: 1 });
     };
-    outbox.postMessage({ kind: "hello", tab });
+    hello();
+    hellos = setInterval(hello, 250); // The page is drawn before its worker listens.
     setTimeout(resolve, seconds * 1000, null);
-  })).finally(() => [inbox, outbox].forEach((channel) => channel.close()));
+  })).finally(() => (clearInterval(hellos), inbox.close(), outbox.close()));
 })"""
 
 

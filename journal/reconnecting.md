@@ -41,9 +41,36 @@ thread is late allows for that, and a sync is repeated after 4 s, since the rela
 Such runs vary widely: others of the old dialling took 23 and 35 s in all. Capping the handshakes of a process
 would have helped the generator most, but real devices share no process, so it would only have hidden the storm.
 
+## What a return costs the stores
+
+In a storm of all 150,000 devices the stores' readers took 15 cores. Each leader scanned each device's conversations, and each one that had changed
+then cost a read, a fresh signature and a second round trip.
+
+| Option | |
+|---|---|
+| Send the entries with the list | The leader does not know how much of a conversation the device has, and would still read and sign |
+| The device resumes from a position in the log | Pushes can be skipped or overtake a replay, so gateways would have to vouch for each device's position |
+| **Undo the user's recent pushes until the digests agree** | No new field, and a match is itself the proof that nothing else is missing |
+
+The leader keeps the frames that it pushed, in a 32nd of its heap, and for each user a running digest that one scan starts. A change of members, an erasure, a wish for keys
+or an import drops what is kept for those users. So does a change of leader. The old way then answers, as it does for a device with a hole in its pushes.
+
+With two storms of 3,000 devices (`quiet-storm-surge.json`'s storm at `--scale 0.02 --light`, on 6 shards), the readers took 6.5 s of CPU at `01e02b7e` and 1.5 s at `6e837c7b`, side by side. A second pair, on a machine too busy for
+either to finish, gave 4.1 and 0.8 s. Catching up was no quicker there (p99 4.1 and 5.2 s), since the generator's handshakes set it. The same frames answer most repeats of a run that has landed, which leaves such a repeat one check of its signature.
+
 ## A gateway's death at scale 1
 
-With one of 20 gateways killed on slow hosts, the worst second's p99 was 2.5 s, against a target of 0.6, and it stayed over a second for
-7 s. The other gateways took 0.4 of a core more each, and the stores' readers 0.5. But the busiest gateway's network tunnel reached 0.9 of its
-one thread and that host retransmitted 6,000 to 13,000 segments a second throughout, round trips between hosts rose from 10 to 50 ms and more, and the
-generators' collectors ran all the while. So that run does not say what the relay alone would need, and the target stands as missed.
+With one of 20 gateways killed on slow hosts, the worst second's p99 was 2.5 s, against a target of 0.6, and it stayed over a second for 7 s.
+Eighteen of the others retransmitted under 250 segments a second. The nineteenth tipped into [collapse](overload.md#a-full-network) and retransmitted 8,500, and that was the long part.
+
+From the close, an idle device now needs up to 250 ms of spread and five round trips to show what it missed, where it needed six. In a profile of a storm, TLS was a quarter of the
+devices' time and the rest was flat. Smaller key shares would give up the post-quantum exchange. Proving the key inside the upgrade would save 20 ms and two packets, and was not built.
+
+A killed process closes its sockets only after its memory is freed. With 7,500 sockets and a heap of 3 GiB, the last closed after 0.21 to 0.26 s with huge pages, which servers ask for, and
+after 0.75 to 1.05 s without. So a host that has them switched off cannot meet the target. A quiet device that misses the close learns at its next ping, within 5 s, which
+would explain a tail of that length. No capture has confirmed it.
+
+## A cluster that refuses everyone
+
+A refusal comes after the whole handshake, and a device tried every gateway, as often as every 0.4 s. A large cluster is now sampled, two nodes every 4 to 6 s, which also delays the return by up to that.
+Keeping the refused connection until the gateway can serve would cost nothing and delay nothing, but changes what admission means for every client, and was not built.

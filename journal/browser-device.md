@@ -79,6 +79,22 @@ have flattered the figures, so the tests stop the whole renderer for three quart
 - A profile of listing 500 conversations had 12% in TeaVM's character coders, and 4% in giving short arrays a buffer. Both are avoided.
 - The guess that a classic worker would start sooner than a module, from V8's code cache, was wrong: 250 to 360 ms to evaluate,
   against 255 to 300, on a busy machine.
-- A later visit misses its second. Unslowed, 260 ms go to parsing the compiled core, 160 to SQLite and libsodium, 90 to opening the
-  store, and 400 to the first summaries and handshakes in cold code. Drawing a remembered list first would meet the figure, with a
-  list that cannot be opened yet and may lack an alarm. That was not built.
+- The first figures came from a busy machine, and blamed the code for the sign-in's miss. It met its aim on a quiet one.
+
+A second round began from profiles. Both columns are from a quiet machine, one run each, not alternated.
+
+| Slowed four times | Before | After | What changed |
+|---|---|---|---|
+| First visit | 3.2 to 3.6 s | 2.8 to 3.8 s | Files are fetched side by side. No gain was seen: the worker's CPU is the limit |
+| Later visit, the list | 1.7 to 2.3 s | 0.37 to 0.42 s | The tab draws the list that it last drew. The device itself starts no sooner |
+| Later visit, all 500 | 8.8 to 9.4 s | 6.5 to 6.9 s | Byte copies, names and plain text, and a cheaper message body |
+| Send, median and p99 | 138 and 241 ms | 118 and 187 ms | The same, and fewer rows above the screen |
+
+- The remembered list was first refused, since it cannot be opened and may lack an alarm. A press now waits for the device, and the
+  list is saved every 5 s and as the tab is hidden. Without it the second is out of reach: unslowed, the worker needs 90 ms to define its classes,
+  80 to open the store and over 200 for its first answer to the witness, besides parsing.
+- TeaVM's Wasm output might run cold code faster, but came to 1.03 MB against 0.65, compressed, which breaks the 1.5 MB. It was not run.
+- A send is 33 ms unslowed, in ten tasks of 1 to 7 ms each across two workers and two tabs. None stands out, and merging the update
+  with the rows that follow it would save about a tenth. That was not built.
+- A new device spends its first seconds in a long channel verifying up to 1,024 entries and 400 certificates.
+  It also fetched history, to look for urgent messages, ahead of the first screen. That now waits 2 s, and comes 256 entries at a time.

@@ -117,7 +117,7 @@ final class ChainEdit {
       endDelivery(List.of());
     }
     for (ByteString certificate : run.getCertificatesList()) {
-      store.writer().keep(Certificate.decode(certificate.toByteArray()), changes);
+      store.writer().keepEverywhere(Certificate.decode(certificate.toByteArray()), changes);
     }
     encoded = run.getState().toByteArray();
     for (int i = 0; i < run.getEntriesCount(); i++) {

@@ -1,7 +1,8 @@
 package org.chainmail.relay.store;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
@@ -12,13 +13,14 @@ import org.chainmail.storage.RecordCache;
 /** Appends a replica's entries to {@link Table#ENTRY}. For the one thread that applies commands. */
 final class EntryWriter {
   private static final byte[] PREFIX = Table.ENTRY.key().toBytes();
-  private static final byte[] STORED = {1};
+  private static final byte[] STORED_HERE = {1};
+  private static final byte[] STORED_EVERYWHERE = {2};
 
   /** Notes the certificates that are stored. Forgetting one costs only one more write of it. */
   private final RecordCache cache;
 
   private final int owner;
-  private final Set<Hash> newCertificates = new HashSet<>();
+  private final Map<Hash, byte[]> newCertificates = new HashMap<>();
   private long nextAddress;
 
   EntryWriter(long nextAddress, RecordCache cache) {
@@ -40,15 +42,25 @@ final class EntryWriter {
     newCertificates.clear();
   }
 
-  /** Any thread may ask. If it does, so does every replica that has applied as much of the log. */
+  /**
+   * Whether every replica that has applied as much of the log holds it. Only a prepared run shows
+   * that: one that applied a plain append under 0.1.0 kept no certificate. Any thread may ask.
+   */
   boolean surelyHolds(Certificate sender) {
-    return cache.get(owner, sender.digest(), 0) != null;
+    return Arrays.equals(cache.get(owner, sender.digest(), 1), STORED_EVERYWHERE);
   }
 
   void keep(Certificate sender, Changes changes) {
-    if (!surelyHolds(sender) && newCertificates.add(sender.digest())) {
+    if (cache.get(owner, sender.digest(), 0) == null
+        && newCertificates.putIfAbsent(sender.digest(), STORED_HERE) == null) {
       changes.put(Table.CERTIFICATE, PackedEntry.certificateKey(sender.digest()), sender.encode());
     }
+  }
+
+  /** For a certificate that a prepared run carries. */
+  void keepEverywhere(Certificate sender, Changes changes) {
+    keep(sender, changes);
+    newCertificates.put(sender.digest(), STORED_EVERYWHERE);
   }
 
   /** Gives the conversation's latest addresses after this {@link PackedEntry}. */
@@ -69,6 +81,6 @@ final class EntryWriter {
   }
 
   void onCommitted() {
-    newCertificates.forEach(device -> cache.put(owner, device, STORED));
+    newCertificates.forEach((device, where) -> cache.put(owner, device, where));
   }
 }

@@ -125,6 +125,21 @@ class ChainStoreTest {
     }
   }
 
+  /** A replica that applied the plain append under 0.1.0 has no record of its certificate. */
+  @Test
+  void aCertificateIsLeftOutOnlyOnceAPreparedRunHasCarriedIt() {
+    found(List.of("alice"));
+    List<Integer> carried = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      append(staff.message("alice", state(), "plain"));
+      Append run = staff.run(state().head(), staff.message("alice", state(), "give")).build();
+      Operation prepared = judged(run).operation(store);
+      carried.add(prepared.getPrepared().getCertificatesCount());
+      apply(prepared.toBuilder());
+    }
+    assertThat(carried).containsExactly(1, 0);
+  }
+
   @Test
   void aPreparedRunDoesNotLandInAFrozenConversation() {
     found(List.of("alice"));

@@ -68,6 +68,12 @@ A second reading of the judge found three, and the liar spared welcomes.
 Of the first 600 seeds one failed, and the rule was at fault. A device that is restored, queues a send and is restarted before it has
 caught up cannot tell that send from one that the copy held. The rule now allows that.
 
+Of the next 6,000 two failed, both through the simulation. It expected an alarm for an altered second copy of a delivery that the
+device had just verified, and it once wrote no message at all. After that 9,168 fresh seeds all passed: 5,076 from 600,000 on the
+code of `b68576ad` just before it was rebased, 3,052 from 700,000 at `61be7007`, and 1,040 from 800,000 at `51f762ab`.
+
+No seed draws a backlog long enough to [send ahead of](sending-ahead.md), or a rollback that leaves no mark.
+
 ## Faults put back
 
 Each is one line changed, and then `./chainmail sim --runs 200`, on the commit that added this page.

@@ -80,12 +80,18 @@ final class Films {
   /** MP4, MOV or 3GP. Other boxes are blanked where they stand, since tracks cite offsets. */
   static byte[] boxes(byte[] file) {
     byte[] clean = file.clone();
-    blank(clean, 0, clean.length, "moov");
+    if (!blank(clean, 0, clean.length, "moov")) {
+      throw new IllegalArgumentException("it is no film, and may need the boxes that were blanked");
+    }
     return clean;
   }
 
-  /** Goes into boxes of type {@code container} only, so that a file cannot nest without end. */
-  private static void blank(byte[] file, int from, int to, String container) {
+  /**
+   * Goes into boxes of type {@code container} only, so that a file cannot nest without end. False
+   * if there is none.
+   */
+  private static boolean blank(byte[] file, int from, int to, String container) {
+    boolean found = false;
     ByteBuffer in = ByteBuffer.wrap(file, from, to - from);
     while (in.remaining() >= 8) {
       int start = in.position();
@@ -94,6 +100,7 @@ final class Films {
       int end = size == 0 ? to : Math.toIntExact(start + (size == 1 ? in.getLong() : size));
       Objects.checkFromToIndex(in.position(), end, to);
       if (type.equals(container)) {
+        found = true;
         blank(file, in.position(), end, type.equals("moov") ? "trak" : "");
       } else if (!BOXES_KEPT.contains(type)) {
         System.arraycopy("free".getBytes(ISO_8859_1), 0, file, start + 4, 4);
@@ -101,6 +108,7 @@ final class Films {
       }
       in.position(end);
     }
+    return found;
   }
 
   /**

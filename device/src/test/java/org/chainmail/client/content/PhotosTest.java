@@ -97,7 +97,8 @@ class PhotosTest {
   @Test
   void aPhotoThatCannotBeCleanedIsRefusedAndOtherFilesAreLeftAlone() throws IOException {
     byte[] heic = bytes("\0\0\0\30ftypheic....infeExif");
-    for (byte[] photo : new byte[][] {heic, exif(), Arrays.copyOf(picture("png"), 40)}) {
+    byte[] rareBrand = bytes(box("ftyp", "vvic") + box("meta", "iloc") + box("mdat", "picture"));
+    for (byte[] photo : new byte[][] {heic, rareBrand, exif(), Arrays.copyOf(picture("png"), 40)}) {
       assertThatThrownBy(() -> Photos.withoutMetadata(photo))
           .isInstanceOf(MalformedException.class);
     }

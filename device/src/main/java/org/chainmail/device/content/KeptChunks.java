@@ -62,7 +62,8 @@ public record KeptChunks(DeviceStore store) {
   }
 
   private void keep(Shelf shelf, ConversationId id, Hash digest, long earliest, byte[] data) {
-    if (all().stream().anyMatch(kept -> kept.digest.equals(digest))) {
+    if (all().stream()
+        .anyMatch(kept -> kept.conversation.equals(id) && kept.digest.equals(digest))) {
       return;
     }
     List<Kept> oldestFirst = new ArrayList<>(on(shelf));

@@ -33,6 +33,11 @@ final class Films {
 
   private static final int SAMPLE_FORMAT_OFFSET = 16;
 
+  /** Old QuickTime packs the tracks in one box with the details that must go. */
+  static final class CompressedHeader extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private Films() {}
 
   static byte[] gif(byte[] file) {
@@ -99,7 +104,9 @@ final class Films {
       String type = new String(take(in, 4), ISO_8859_1);
       int end = size == 0 ? to : Math.toIntExact(start + (size == 1 ? in.getLong() : size));
       Objects.checkFromToIndex(in.position(), end, to);
-      if (type.equals(container)) {
+      if (type.equals("cmov")) {
+        throw new CompressedHeader();
+      } else if (type.equals(container)) {
         found = true;
         blank(file, in.position(), end, type.equals("moov") ? "trak" : "");
       } else if (!BOXES_KEPT.contains(type)) {

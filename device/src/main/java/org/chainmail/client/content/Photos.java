@@ -71,6 +71,9 @@ final class Photos {
       if (holds(file, 4, "ftyp") && !isHeif(file) && !holds(file, 8, CANON_RAW)) {
         return Films.boxes(file);
       }
+    } catch (Films.CompressedHeader _) {
+      throw new MalformedException(
+          "this video's header is compressed and can hide where it was taken; export it as MP4");
     } catch (IOException | RuntimeException e) {
       throw new MalformedException(
           "this photo or video is damaged, so its hidden details cannot be removed; save it again");

@@ -82,6 +82,16 @@ class PhotosTest {
         .hasMessageContaining("damaged");
   }
 
+  @Test
+  void aVideoWithACompressedHeaderIsRefused() {
+    String header = box("moov", box("cmov", box("dcom", "zlib") + box("cmvd", "tracks")));
+    byte[] film = bytes(box("ftyp", "qt  ") + header + box("mdat", "pictures"));
+
+    assertThatThrownBy(() -> Photos.withoutMetadata(film))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("header is compressed");
+  }
+
   private static String film(String extra, String format) {
     String track = box("mdia", box("stsd", "\0\0\0\0\0\0\0\1" + box(format, "")));
     return box("ftyp", "isom")

@@ -66,9 +66,20 @@ public final class KnownDecrees {
   }
 
   public void load() {
+    var _ = take(keptIn(store));
+  }
+
+  /** For a store on which no device is open. Each notice was authentic when it was kept. */
+  public static List<Integer> restoredShards(DeviceStore store) {
+    return keptIn(store).getRestoreNoticesList().stream()
+        .map(notice -> RestoreNotice.decode(notice.toByteArray()).shard())
+        .toList();
+  }
+
+  private static Directory keptIn(DeviceStore store) {
     byte[] stored = store.note(NOTE);
     try {
-      var _ = stored != null && take(Directory.parseFrom(stored));
+      return stored == null ? Directory.getDefaultInstance() : Directory.parseFrom(stored);
     } catch (InvalidProtocolBufferException e) {
       throw new ChainmailException("the device's copy of the authority's decrees is damaged", e);
     }

@@ -9,6 +9,7 @@ import org.chainmail.client.Notice;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.View;
+import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -40,9 +41,12 @@ record Clearance(BrowserStore store) {
             .flatMap(view -> view.origin().predecessor().stream())
             .map(Control.Predecessor::conversation)
             .collect(Collectors.toSet());
+    List<Integer> restored = KnownDecrees.restoredShards(store);
     boolean dropped = false;
     for (View view : views) {
-      if (isSettled(view) && !continued.contains(view.id())) {
+      if (isSettled(view)
+          && !continued.contains(view.id())
+          && !restored.contains(view.id().shard())) {
         dropped |= dropOlderHalf(view);
       }
     }

@@ -164,7 +164,7 @@ public final class ActiveConversation implements Follower.Owner, Announcer.Event
   public void onVerified(List<StoredEntry> entries, Receipt receipt, long previousIndex) {
     for (StoredEntry stored : entries) {
       if (stored.entry().sender().equals(state.self()) && !Vanguard.hasSettled(state, stored)) {
-        outbox().onOwnEntry(stored, receipt);
+        outbox().onOwnEntry(stored, receipt, state.view().access());
       }
     }
     if (previousIndex < 0 && entries.getFirst().index() == 0) {

@@ -221,7 +221,7 @@ final class Vanguard implements Follower.Owner {
       if (stage == Stage.LEADING
           && stored.entry().sender().equals(state.self())
           && seq > knownSeq()) {
-        behind.outbox().onOwnEntry(stored, receipt);
+        behind.outbox().onOwnEntry(stored, receipt, state.view().access());
         behind.state.store().putNote(NOTE + state.id(), new Encoder().u64(seq).toBytes());
         behind.intake.holdTo(receipt);
       }

@@ -21,6 +21,7 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
@@ -229,9 +230,10 @@ public final class Outbox {
     return send.intent() instanceof Outgoing.Post;
   }
 
-  public void onOwnEntry(StoredEntry stored, Receipt receipt) {
+  /** {@code access} is that of the view which verified the entry, and says whom it wakes. */
+  public void onOwnEntry(StoredEntry stored, Receipt receipt, Access access) {
     if (flight == null || !flight.run.isChore(stored.entry())) {
-      outcomes.onOwnEntry(stored, receipt, state.isRestored());
+      outcomes.onOwnEntry(stored, receipt, access, state.isRestored());
     }
     Kind kind = stored.entry().header().kind();
     if (kind == Kind.MEMBERS && stored.index() > state.view().head().index() - Limits.BASE_REACH) {

@@ -24,6 +24,7 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
@@ -183,7 +184,7 @@ final class SendOutcomes {
   }
 
   /** The verified chain holds an entry of this device. */
-  void onOwnEntry(StoredEntry stored, Receipt receipt, boolean handedBack) {
+  void onOwnEntry(StoredEntry stored, Receipt receipt, Access access, boolean handedBack) {
     Entry entry = stored.entry();
     Kind kind = entry.header().kind();
     if (kind == Kind.EPOCH
@@ -221,7 +222,7 @@ final class SendOutcomes {
       settle(landed, new Outcome.Saved(stored.index(), stored.hash(), receipt));
       if (landed.intent() instanceof Outgoing.Post post
           && !post.payload().type().equals(Payload.TEXT)) {
-        onPosted.onPosted(state.view().access(), stored.hash(), post.payload());
+        onPosted.onPosted(access, stored.hash(), post.payload());
       }
     }
   }

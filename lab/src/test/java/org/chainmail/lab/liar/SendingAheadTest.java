@@ -1,5 +1,6 @@
 package org.chainmail.lab.liar;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,7 +15,9 @@ import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.Status;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.MemoryStore;
@@ -40,11 +43,13 @@ class SendingAheadTest extends Story {
         bob.user(),
         frame -> {
           toBob.add(frame);
-          return frame.hasDelivery() && frame.getDelivery().getIndex() < Limits.CHECKPOINT_INTERVAL
-              ? frame.toBuilder().setFailure(busy).build()
-              : frame;
+          return startsBacklog(frame) ? frame.toBuilder().setFailure(busy).build() : frame;
         });
     bob.resume();
+  }
+
+  private static boolean startsBacklog(RelayFrame frame) {
+    return frame.hasDelivery() && frame.getDelivery().getIndex() < Limits.CHECKPOINT_INTERVAL;
   }
 
   private void supplyBacklog() {
@@ -87,6 +92,80 @@ class SendingAheadTest extends Story {
     assertThat(List.copyOf(told)).isEqualTo(LongStream.rangeClosed(first, newest).boxed().toList());
     say(bob, "thanks");
     awaitTexts(alice, "stop dose", "give fluids", "thanks");
+    assertNoAlarm(alice, bob);
+  }
+
+  @Test
+  void anUrgentMessageWakesWhoeverIsAMemberNow() throws IOException {
+    Device eve = hospital.device("eve");
+    saved(in(alice).add(eve.user()));
+    Credentials credentials = hospital.credentialsOf(bob);
+    DeviceStore store = new MemoryStore();
+    bob.close();
+    try (Device reopened = Device.with(credentials, store).open()) {
+      bob = reopened;
+      say(alice, "welcome");
+      awaitTexts(bob, "welcome");
+      bob.suspend();
+      saved(in(alice).remove(eve.user()));
+      saved(in(alice).add(hospital.device("carol").user()));
+      fillBacklog();
+      wakeBobBehind();
+
+      saved(Content.of("come now").asUrgent().sendTo(in(bob), SendOptions.DEFAULT));
+    }
+    // The authority takes no requests here, so the names are still due.
+    assertThat(new String(store.note("to-wake"), ISO_8859_1))
+        .contains("alice", "carol")
+        .doesNotContain("eve");
+  }
+
+  @Test
+  void afterARevocationTheBacklogIsReadFirst() throws IOException {
+    Device eve = hospital.device("eve");
+    saved(in(alice).add(eve.user()));
+    say(alice, "welcome");
+    awaitTexts(bob, "welcome");
+    bob.suspend();
+    hospital.authority().revoke(eve.user(), eve.certificate().id());
+    awaitRevocation(alice, eve);
+    fillBacklog();
+    wakeBobBehind();
+    awaitRevocation(bob, eve);
+
+    assertBobsSendWaitsForTheBacklog();
+  }
+
+  @Test
+  void inASuccessorTheBacklogIsReadFirst() {
+    relay.fork(ward, bob.user());
+    writeAtOnce();
+    awaitEvidence(alice, bob);
+    Send founding = get(in(alice).continueInSuccessor());
+    saved(founding);
+    ward = founding.conversation().id();
+    say(alice, "welcome");
+    awaitTexts(bob, "welcome");
+    bob.suspend();
+    fillBacklog();
+    wakeBobBehind();
+
+    assertBobsSendWaitsForTheBacklog();
+  }
+
+  private void awaitRevocation(Device told, Device revoked) {
+    eventually().until(() -> get(told.audit()).revoked().test(revoked.certificate().id()));
+  }
+
+  private void assertBobsSendWaitsForTheBacklog() {
+    Send send = in(bob).send("stop dose");
+    toBob.clear();
+    eventually().until(() -> toBob.stream().filter(SendingAheadTest::startsBacklog).count() >= 4);
+    assertThat(send.settled()).isNotDone();
+
+    supplyBacklog();
+    assertThat(saved(send).index()).isLessThanOrEqualTo(summary(bob).head().index());
+    awaitTexts(alice, "stop dose");
     assertNoAlarm(alice, bob);
   }
 

@@ -67,10 +67,16 @@ class ScaleTest extends BrowserTest {
                 verifiedAt.put(message.index(), System.currentTimeMillis());
               }
             });
-    writer.say(ward, "Starting the handover");
+    // The list is in the order of arrival, so the message must come after every founding.
     await()
         .atMost(Chromium.PATIENCE)
-        .until(() -> reader.device().conversations().join().size() == 500);
+        .until(
+            () ->
+                reader.device().conversations().join().stream()
+                        .filter(summary -> summary.head().index() >= 0)
+                        .count()
+                    == 500);
+    writer.say(ward, "Starting the handover");
     Tab uma = browse(reader);
     uma.page()
         .waitForFunction(

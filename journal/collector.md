@@ -29,6 +29,11 @@ that took over a second shard collected without a break, on 0.8 of a core. p99 w
 With 6 GiB the same case takes a cycle every few seconds. The service units give a node half its host's memory, so only
 test clusters, which stop at 3 GiB, needed telling.
 
-The generator kept generations at first, on the guess that tracing all its devices in each cycle would cost more. Its heap is so large that
-cycles are rare. Alternately on one 6-core machine with 4,500 devices, two runs each, the collector took 0.22 and 0.21 cores without
-generations against 0.14 and 0.09, and the whole worker 3.0 and 3.2 against 3.3 and 3.4. So it does without them too.
+## The generator's collector
+
+The generator keeps generations, since a fault there can only spoil a run. We took them away once (`db7ba9d7`), on two pairs of runs with 4,500
+devices on one 6-core machine: the collector took 0.22 and 0.21 cores without generations against 0.14 and 0.09, and the whole worker 3.0 and 3.2
+against 3.3 and 3.4.
+
+That trial was of a small hospital. At full size each worker also holds every certificate and its part of three million conversations. On a slow
+host a cycle then took about 5 s of every 7, and two workers of 40 fell minutes behind. That cost a whole run, and generations came back.

@@ -72,11 +72,16 @@ final class WorkerProcesses implements AutoCloseable {
                 "-XX:+UseTransparentHugePages",
                 "-XX:MaxHeapFreeRatio=100",
                 "-XX:+UnlockExperimentalVMOptions",
+                // Servers do without it, but here gigabytes of devices would be traced each cycle.
+                "-XX:ShenandoahGCMode=generational",
+                "-XX:ShenandoahGuaranteedYoungGCInterval=15000",
                 "-XX:ShenandoahGuaranteedGCInterval=300000",
                 "-XX:-ShenandoahUncommit",
                 "-XX:ConcGCThreads=" + Math.max(2, threads / 4),
                 // A race may begin during a collection, and would wait for it if memory ran out.
                 "-XX:ShenandoahMinFreeThreshold=25",
+                // What outlives one collection is a device's state, and need not be traced again.
+                "-XX:ShenandoahGenerationalMaxTenuringAge=1",
                 // Code that only a race or a join runs must still be there for the next one.
                 "-XX:-UseCodeCacheFlushing",
                 // Half the compiler's work, for code that is no slower.

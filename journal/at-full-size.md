@@ -62,6 +62,38 @@ The first version's races overloaded its generator, which ran over a second late
 against 38. Opening messages went from 7.9 to 18.5 of those, since [each now has its own key](message-keys.md), which takes an HMAC and a fresh key schedule. That is
 a millisecond or two for a real device in such a race, but the generator pays it 1,000 times on a few cores. How much of the later receipts is the relay's doing was not separated.
 
+## The final code against the release
+
+`45ab752` and `300db098` ran alternately, three times each, on one otherwise idle 32-core machine with 3 nodes. Shift change was at
+`--scale 0.1 --history-cap 100 --no-rehearsal`, with 15 s of warm-up, 40 s of peak, races at 25 and 45 s, and no joins or storm. Each used its own
+generator, so again only the newer has full devices, stored wraps and a full witness. Each run was followed by `ward-race.json`, cut to 2 races
+of warm-up and 10 measured, with rehearsal, and with `--light` on the newer. Times are in ms, and bold is worse in every run.
+
+| Shift change | `45ab752` | `300db098` |
+|---|---|---|
+| Delivery p50 | 33.1; 32.7; 33.0 | **36.2; 37.8; 36.1** |
+| Delivery p99 | 68.4; 66.8; 66.6 | 62.5; 64.4; 61.9 |
+| Delivery p99.9 | 120; 128; 123 | 102; 102; 100 |
+| p99 of the median second | 64.9; 64.0; 63.8 | 57.0; 59.7; 57.0 |
+| Everyone, p99 | 71.0; 69.0; 69.0 | 66.8; 73.7; 71.0 |
+| The two races, saved | 271, 319; 258, 267; 250, 365 | 247, 273; 211, 295; 240, 291 |
+| The two races, delivered | 465, 477; 381, 484; 392, 543 | 356, 459; 319, 487; 379, 386 |
+| Relay cores | 4.56; 4.41; 4.50 | 3.44; 3.80; 3.33 |
+| Witness cores | 0.53; 0.47; 0.46 | 0.37; 0.38; 0.33 |
+| Generator cores | 5.21; 5.06; 5.20 | **7.29; 8.15; 7.22** |
+
+| Ward race | `45ab752` | `300db098` |
+|---|---|---|
+| The median race, saved | 188; 166; 182 | 175; 176; 182 |
+| The slowest, saved | 200; 195; 212 | **232; 214; 265** |
+| The median race, delivered | 216; 213; 213 | **265; 280; 269** |
+| The slowest, delivered | 237; 227; 244 | **361; 365; 408** |
+| Generator cores | 0.40; 0.40; 0.38 | **0.50; 0.46; 0.51** |
+
+None of the twelve runs had a violation, or a refused or unfinished send. By the medians, p99 is 6% lower on 24% fewer relay cores, and p50 is 3 ms higher.
+The median race is saved as soon as the release's, and races in the shift are no slower. **A race alone is still delivered 26% later.** The generator
+uses a quarter more CPU there, but these runs do not separate its share of the delay from the relay's.
+
 ## Ten hospitals
 
 A model, not a measurement. Shards and gateways grow with the scale, so each keeps its load, and what changes is the number of messages between nodes.

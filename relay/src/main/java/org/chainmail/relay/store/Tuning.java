@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Databases;
 import org.chainmail.storage.RecordCache;
@@ -27,6 +28,13 @@ import org.rocksdb.WriteBufferManager;
 /** RocksDB's settings, and the one memory budget that all the replicas of a node share. */
 public final class Tuning {
   private static final long MIB = 1 << 20;
+
+  /**
+   * A shard's replicas write the same bytes. With one size they would all flush at once, and no
+   * majority would be left to commit at the usual speed.
+   */
+  private static final long WRITE_BUFFER_BYTES =
+      ThreadLocalRandom.current().nextLong(48 * MIB, 80 * MIB);
 
   final Databases databases;
 
@@ -131,7 +139,7 @@ public final class Tuning {
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setCompactionStyle(CompactionStyle.LEVEL)
         .setLevel0FileNumCompactionTrigger(8)
-        .setWriteBufferSize(64 * MIB)
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setMaxWriteBufferNumber(4)
         .setLevel0SlowdownWritesTrigger(48)
         .setLevel0StopWritesTrigger(96);

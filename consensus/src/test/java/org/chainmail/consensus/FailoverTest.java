@@ -1,5 +1,6 @@
 package org.chainmail.consensus;
 
+import org.chainmail.consensus.admin.ReplicaStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
@@ -36,6 +37,26 @@ class FailoverTest {
       cluster.nodes.forEach(TestNode::start);
       cluster.commit(0, "noted");
       cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose", "give dose", "noted"));
+    }
+  }
+
+  @Test
+  void followerThatHasNotAppliedItsLogSaysSoAndStillCounts() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      List<TestNode> followers = cluster.without(cluster.leader(0));
+      TestNode slow = followers.getFirst();
+      CompletableFuture<Void> released = new CompletableFuture<>();
+      slow.machines.get(0).beforeApplying = released::join;
+      try {
+        cluster.commit(0, "stop dose");
+        await().until(() -> slow.state(0) == ReplicaStatus.State.CATCHING_UP);
+        followers.getLast().crash();
+        cluster.commit(0, "give dose");
+      } finally {
+        released.complete(null);
+      }
+      await().until(() -> slow.state(0) != ReplicaStatus.State.CATCHING_UP);
+      cluster.awaitAgreement(0, List.of(slow), List.of("stop dose", "give dose"));
     }
   }
 

@@ -21,6 +21,7 @@ final class ListMachine implements ShardMachine {
   private final Replica replica;
   private final NavigableMap<Long, String> commands = new ConcurrentSkipListMap<>();
   private volatile long leaderTerm;
+  volatile Runnable beforeApplying = () -> {};
   volatile Runnable beforeLoading = () -> {};
 
   ListMachine(Path folder, Replica replica) throws IOException {
@@ -54,6 +55,7 @@ final class ListMachine implements ShardMachine {
 
   @Override
   public void apply(long position, ByteBuffer command) {
+    beforeApplying.run();
     if (position <= appliedPosition()) {
       throw new IllegalStateException("position " + position + " was already applied");
     }

@@ -1,11 +1,10 @@
 package org.chainmail.consensus.replica;
 
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +36,7 @@ final class HandoverRule {
   private final int group;
   private final NodeReports reports;
   private final Map<String, Long> wellSinceNanos = new HashMap<>();
-  private final Deque<Long> recentEnds = new ArrayDeque<>();
+  private final Lag behindLog = new Lag(Duration.ofSeconds(1));
   private long lastWellNanos;
   private List<Long> shardsLed = List.of();
   private long shardsLedSinceNanos;
@@ -53,10 +52,7 @@ final class HandoverRule {
    * Called on each tick with the end of the leader's log. Gives who should take over, if anyone.
    */
   Optional<String> review(Placement placement, long lastIndex, long bytesASecond, long nowNanos) {
-    recentEnds.addLast(lastIndex);
-    if (recentEnds.size() > LocalReplica.TICKS_A_SECOND) {
-      recentEnds.removeFirst();
-    }
+    behindLog.onTick(lastIndex, nowNanos);
     noteShardsLed(placement, nowNanos);
     List<String> well =
         candidates(placement).stream()
@@ -130,7 +126,7 @@ final class HandoverRule {
 
   /** Whether it has applied what the log held a second ago. Its report is not quite fresh. */
   private boolean isKeepingUp(String other) {
-    return reports.of(other, group).getStatus().getAppliedPosition() >= recentEnds.getFirst();
+    return !behindLog.trails(reports.of(other, group).getStatus().getAppliedPosition());
   }
 
   /** Whether one node is cut off from more gateways than another, or has a much slower disk. */

@@ -105,6 +105,7 @@ final class InboundRaft {
 
   private @Nullable Message accept(AppendEntriesRequest append, RpcRequestClosure answer) {
     onLeaderHeard(append.getTerm());
+    node.onLeadersCommit(append.getCommittedIndex());
     return node.handleAppendEntriesRequest(withCommitIfDue(append), answer);
   }
 

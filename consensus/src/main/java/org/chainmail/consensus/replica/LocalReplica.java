@@ -256,6 +256,7 @@ final class LocalReplica implements Replica {
             Running parts = running;
             if (parts != null && parts.node.getNodeState().isActive()) {
               appliedIndex = parts.node.getLastAppliedLogIndex();
+              parts.node.measureLag(nowNanos);
               parts.node.paceElections(nowNanos);
               parts.duties.tick(leads(), nowNanos);
               compaction.tick(parts.node, leads(), nowNanos);
@@ -297,7 +298,7 @@ final class LocalReplica implements Replica {
             ? ReplicaStatus.State.DOWN
             : leaderTerm != 0
                 ? ReplicaStatus.State.LEADER
-                : readmission.serving()
+                : readmission.serving() && !(parts != null && parts.node.isBehind())
                     ? ReplicaStatus.State.FOLLOWER
                     : readmission.confirmed()
                         ? ReplicaStatus.State.CATCHING_UP

@@ -28,7 +28,7 @@ import org.chainmail.consensus.storage.Positions;
  */
 final class OutboundRaft implements RpcClient {
   /** A replica that lags is sent this, plus twice what its shard logs. */
-  private static final long CATCH_UP_BYTES_A_SECOND = 6 << 20;
+  private static final long CATCH_UP_BYTES_A_SECOND = 16 << 20;
 
   private RaftNode node;
   private ReplicaContext context;
@@ -136,8 +136,9 @@ final class OutboundRaft implements RpcClient {
         .thenApply(reply -> InboundRaft.parse(parser, reply.getData()));
   }
 
+  /** A voter that has been unplugged is reported to serve for a while, but commits stop at once. */
   private boolean othersCanCommitWithout(String peer) {
-    return context.placement().getVotersList().stream()
+    return !node.isStalled() && context.placement().getVotersList().stream()
             .filter(
                 voter ->
                     !voter.equals(peer)

@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -52,9 +53,6 @@ final class RaftNode extends NodeImpl {
   private static final int UNHURRIED_MILLIS = 300;
   private static final long AWAIT_WINNER_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** A follower with this much still to apply would be slow to serve, so it campaigns last. */
-  private static final int FAR_BEHIND_ENTRIES = 1_000;
-
   private static final int REQUEST_BYTES = 128 << 10;
   private static final int REQUESTS_IN_FLIGHT = 8;
   private static final int SYNC_BYTES = 2 << 20;
@@ -69,6 +67,10 @@ final class RaftNode extends NodeImpl {
   private final LogAdapter log;
   private final AtomicReference<Position> lastSent = new AtomicReference<>(Positions.START);
   private final AtomicLong commitShown = new AtomicLong();
+  private final Lag applying = new Lag(Duration.ofSeconds(1));
+  private final Lag committing = new Lag(Duration.ofMillis(80));
+  private volatile long leadersCommit;
+  private volatile boolean behind;
   private int timeoutMillis = VOTE_TIMEOUT_MILLIS;
   private long ledAtNanos = System.nanoTime();
   private long awaitWinnerUntilNanos = System.nanoTime();
@@ -142,6 +144,26 @@ final class RaftNode extends NodeImpl {
     } finally {
       readLock.unlock();
     }
+  }
+
+  void onLeadersCommit(long index) {
+    leadersCommit = index;
+  }
+
+  void measureLag(long nowNanos) {
+    applying.onTick(isLeader(false) || getLeaderId() == null ? 0 : leadersCommit, nowNanos);
+    committing.onTick(context.store().last().getIndex(), nowNanos);
+    behind = applying.trails(getLastAppliedLogIndex());
+  }
+
+  /** Whether this follower has yet to apply what its leader had committed a second ago. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  /** Whether this leader has yet to commit what it had logged a tenth of a second ago. */
+  boolean isStalled() {
+    return committing.trails(commitShown.get());
   }
 
   void paceElections(long nowNanos) {
@@ -226,10 +248,8 @@ final class RaftNode extends NodeImpl {
             .filter(node -> !node.equals(lastLeader) || node.equals(context.self()))
             .toList();
     List<String> order = HandoverRule.inTurn(rivals, context.group(), placement.getLeader());
-    boolean farBehind =
-        getNodeState().isActive()
-            && context.store().last().getIndex() - getLastAppliedLogIndex() > FAR_BEHIND_ENTRIES;
-    return farBehind ? order.size() : Math.max(0, order.indexOf(context.self()));
+    // One that is behind would be slow to serve, so it campaigns last.
+    return (behind ? order.size() : 0) + Math.max(0, order.indexOf(context.self()));
   }
 
   private void setTimeout(int millis) {

@@ -133,6 +133,13 @@ public record ChainState(
     return Decoder.whole(bytes, "chain state", ChainState::read);
   }
 
+  /** The head of an encoded state, without the cost of decoding the rest. */
+  public static Head headOf(byte[] encoded) {
+    int start = 1 + ConversationId.BYTES;
+    byte[] head = Arrays.copyOfRange(encoded, start, start + Long.BYTES + Hash.BYTES);
+    return Decoder.whole(head, "chain state", Head::read);
+  }
+
   private static ChainState read(Decoder in) {
     int version = in.versionThrough(3);
     ConversationId conversation = ConversationId.read(in);

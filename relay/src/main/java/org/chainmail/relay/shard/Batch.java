@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.store.ChainStore;
 import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -23,7 +24,7 @@ final class Batch {
   private final Command.Builder command = Command.newBuilder();
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
   private final Map<PendingChain, Long> lastIndexes = new LinkedHashMap<>();
-  private final IdentityHashMap<Append, JudgedRun> judged = new IdentityHashMap<>();
+  private final IdentityHashMap<Operation, JudgedRun> judged = new IdentityHashMap<>();
   private long bytes;
   private boolean awaited;
   private boolean hurried;
@@ -33,9 +34,10 @@ final class Batch {
     bytes += operation.getSerializedSize();
   }
 
-  void add(PendingChain chain, ProposedRun run, Extension.Fits fits) {
-    add(Operation.newBuilder().setAppend(run.frame()).build());
-    judged.put(run.frame(), new JudgedRun(run.entries(), fits));
+  void add(PendingChain chain, JudgedRun run, ChainStore store) {
+    Operation operation = run.operation(store);
+    add(operation);
+    judged.put(operation, run);
     lastIndexes.put(chain, chain.state().head().index());
     hurried |= Urgency.isUrgent(chain);
   }

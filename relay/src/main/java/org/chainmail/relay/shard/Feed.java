@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.store.Transaction;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
@@ -64,8 +65,15 @@ final class Feed {
     this.position = position;
   }
 
-  synchronized void publish(long position, List<Landed> landed) {
+  synchronized void publish(long position, Transaction.Outcome outcome) {
     this.position = position;
+    for (Transaction.Copied each : outcome.copied()) {
+      recent.add(new Change(position, each.conversation(), each.index(), List.of()));
+    }
+    if (!outcome.copied().isEmpty()) {
+      dismissFollowers(); // A leader forgets its verdicts as it is deposed. Its successor replays.
+    }
+    List<Landed> landed = outcome.landed();
     for (Landed each : landed) {
       ChainState state = each.state();
       recent.add(new Change(position, state.conversation(), state.head().index(), each.removed()));

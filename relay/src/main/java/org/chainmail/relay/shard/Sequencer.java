@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import org.chainmail.relay.store.JudgedRun;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -336,7 +337,7 @@ final class Sequencer {
             id,
             committed,
             store,
-            (from, run, fits) -> batch.add(from, run, fits),
+            (from, run, fits) -> batch.add(from, new JudgedRun(run.frame(), run.entries(), fits), store),
             contentions::get,
             pace);
     pending.put(committed.conversation(), chain);

@@ -122,6 +122,14 @@ final class Shard implements ShardMachine {
         });
   }
 
+  void warm() {
+    withStore(ChainStore::warm);
+  }
+
+  void sync() {
+    withStore(ChainStore::sync);
+  }
+
   /** May take hours, and is called every few seconds. */
   void rewriteFiles() {
     withStore(rewriter::step);
@@ -177,7 +185,7 @@ final class Shard implements ShardMachine {
     Leadership current = leadership;
     int bytes = command.remaining();
     ParsedCommand own = current == null ? null : current.sequencer().recall(command);
-    ParsedCommand parsed = own == null ? ParsedCommand.unjudged(Command.parseFrom(command)) : own;
+    ParsedCommand parsed = own == null ? ParsedCommand.parse(command) : own;
     unapplied.add(position, parsed, bytes, scheduler.nanoTime());
     if (current != null || unapplied.isDue(scheduler.nanoTime())) {
       onDisk(this::applyCommitted);
@@ -196,7 +204,7 @@ final class Shard implements ShardMachine {
         .written()
         .forEach(
             (account, bytes) -> services.budgets().charge(account, bytes, now, scheduler.random()));
-    feed.publish(position, outcome.landed());
+    feed.publish(position, outcome);
     Leadership current = leadership;
     if (current != null) {
       outcome.landed().forEach(landed -> entries.increment(landed.entries().size()));

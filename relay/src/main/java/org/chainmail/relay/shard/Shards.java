@@ -26,14 +26,17 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
   private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
   private final Whereabouts whereabouts = new Whereabouts();
   private final ShardServices services;
+  private final Scheduler.Worker tidier;
   private final List<Scheduler.Worker> upkeep;
 
   public Shards(ShardServices services) {
     this.services = services;
     // A worker for each job, so that none waits for another: a rewrite can take hours.
+    tidier = repeat("upkeep", Shard::tidy, TIDY_EVERY);
     upkeep =
         List.of(
-            repeat("upkeep", Shard::tidy, TIDY_EVERY),
+            tidier,
+            repeat("store-sync", Shard::sync, Duration.ofSeconds(1)),
             repeat("rewriter", Shard::rewriteFiles, TIDY_EVERY),
             repeat("disk-space", Shard::reportDiskSpace, Duration.ofSeconds(1)));
   }
@@ -58,6 +61,7 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     Shard shard =
         new Shard(number, folder, replica, services, whereabouts, s -> shards.remove(number, s));
     shards.put(number, shard);
+    tidier.schedule(shard::warm, 0);
     return shard;
   }
 

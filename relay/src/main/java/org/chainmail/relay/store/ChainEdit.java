@@ -1,5 +1,8 @@
 package org.chainmail.relay.store;
 
+import org.chainmail.relay.command.Prepared;
+import org.chainmail.protocol.Certificate;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,28 +33,41 @@ final class ChainEdit {
   /** A large state is stored this often, and brought up to date from its entries when loaded. */
   private static final int LARGE_STATE_INTERVAL = 32;
 
+  /**
+   * The conversation as it will be committed.
+   *
+   * @param record its encoded {@link ChainRecord}
+   * @param state null if nothing needed it decoded
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Result(ConversationId conversation, byte[] record, @Nullable ChainState state) {}
+
   private final ChainStore store;
   private final Changes changes;
   private final ConversationId conversation;
-  private final CommittedChain before;
-  private final List<Hash> newHashes = new ArrayList<>();
+  private final ChainRecord before;
+  private final List<Hash> newHashes = new ArrayList<>(1);
   private final List<ByteString> unpushed = new ArrayList<>();
-  private final Set<ByteString> newWraps = new HashSet<>();
-  private final List<Landed> landed;
+  private final Transaction.Outcome outcome;
   private final Predicate<Hash> isRevoked;
   private final Successions successions;
-  private ChainState state;
+
+  /** At least one of these two is current, unless it is the stored state and that is not small. */
+  private @Nullable ChainState decoded;
+
+  private byte @Nullable [] encoded;
   private EntryAddresses latest;
-  private Head pushedThrough;
+  private Head pushedThrough = Head.NONE;
   private long unpushedBytes;
   private boolean frozen;
+  private @Nullable Set<ByteString> newWraps;
   private @Nullable Set<Hash> wishers;
 
   ChainEdit(
       ChainStore store,
       ConversationId conversation,
       Changes changes,
-      List<Landed> landed,
+      Transaction.Outcome outcome,
       Predicate<Hash> isRevoked,
       Successions successions) {
     this.successions = successions;
@@ -59,12 +75,58 @@ final class ChainEdit {
     this.store = store;
     this.changes = changes;
     this.conversation = conversation;
-    this.landed = landed;
-    before = store.chain(conversation);
-    state = before.state();
+    this.outcome = outcome;
+    before = store.record(conversation);
+    encoded = before.smallState();
     latest = before.latest();
-    pushedThrough = state.head();
-    frozen = before.frozen();
+    frozen = before.summary().frozen();
+  }
+
+  private long length() {
+    return before.summary().length() + newHashes.size();
+  }
+
+  private ChainState state() {
+    if (decoded == null) {
+      decoded =
+          newHashes.isEmpty()
+              ? store.state(conversation, before)
+              : ChainState.decode(Objects.requireNonNull(encoded));
+    }
+    return decoded;
+  }
+
+  private boolean isAt(long nextIndex, ByteString hash) {
+    Head head =
+        encoded == null || encoded.length == 0 ? state().head() : ChainState.headOf(encoded);
+    return Protos.headBefore(nextIndex, hash).equals(head);
+  }
+
+  /** The compare-and-swap for a run whose outcome the leader has worked out. False if it misses. */
+  boolean copy(Prepared run, @Nullable JudgedRun judged) {
+    if (frozen || !isAt(run.getIndex(), run.getPrevious())) {
+      return false;
+    }
+    if (judged == null) {
+      endDelivery(List.of());
+    }
+    for (ByteString certificate : run.getCertificatesList()) {
+      store.writer().keep(Certificate.decode(certificate.toByteArray()), changes);
+    }
+    encoded = run.getState().toByteArray();
+    for (int i = 0; i < run.getEntriesCount(); i++) {
+      storeEntry(run.getEntries(i).toByteArray());
+      if (judged != null) {
+        decoded = judged.fits().steps().get(i).state();
+        store.remember(conversation, decoded.head());
+        push(judged.frame(), i, List.of());
+      }
+    }
+    if (judged == null) {
+      decoded = null;
+      outcome.copied().add(new Transaction.Copied(conversation, length() - 1));
+    }
+    return true;
   }
 
   /**
@@ -77,7 +139,7 @@ final class ChainEdit {
 
   /** Lands those of some lost entries that are past the head, if they extend it. */
   void takeBack(Append lost) {
-    long held = state.head().index() + 1 - lost.getIndex();
+    long held = length() - lost.getIndex();
     if (held < 0 || held >= lost.getEntriesCount()) {
       return;
     }
@@ -96,49 +158,50 @@ final class ChainEdit {
   }
 
   private List<Entry> extend(Append run, @Nullable JudgedRun judged, boolean push) {
-    if (!Protos.headBefore(run.getIndex(), run.getPrevious()).equals(state.head())) {
+    if (!isAt(run.getIndex(), run.getPrevious())) {
       return List.of();
     }
     List<Entry> entries =
         judged == null ? Protos.entries(conversation, run.getEntriesList()) : judged.entries();
-    Extension verdict = judged == null ? Extension.of(state, entries, this::hashAt) : judged.fits();
+    Extension verdict = judged == null ? Extension.of(state(), entries, this::hashAt) : judged.fits();
     if (!(verdict instanceof Extension.Fits fits)
-        || (state.isEmpty() && !successions.claim(fits.steps().getFirst().state(), changes))) {
+        || (length() == 0 && !successions.claim(fits.steps().getFirst().state(), changes))) {
       return List.of();
+    }
+    if (!push) {
+      endDelivery(List.of());
     }
     for (int i = 0; i < entries.size(); i++) {
       Verdict.Extends step = fits.steps().get(i);
       List<UserId> removed = record(entries.get(i), run.getEntries(i), step);
       if (push) {
-        unpushed.add(run.getEntries(i));
-        unpushedBytes += run.getEntries(i).size();
-      }
-      if (!push || !removed.isEmpty() || unpushedBytes >= Limits.BODY_BYTES) {
-        endDelivery(removed);
+        push(run, i, removed);
       }
     }
     storeWraps(entries.getFirst().header().device(), run.getWrapsList());
     for (ByteString chunk : run.getChunksList()) {
-      StoredChunks.cite(entries.getFirst().sender().subject(), state, Protos.hash(chunk), changes);
+      StoredChunks.cite(entries.getFirst().sender().subject(), state(), Protos.hash(chunk), changes);
     }
     return entries;
   }
 
   private Hash hashAt(long index) {
-    long firstNew = before.state().head().index() + 1;
+    long firstNew = before.summary().length();
     return index < firstNew
         ? store.hashAt(conversation, index)
         : newHashes.get((int) (index - firstNew));
   }
 
   /** Stores one entry, and gives the members whom it removes. */
-  private List<UserId> record(Entry entry, ByteString encoded, Verdict.Extends step) {
-    Access earlier = state.access();
-    state = step.state();
+  private List<UserId> record(Entry entry, ByteString bytes, Verdict.Extends step) {
+    Access earlier = state().access();
+    ChainState state = step.state();
+    decoded = state;
+    encoded = null;
     long index = state.head().index();
-    newHashes.add(step.link().hash());
     store.remember(conversation, state.head());
-    latest = store.writer().append(step, entry, encoded, latest, changes);
+    store.writer().keep(entry.sender(), changes);
+    storeEntry(PackedEntry.pack(step, entry, bytes));
     if (state.isCheckpoint()) {
       changes.put(Table.CHECKPOINT, Table.CHECKPOINT.key(conversation, index), state.snapshot());
     }
@@ -165,6 +228,11 @@ final class ChainEdit {
     return List.of();
   }
 
+  private void storeEntry(byte[] packed) {
+    latest = store.writer().append(conversation, length(), packed, latest, changes);
+    newHashes.add(PackedEntry.hash(packed));
+  }
+
   private void seat(List<Control.Seat> seats, long index) {
     for (Control.Seat seat : seats) {
       setReadable(seat.user(), ChainStore.UNBOUNDED);
@@ -177,13 +245,25 @@ final class ChainEdit {
     changes.put(Table.READER, Table.readerKey(user, conversation), ChainStore.number(through));
   }
 
+  /** For the entry that has just been stored. */
+  private void push(Append run, int place, List<UserId> removed) {
+    if (unpushed.isEmpty()) {
+      Hash previous = place == 0 ? Protos.hash(run.getPrevious()) : hashAt(length() - 2);
+      pushedThrough = new Head(length() - 2, previous);
+    }
+    unpushed.add(run.getEntries(place));
+    unpushedBytes += run.getEntries(place).size();
+    if (!removed.isEmpty() || unpushedBytes >= Limits.BODY_BYTES) {
+      endDelivery(removed);
+    }
+  }
+
   private void endDelivery(List<UserId> removed) {
     if (!unpushed.isEmpty()) {
-      landed.add(new Landed(pushedThrough, List.copyOf(unpushed), state, removed));
+      outcome.landed().add(new Landed(pushedThrough, List.copyOf(unpushed), state(), removed));
       unpushed.clear();
       unpushedBytes = 0;
     }
-    pushedThrough = state.head();
   }
 
   void grant(Hash granter, List<Wrap> wraps) {
@@ -206,7 +286,7 @@ final class ChainEdit {
 
   /** Whether the chain ends at an index, and no member is known to hold more of it. */
   boolean endsAt(long index) {
-    return !frozen && state.head().index() == index;
+    return !frozen && length() - 1 == index;
   }
 
   void freeze() {
@@ -214,13 +294,16 @@ final class ChainEdit {
   }
 
   private void storeWraps(Hash granter, List<Wrap> wraps) {
+    if (newWraps == null) {
+      newWraps = new HashSet<>();
+    }
     for (Wrap wrap : wraps) {
       Hash device = Protos.hash(wrap.getDevice());
       Encoder key = Table.WRAP.key(conversation).hash(device);
       byte[] keyBytes = key.hash(Protos.hash(wrap.getEpoch())).hash(granter).toBytes();
       if (!isRevoked.test(device)
           && newWraps.add(Protos.bytes(keyBytes))
-          && (before.state().isEmpty() || store.database().get(Table.WRAP, keyBytes) == null)) {
+          && (before.summary().length() == 0 || store.database().get(Table.WRAP, keyBytes) == null)) {
         changes.put(Table.WRAP, keyBytes, wrap.toByteArray());
       }
     }
@@ -232,23 +315,31 @@ final class ChainEdit {
 
   private Set<Hash> wishers() {
     if (wishers == null) {
-      wishers = before.keysWanted() ? store.keys().wishers(conversation) : new HashSet<>();
+      wishers = before.summary().keysWanted() ? store.keys().wishers(conversation) : new HashSet<>();
     }
     return wishers;
   }
 
-  /** Gives the conversation as it will be committed. */
-  CommittedChain finish() {
+  Result finish() {
     endDelivery(List.of());
-    boolean keysWanted = wishers == null ? before.keysWanted() : !wishers.isEmpty();
-    CommittedChain after = new CommittedChain(state, frozen, keysWanted, latest);
-    if (!after.isSmall() && (before.isSmall() || period(before.state()) != period(state))) {
-      changes.put(Table.LARGE_STATE, Table.LARGE_STATE.key(conversation).toBytes(), state.encode());
-    }
-    return after;
+    boolean keysWanted = wishers == null ? before.summary().keysWanted() : !wishers.isEmpty();
+    ChainSummary summary = new ChainSummary(length(), frozen, keysWanted);
+    byte[] smallState = encoded == null ? encode(state()) : encoded;
+    return new Result(conversation, new ChainRecord(summary, latest, smallState).encode(), decoded);
   }
 
-  private static long period(ChainState state) {
-    return state.head().index() / LARGE_STATE_INTERVAL;
+  /** Gives what belongs in the conversation's record. */
+  private byte[] encode(ChainState state) {
+    if (ChainRecord.canHold(state)) {
+      return state.encode();
+    }
+    if (!before.isLarge() || period(before.summary().length()) != period(length())) {
+      changes.put(Table.LARGE_STATE, Table.LARGE_STATE.key(conversation).toBytes(), state.encode());
+    }
+    return Changes.NOTHING;
+  }
+
+  private static long period(long length) {
+    return (length - 1) / LARGE_STATE_INTERVAL;
   }
 }

@@ -1,5 +1,6 @@
 package org.chainmail.relay.store;
 
+import org.chainmail.protocol.Encoder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.protocol.ConversationId;
@@ -14,13 +15,12 @@ import org.jspecify.annotations.Nullable;
  * read, and one at a time writes.
  */
 final class ChainRecords {
-  private static final int WARMED_AT_A_TIME = 200_000;
   private static final byte[] ALL = Table.CHAIN.key().toBytes();
 
   private final Database database;
   private final RecordCache cache;
   private final int owner;
-  private byte @Nullable [] warmFrom = ALL;
+  private boolean warmed;
 
   ChainRecords(Database database, RecordCache cache) {
     this.database = database;
@@ -44,7 +44,11 @@ final class ChainRecords {
   }
 
   byte @Nullable [] stored(ConversationId conversation) {
-    return database.get(Table.CHAIN, Table.CHAIN.key(conversation).toBytes());
+    return database.get(Table.CHAIN, key(conversation));
+  }
+
+  static byte[] key(ConversationId conversation) {
+    return new Encoder(ALL.length + Hash.BYTES).raw(ALL).hash(conversation.founding()).toBytes();
   }
 
   /** Follows the record's write to the database. */
@@ -52,24 +56,20 @@ final class ChainRecords {
     cache.put(owner, conversation.founding(), record);
   }
 
-  /** Loads more records, so that a node is warm soon after it starts. Stops once memory is full. */
+  /** Loads the records once, until memory is full: a scan costs far less than a read of each. */
   void warm() {
-    byte[] from = warmFrom;
-    if (from == null) {
+    if (warmed) {
       return;
     }
-    warmFrom = null;
+    warmed = true;
     long evictions = cache.evictions();
-    AtomicInteger left = new AtomicInteger(WARMED_AT_A_TIME);
     database.scan(
         Table.CHAIN,
         ALL,
-        from,
         (key, record) -> {
           Hash founding = Hash.of(Arrays.copyOfRange(key, ALL.length, key.length));
           cache.offer(owner, founding, record, evictions);
-          warmFrom = left.decrementAndGet() == 0 ? key : null;
-          return warmFrom == null && cache.evictions() == evictions;
+          return cache.evictions() == evictions;
         });
   }
 }

@@ -43,6 +43,7 @@ public final class ChainStore implements AutoCloseable {
   private final EntryWriter writer;
   private volatile long appliedPosition;
   private volatile long appliedEntries;
+  private long syncedPosition;
 
   private record Meta(int version, long position, long nextAddress) {}
 
@@ -95,28 +96,43 @@ public final class ChainStore implements AutoCloseable {
     database.snapshot(newFolder);
   }
 
+  /** Bounds what must be applied again after a loss of power. For one thread. */
+  public void sync() {
+    long position = appliedPosition;
+    if (position != syncedPosition) {
+      database.sync();
+      syncedPosition = position;
+    }
+  }
+
   public long appliedPosition() {
     return appliedPosition;
   }
 
   public CommittedChain chain(ConversationId conversation) {
-    ChainRecord record = ChainRecord.decode(records.get(conversation, Integer.MAX_VALUE));
+    ChainRecord record = record(conversation);
     ChainSummary summary = record.summary();
-    long length = summary.length();
-    ChainState state;
+    return new CommittedChain(state(conversation, record), summary.frozen(), summary.keysWanted());
+  }
+
+  ChainRecord record(ConversationId conversation) {
+    return ChainRecord.decode(records.get(conversation, Integer.MAX_VALUE));
+  }
+
+  /** That of the record, or a later one. */
+  ChainState state(ConversationId conversation, ChainRecord record) {
+    long length = record.summary().length();
     if (length == 0) {
-      state = ChainState.empty(conversation);
-    } else if (record.smallState().length > 0) {
-      state = decoded.small(conversation, length, () -> ChainState.decode(record.smallState()));
-    } else {
-      state = decoded.large(conversation, length, () -> replayLargeState(conversation, length));
+      return ChainState.empty(conversation);
     }
-    return new CommittedChain(state, summary.frozen(), summary.keysWanted(), record.latest());
+    return record.isLarge()
+        ? decoded.large(conversation, length, () -> replayLargeState(conversation, length))
+        : decoded.small(conversation, length, () -> ChainState.decode(record.smallState()));
   }
 
   /** A reader may hold a state that is in the database, and a moment ahead of the memory. */
   ChainRecord recordThrough(ConversationId conversation, long index) {
-    ChainRecord record = ChainRecord.decode(records.get(conversation, Integer.MAX_VALUE));
+    ChainRecord record = record(conversation);
     if (index >= record.summary().length()) {
       record = ChainRecord.decode(records.stored(conversation));
     }
@@ -137,8 +153,8 @@ public final class ChainStore implements AutoCloseable {
     return Math.max(0, appliedEntries - 1 - entries(conversation).addressOf(index).orElse(-1));
   }
 
-  /** Brings more conversations into memory, unless all that fit are there. */
-  void warm() {
+  /** Brings as many conversations into memory as fit. Slow the first time, and for one thread. */
+  public void warm() {
     records.warm();
   }
 
@@ -276,11 +292,9 @@ public final class ChainStore implements AutoCloseable {
   }
 
   /** Writes the changes and the position at once, and only then shows the chains to readers. */
-  void commit(long position, Changes changes, List<CommittedChain> changed) {
-    List<byte[]> encoded = changed.stream().map(chain -> chain.record().encode()).toList();
-    for (int i = 0; i < changed.size(); i++) {
-      byte[] key = Table.CHAIN.key(changed.get(i).state().conversation()).toBytes();
-      changes.put(Table.CHAIN, key, encoded.get(i));
+  void commit(long position, Changes changes, List<ChainEdit.Result> changed) {
+    for (ChainEdit.Result chain : changed) {
+      changes.put(Table.CHAIN, ChainRecords.key(chain.conversation()), chain.record());
     }
     changes.put(
         Table.META,
@@ -288,9 +302,11 @@ public final class ChainStore implements AutoCloseable {
         new Encoder(17).u8(FORMAT_VERSION).u64(position).u64(writer.nextAddress()).toBytes());
     database.write(changes);
     writer.onCommitted();
-    for (int i = 0; i < changed.size(); i++) {
-      decoded.put(changed.get(i));
-      records.onStored(changed.get(i).state().conversation(), encoded.get(i));
+    for (ChainEdit.Result chain : changed) {
+      if (chain.state() != null) {
+        decoded.put(chain.state());
+      }
+      records.onStored(chain.conversation(), chain.record());
     }
     appliedEntries = writer.nextAddress();
     appliedPosition = position;

@@ -30,7 +30,7 @@ final class DecodedChains {
     large =
         Caffeine.newBuilder()
             .maximumWeight(largeBytes)
-            .<ConversationId, ChainState>weigher((_, state) -> CommittedChain.heapBytes(state))
+            .<ConversationId, ChainState>weigher((_, state) -> 700 + 130 * ChainRecord.items(state))
             .executor(Runnable::run)
             .build();
   }
@@ -59,9 +59,8 @@ final class DecodedChains {
                 (_, held) -> held != null && reaches(held, length) ? held : load.get());
   }
 
-  void put(CommittedChain chain) {
-    ChainState state = chain.state();
-    if (chain.isSmall()) {
+  void put(ChainState state) {
+    if (ChainRecord.canHold(state)) {
       keepSmall(state);
     } else {
       large.put(state.conversation(), state);

@@ -43,6 +43,11 @@ final class EntryAddresses {
         Short.toUnsignedLong(in.getShort()) << 32 | Integer.toUnsignedLong(in.getInt()));
   }
 
+  /** As written. */
+  int bytes() {
+    return 1 + packed.length;
+  }
+
   Encoder write(Encoder out) {
     return out.u8(packed.length / BYTES_EACH).raw(packed);
   }

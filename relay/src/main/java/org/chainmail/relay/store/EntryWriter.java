@@ -1,5 +1,7 @@
 package org.chainmail.relay.store;
 
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Certificate;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Set;
@@ -12,6 +14,7 @@ import org.chainmail.storage.RecordCache;
 
 /** Appends a replica's entries to {@link Table#ENTRY}. For the one thread that applies commands. */
 final class EntryWriter {
+  private static final byte[] PREFIX = Table.ENTRY.key().toBytes();
   private static final byte[] STORED = {1};
 
   /** Notes the certificates that are stored. Forgetting one costs only one more write of it. */
@@ -28,7 +31,7 @@ final class EntryWriter {
   }
 
   static byte[] key(long address) {
-    return new Encoder(1 + 8).raw(Table.ENTRY.key().toBytes()).u64(address).toBytes();
+    return new Encoder(1 + 8).raw(PREFIX).u64(address).toBytes();
   }
 
   long nextAddress() {
@@ -40,24 +43,30 @@ final class EntryWriter {
     newCertificates.clear();
   }
 
-  /** Gives the conversation's latest addresses after this entry. */
+  /** Any thread may ask. If it does, so does every replica that has applied as much of the log. */
+  boolean surelyHolds(Certificate sender) {
+    return cache.get(owner, sender.digest(), 0) != null;
+  }
+
+  void keep(Certificate sender, Changes changes) {
+    if (!surelyHolds(sender) && newCertificates.add(sender.digest())) {
+      changes.put(Table.CERTIFICATE, PackedEntry.certificateKey(sender.digest()), sender.encode());
+    }
+  }
+
+  /** Gives the conversation's latest addresses after this {@link PackedEntry}. */
   EntryAddresses append(
-      Verdict.Extends step,
-      Entry entry,
-      ByteString encoded,
+      ConversationId conversation,
+      long index,
+      byte[] packed,
       EntryAddresses latest,
       Changes changes) {
-    Hash device = entry.sender().digest();
-    if (cache.get(owner, device, 0) == null && newCertificates.add(device)) {
-      changes.put(Table.CERTIFICATE, PackedEntry.certificateKey(device), entry.sender().encode());
-    }
-    long index = step.state().head().index();
-    changes.put(Table.ENTRY, key(nextAddress), PackedEntry.pack(step, entry, encoded));
+    changes.put(Table.ENTRY, key(nextAddress), packed);
     EntryAddresses group = latest.plus(nextAddress++);
     if (index < EntryAddresses.groupEnd(index)) {
       return group;
     }
-    byte[] key = Table.ADDRESSES.key(step.state().conversation(), index);
+    byte[] key = Table.ADDRESSES.key(conversation, index);
     changes.put(Table.ADDRESSES, key, group.write(new Encoder()).toBytes());
     return EntryAddresses.NONE;
   }

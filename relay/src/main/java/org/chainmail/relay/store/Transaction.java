@@ -1,5 +1,6 @@
 package org.chainmail.relay.store;
 
+import org.chainmail.relay.command.Prepared;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,11 +28,15 @@ public final class Transaction {
   /**
    * What the commands did.
    *
+   * @param copied the runs that landed as another leader had prepared them, with nothing to push
    * @param missed conversations in which a run did not land
    * @param written the bytes that users stored
    */
   public record Outcome(
-      List<Landed> landed, Set<ConversationId> missed, Map<Account, Long> written) {}
+      List<Landed> landed, List<Copied> copied, Set<ConversationId> missed, Map<Account, Long> written) {}
+
+  /** The index is that of the run's last entry. */
+  public record Copied(ConversationId conversation, long index) {}
 
   private final ChainStore store;
   private final Predicate<Hash> isRevoked;
@@ -39,7 +44,7 @@ public final class Transaction {
   private final Successions successions;
   private final Changes changes = new Changes();
   private final Map<ConversationId, ChainEdit> edits = new LinkedHashMap<>();
-  private final Outcome outcome = new Outcome(new ArrayList<>(), new HashSet<>(), new HashMap<>());
+  private final Outcome outcome = new Outcome(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashMap<>());
 
   private Transaction(ChainStore store, Predicate<Hash> isRevoked) {
     this.isRevoked = isRevoked;
@@ -61,10 +66,10 @@ public final class Transaction {
     Transaction transaction = new Transaction(store, isRevoked);
     for (ParsedCommand parsed : commands) {
       for (Operation operation : parsed.command().getOperationsList()) {
-        transaction.perform(operation, parsed.judged().get(operation.getAppend()));
+        transaction.perform(operation, parsed.judged().get(operation));
       }
     }
-    List<CommittedChain> changed =
+    List<ChainEdit.Result> changed =
         transaction.edits.values().stream().map(ChainEdit::finish).toList();
     store.commit(position, transaction.changes, changed);
     return transaction.outcome;
@@ -73,6 +78,14 @@ public final class Transaction {
   private void perform(Operation operation, @Nullable JudgedRun judged) {
     long bytesBefore = changes.bytes();
     switch (operation.getKindCase()) {
+      case PREPARED -> {
+        Prepared run = operation.getPrepared();
+        if (edit(run.getConversation()).copy(run, judged)) {
+          charge(operation, Account::ordinary, bytesBefore);
+        } else {
+          outcome.missed.add(Protos.conversation(run.getConversation()));
+        }
+      }
       case APPEND -> {
         List<Entry> landed = append(operation.getAppend(), judged, true);
         if (!landed.isEmpty()) {
@@ -130,6 +143,6 @@ public final class Transaction {
   private ChainEdit edit(ByteString conversation) {
     return edits.computeIfAbsent(
         Protos.conversation(conversation),
-        id -> new ChainEdit(store, id, changes, outcome.landed, isRevoked, successions));
+        id -> new ChainEdit(store, id, changes, outcome, isRevoked, successions));
   }
 }

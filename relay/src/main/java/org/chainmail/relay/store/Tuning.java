@@ -71,6 +71,8 @@ public final class Tuning {
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setAtomicFlush(true)
+            .setAvoidFlushDuringRecovery(true)
+            .setAllowFAllocate(false)
             .setAllowConcurrentMemtableWrite(false)
             .setWriteBufferManager(new WriteBufferManager(memoryBytes / 2, cache))
             .setMaxBackgroundJobs(4)
@@ -102,8 +104,8 @@ public final class Tuning {
             named("payloads", payloads),
             named("entries", entries),
             named("chains", chains));
-    // The shard's replicated log is the write-ahead log.
-    return new RocksDatabase.Layout(database, families, false, 0);
+    // The replicated log has it all too, but a cold node takes many seconds to apply that again.
+    return new RocksDatabase.Layout(database, families, true, 0);
   }
 
   private static ColumnFamilyDescriptor named(String name, ColumnFamilyOptions options) {

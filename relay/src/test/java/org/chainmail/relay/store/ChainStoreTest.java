@@ -1,5 +1,7 @@
 package org.chainmail.relay.store;
 
+import com.google.common.collect.Lists;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,6 +87,78 @@ class ChainStoreTest {
     assertThat(outcome.missed()).containsExactly(id);
     assertThat(outcome.landed().getFirst().entries()).isEqualTo(stop.getEntriesList());
     assertThat(state().head().index()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20})
+  void aFollowerThatCopiesHoldsWhatJudgingWouldHaveStored(int members, @TempDir Path other)
+      throws IOException {
+    List<String> users = IntStream.range(0, members).mapToObj(i -> "nurse" + i).toList();
+    Entry entry = staff.founding(users);
+    id = entry.header().conversation();
+    List<Operation> log = new ArrayList<>();
+    for (int i = 0; i < 1100; i++) {
+      Append run = staff.run(state().head(), entry).build();
+      log.add(judged(run).operation(store));
+      log.add(log.getLast()); // A leader's wrong guess, which must land nowhere.
+      apply(op().setAppend(run));
+      String user = users.get(i % members);
+      entry =
+          i % 7 == 0
+              ? staff.control(user, state(), new Control.Voided())
+              : staff.message(user, state(), "round " + i);
+    }
+    assertThat(log).anyMatch(Operation::hasPrepared);
+
+    try (ChainStore follower = new ChainStore(0, other, TUNING)) {
+      for (List<Operation> some : Lists.partition(log, 9)) {
+        byte[] command = Command.newBuilder().addAllOperations(some).build().toByteArray();
+        var parsed = List.of(ParsedCommand.parse(ByteBuffer.wrap(command)));
+        Transaction.apply(follower, follower.appliedPosition() + 1, parsed, _ -> false);
+      }
+      assertThat(follower.record(id).encode()).isEqualTo(store.record(id).encode());
+      assertThat(follower.chain(id).state().encode()).isEqualTo(state().encode());
+      assertThat(follower.entries(id).served(state(), 0, 1099, Integer.MAX_VALUE))
+          .isEqualTo(store.entries(id).served(state(), 0, 1099, Integer.MAX_VALUE));
+      assertThat(follower.statement(state(), 1050)).isEqualTo(store.statement(state(), 1050));
+    }
+  }
+
+  @Test
+  void aPreparedRunDoesNotLandInAFrozenConversation() {
+    found(List.of("alice"));
+    Append run = staff.run(state().head(), staff.message("alice", state(), "give")).build();
+    Operation.Builder prepared = judged(run).operation(store).toBuilder();
+    assertThat(apply(op().setFreeze(Protos.bytes(id)), prepared).missed()).containsExactly(id);
+    assertThat(state().head().index()).isZero();
+  }
+
+  @Test
+  void aKilledStoreKeepsEveryWriteBeforeADamagedOne(@TempDir Path killed)
+      throws IOException {
+    found(List.of("alice"));
+    append(staff.message("alice", state(), "give dose"));
+    append(staff.message("alice", state(), "stop dose"));
+    Path copy = Files.createDirectory(killed.resolve("db"));
+    try (Stream<Path> files = Files.list(folder.resolve("db"))) {
+      for (Path file : files.toList()) {
+        String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            copy.resolve(file.getFileName()),
+            bytes.replace("stop dose", "stop dosd"),
+            StandardCharsets.ISO_8859_1);
+      }
+    }
+    try (ChainStore restarted = new ChainStore(0, killed, TUNING)) {
+      assertThat(restarted.appliedPosition()).isEqualTo(2);
+      assertThat(restarted.chain(id).state().head().index()).isOne();
+    }
+  }
+
+  private JudgedRun judged(Append run) {
+    List<Entry> entries = Protos.entries(id, run.getEntriesList());
+    Extension verdict = Extension.of(state(), entries, index -> store.hashAt(id, index));
+    return new JudgedRun(run, entries, (Extension.Fits) verdict);
   }
 
   @Test
@@ -413,7 +487,7 @@ class ChainStoreTest {
       append(staff.message("alice", state(), "x".repeat(500_000)));
     }
     append(staff.message("alice", state(), "stop dose"));
-    store.close();
+    flushAndClose();
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path blob : files.filter(ChainStoreTest::holdsTheMessage).toList()) {
         String bytes = Files.readString(blob, StandardCharsets.ISO_8859_1);
@@ -434,7 +508,7 @@ class ChainStoreTest {
     found(List.of("alice"));
     ByteString photo = ByteString.copyFromUtf8("stop dose ".repeat(50));
     apply(op().setChunk(PutChunk.newBuilder().setConversation(Protos.bytes(id)).setData(photo)));
-    store.close();
+    flushAndClose();
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path blob : files.filter(ChainStoreTest::holdsTheMessage).toList()) {
         Files.delete(blob);
@@ -478,6 +552,11 @@ class ChainStoreTest {
     apply(
         op().setDevice(Protos.bytes(staff.device("alice").certificate().id()))
             .setGrant(Grant.newBuilder().setConversation(Protos.bytes(id)).addWraps(wrap)));
+  }
+
+  private void flushAndClose() {
+    store.database().rewriteFamily(Table.META);
+    store.close();
   }
 
   private void reopen() throws IOException {

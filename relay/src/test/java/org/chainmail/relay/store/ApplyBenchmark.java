@@ -1,0 +1,179 @@
+package org.chainmail.relay.store;
+
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
+import org.chainmail.relay.Staff;
+import org.chainmail.relay.command.Command;
+import org.chainmail.relay.command.Operation;
+import org.chainmail.wire.Protos;
+import org.chainmail.wire.relay.Append;
+
+/**
+ * What one shard's leader and follower spend on a message, with the hospital's mix of
+ * conversations and no network. Its arguments are an empty folder and the number of conversations.
+ */
+public final class ApplyBenchmark {
+  private static final int USERS = 60_000;
+  private static final int RUNS_A_COMMAND = 60;
+  private static final int COMMANDS_A_FOLLOWERS_WRITE = 16;
+  private static final int MESSAGES_A_ROUND = 300_000;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final Random random = new Random(1);
+  private final Staff staff = new Staff();
+  private final List<ConversationId> conversations = new ArrayList<>();
+  private final Map<String, long[]> costs = new LinkedHashMap<>();
+  private final List<byte[]> unapplied = new ArrayList<>();
+  private final ChainStore leader;
+  private final ChainStore follower;
+
+  private ApplyBenchmark(Path folder) throws IOException {
+    Tuning tuning = new Tuning(1L << 30);
+    leader = new ChainStore(0, folder.resolve("leader"), tuning);
+    follower = new ChainStore(0, folder.resolve("follower"), tuning);
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    ApplyBenchmark benchmark = new ApplyBenchmark(Path.of(arguments[0]));
+    benchmark.found(Integer.parseInt(arguments[1]));
+    benchmark.run();
+  }
+
+  private void found(int count) {
+    while (conversations.size() < count) {
+      commit(() -> founding(count));
+    }
+  }
+
+  private void run() {
+    for (int round = 0; round < 5; round++) {
+      costs.clear();
+      for (int sent = 0; sent < MESSAGES_A_ROUND; sent += RUNS_A_COMMAND) {
+        commit(this::message);
+      }
+      costs.forEach(
+          (part, cost) ->
+              System.out.printf(
+                  "%s %.1f us %d B; ",
+                  part, cost[0] / 1e3 / MESSAGES_A_ROUND, cost[1] / MESSAGES_A_ROUND));
+      System.out.println();
+    }
+    leader.close();
+    follower.close();
+  }
+
+  /** The first few are wards and units, then come care teams, and the rest are pairs. */
+  private Entry founding(int count) {
+    double rank = (double) conversations.size() / count;
+    int size = rank < 0.0002 ? 250 : rank < 0.002 ? 30 : rank < 0.2 ? 5 : 2;
+    List<Control.Seat> seats =
+        random
+            .ints(0, USERS)
+            .distinct()
+            .limit(size)
+            .mapToObj(user -> new Control.Seat(new UserId("user" + user), true))
+            .toList();
+    byte[] unique = Hash.digest(ChainStore.number(conversations.size())).bytes();
+    var found = new Control.Found(seats, Staff.EPOCH, unique, Optional.empty());
+    conversations.add(ConversationId.foundedBy(0, found.encode()));
+    String founder = seats.getFirst().user().name();
+    return staff.control(founder, ChainState.empty(conversations.getLast()), found);
+  }
+
+  private Entry message() {
+    double kind = random.nextDouble();
+    double share = kind < 0.01 ? 0.0002 : kind < 0.04 ? 0.002 : kind < 0.3 ? 0.2 : 1;
+    ConversationId id = conversations.get((int) (random.nextDouble(share) * conversations.size()));
+    ChainState state = leader.chain(id).state();
+    List<UserId> members = List.copyOf(state.access().members().keySet());
+    Certificate sender =
+        staff.device(members.get(random.nextInt(members.size())).name()).certificate();
+    long seq = state.lastSeq(sender.id()) + 1;
+    return Entry.unsigned(state, sender, seq, Kind.MESSAGE, Staff.EPOCH, new byte[200]);
+  }
+
+  private void commit(Supplier<Entry> source) {
+    List<Append> runs = new ArrayList<>();
+    Set<ConversationId> touched = new HashSet<>();
+    while (runs.size() < RUNS_A_COMMAND) {
+      Entry entry = source.get();
+      ConversationId id = entry.header().conversation();
+      if (touched.add(id)) {
+        runs.add(
+            Append.newBuilder()
+                .setConversation(Protos.bytes(id))
+                .setIndex(leader.summary(id).length())
+                .setPrevious(Protos.bytes(leader.chain(id).state().head().hash()))
+                .addEntries(Protos.bytes(entry.encode()))
+                .build());
+      }
+    }
+    long position = leader.appliedPosition() + 1;
+    ParsedCommand command = measure("judging", () -> judge(runs));
+    unapplied.add(measure("encoding", command.command()::toByteArray));
+    measure("leader", () -> Transaction.apply(leader, position, List.of(command), _ -> false));
+    if (unapplied.size() == COMMANDS_A_FOLLOWERS_WRITE) {
+      measure("follower", () -> Transaction.apply(follower, position, parseAll(), _ -> false));
+      unapplied.clear();
+    }
+  }
+
+  private ParsedCommand judge(List<Append> runs) {
+    Command.Builder command = Command.newBuilder();
+    IdentityHashMap<Operation, JudgedRun> judged = new IdentityHashMap<>();
+    for (Append frame : runs) {
+      ConversationId id = Protos.conversation(frame.getConversation());
+      List<Entry> entries = Protos.entries(id, frame.getEntriesList());
+      Extension fits =
+          Extension.of(leader.chain(id).state(), entries, index -> leader.hashAt(id, index));
+      JudgedRun run = new JudgedRun(frame, entries, (Extension.Fits) fits);
+      Operation operation = run.operation(leader);
+      command.addOperations(operation);
+      judged.put(operation, run);
+    }
+    return new ParsedCommand(command.build(), judged);
+  }
+
+  private List<ParsedCommand> parseAll() {
+    List<ParsedCommand> commands = new ArrayList<>();
+    for (byte[] command : unapplied) {
+      try {
+        commands.add(ParsedCommand.parse(ByteBuffer.wrap(command)));
+      } catch (IOException e) {
+        throw new AssertionError(e);
+      }
+    }
+    return commands;
+  }
+
+  private <T> T measure(String part, Supplier<T> work) {
+    long[] cost = costs.computeIfAbsent(part, _ -> new long[2]);
+    cost[0] -= THREADS.getCurrentThreadCpuTime();
+    cost[1] -= THREADS.getCurrentThreadAllocatedBytes();
+    T result = work.get();
+    cost[0] += THREADS.getCurrentThreadCpuTime();
+    cost[1] += THREADS.getCurrentThreadAllocatedBytes();
+    return result;
+  }
+}

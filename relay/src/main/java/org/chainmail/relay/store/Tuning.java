@@ -98,6 +98,9 @@ public final class Tuning {
         family(tables(cache))
             .setLevel0FileNumCompactionTrigger(24)
             .setMaxBytesForLevelBase(2048 * MIB);
+    if (Boolean.getBoolean("h")) chains.useCappedPrefixExtractor(33).setMemTableConfig(new org.rocksdb.HashLinkedListMemTableConfig().setBucketCount(1 << 18).setIfLogBucketDistWhenFlush(false));
+    if (Boolean.getBoolean("v")) chains.setMemTableConfig(new org.rocksdb.VectorMemTableConfig());
+    if (Integer.getInteger("s") != null) chains.setWriteBufferSize(Integer.getInteger("s") * MIB);
     List<ColumnFamilyDescriptor> families =
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, facts),
@@ -105,7 +108,7 @@ public final class Tuning {
             named("entries", entries),
             named("chains", chains));
     // The replicated log has it all too, but a cold node takes many seconds to apply that again.
-    return new RocksDatabase.Layout(database, families, true, 0);
+    return new RocksDatabase.Layout(database, families, !Boolean.getBoolean("nowal"), 33);
   }
 
   private static ColumnFamilyDescriptor named(String name, ColumnFamilyOptions options) {

@@ -25,6 +25,9 @@ final class HandoverRule {
   /** A handover delays a busy shard's messages, so one that relieves nobody waits for a lull. */
   private static final long AWAIT_LULL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** A node that has run for less than this is no warmer than any other. */
+  private static final long COLD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final long BUSY_BYTES_A_SECOND = 256 << 10;
 
   private static final long UNWELL_FOR_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -37,11 +40,13 @@ final class HandoverRule {
   private final NodeReports reports;
   private final Map<String, Long> wellSinceNanos = new HashMap<>();
   private final Lag behindLog = new Lag(Duration.ofSeconds(1));
+  private final long startedNanos;
   private long lastWellNanos;
   private List<Long> shardsLed = List.of();
   private long shardsLedSinceNanos;
 
-  HandoverRule(String self, int group, NodeReports reports, long nowNanos) {
+  HandoverRule(String self, int group, NodeReports reports, long startedNanos, long nowNanos) {
+    this.startedNanos = startedNanos;
     this.self = self;
     this.group = group;
     this.reports = reports;
@@ -91,6 +96,9 @@ final class HandoverRule {
    * Any replica may relieve a burdened stand-in, since the preferred one may be standing in too.
    */
   private boolean isTurnOf(String other, boolean preferred, boolean busy, long nowNanos) {
+    if (nowNanos - startedNanos < COLD_NANOS) {
+      return preferred; // After a power cut, the first node to start wins every election.
+    }
     // Shards give way at different moments, so that a returning node is not handed all at once.
     long staggerNanos = PROVE_WELL_NANOS * Math.floorMod(group, STAGGER_STEPS) / STAGGER_STEPS;
     long wellNanos = nowNanos - wellSinceNanos.getOrDefault(other, nowNanos) - staggerNanos;

@@ -22,6 +22,7 @@ final class LeaderDuties {
   private final ReplicaContext context;
   private final RaftNode node;
   private final NodeReports reports;
+  private final long startedNanos = System.nanoTime();
   private @Nullable HandoverRule handover;
   private volatile boolean changingVoters;
   private volatile Arrival arrival = Arrival.getDefaultInstance();
@@ -76,7 +77,7 @@ final class LeaderDuties {
 
   private HandoverRule handover(long nowNanos) {
     if (handover == null) {
-      handover = new HandoverRule(context.self(), context.group(), reports, nowNanos);
+      handover = new HandoverRule(context.self(), context.group(), reports, startedNanos, nowNanos);
     }
     return handover;
   }

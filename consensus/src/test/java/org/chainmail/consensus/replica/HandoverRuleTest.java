@@ -22,7 +22,7 @@ class HandoverRuleTest {
   private static final int SLOW = 300_000;
 
   private final NodeReports reports = new NodeReports();
-  private final HandoverRule handover = new HandoverRule("a", SHARD, reports, 0);
+  private HandoverRule handover = new HandoverRule("a", SHARD, reports, -TimeUnit.HOURS.toNanos(1), 0);
   private final Placement.Builder placement =
       Placement.newBuilder().addAllVoters(List.of("a", "b", "c")).setLeader("a");
   private long bytesASecond;
@@ -55,6 +55,16 @@ class HandoverRuleTest {
     report("b", FAST, LAST_INDEX);
     assertThat(after(Duration.ofSeconds(2))).isEmpty();
     assertThat(after(Duration.ofSeconds(2))).contains("b");
+  }
+
+  @Test
+  void leaderThatHasJustStartedGivesWayAtOnceToAPreferredOneThatKeepsUp() {
+    handover = new HandoverRule("a", SHARD, reports, 0, 0);
+    returnToBusyShard();
+    report("b", FAST, LAST_INDEX - 1);
+    assertThat(after(Duration.ofSeconds(1))).isEmpty();
+    report("b", FAST, LAST_INDEX);
+    assertThat(after(Duration.ofMillis(100))).contains("b");
   }
 
   @Test

@@ -43,6 +43,15 @@ public interface Database extends AutoCloseable {
   /** Rewrites the files that hold a prefix, without what was deleted. Leaves blob files alone. */
   void rewrite(KeySpace space, byte[] prefix);
 
+  /**
+   * For a family whose keys only rise, so that compaction never merges its files. If more than
+   * {@code allowed} of them are small, merges some of the oldest, copying up to 2 GiB.
+   */
+  void mergeSmallFiles(KeySpace space, int allowed);
+
+  /** Each flush that has a large value adds one, and only {@link #rewriteFamily} merges them. */
+  long blobFiles(KeySpace space);
+
   @Override
   void close();
 }

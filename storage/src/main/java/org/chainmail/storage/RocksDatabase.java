@@ -1,5 +1,7 @@
 package org.chainmail.storage;
 
+import java.util.Comparator;
+import org.rocksdb.SstFileMetaData;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 
@@ -55,6 +57,8 @@ public final class RocksDatabase implements Database {
 
   private record Scratch(ByteBuffer key, ByteBuffer value) {}
 
+  private static final long SMALL_FILE_BYTES = 128 << 20;
+  private static final int MERGED_AT_A_TIME = 16;
   private static final int SCRATCH_BYTES = 4096;
   private static final ThreadLocal<Scratch> SCRATCH =
       ThreadLocal.withInitial(
@@ -275,6 +279,41 @@ public final class RocksDatabase implements Database {
           compact(space, prefix, successor(prefix));
           return true;
         });
+  }
+
+  @Override
+  public void mergeSmallFiles(KeySpace space, int allowed) {
+    whileOpen(
+        () -> {
+          List<SstFileMetaData> files =
+              rocks.getColumnFamilyMetaData(family(space)).levels().stream()
+                  .flatMap(level -> level.files().stream())
+                  .sorted(Comparator.comparing(SstFileMetaData::smallestKey, Arrays::compareUnsigned))
+                  .toList();
+          List<SstFileMetaData> run = new ArrayList<>();
+          if (files.stream().filter(RocksDatabase::isSmall).count() > allowed) {
+            for (int i = 0; i < files.size() && run.size() < MERGED_AT_A_TIME; i++) {
+              if (isSmall(files.get(i))) {
+                run.add(files.get(i));
+              } else {
+                run.clear();
+              }
+            }
+          }
+          if (run.size() == MERGED_AT_A_TIME) {
+            compact(space, run.getFirst().smallestKey(), run.getLast().largestKey());
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public long blobFiles(KeySpace space) {
+    return whileOpen(() -> rocks.getLongProperty(family(space), "rocksdb.num-blob-files"));
+  }
+
+  private static boolean isSmall(SstFileMetaData file) {
+    return file.size() < SMALL_FILE_BYTES;
   }
 
   private void compact(KeySpace space, byte @Nullable [] start, byte @Nullable [] end)

@@ -75,6 +75,7 @@ public final class Tuning {
             .setAllowFAllocate(false)
             .setAllowConcurrentMemtableWrite(false)
             .setWriteBufferManager(new WriteBufferManager(memoryBytes / 2, cache))
+            .setMaxManifestFileSize(8 * MIB) // Each snapshot copies it.
             .setMaxBackgroundJobs(4)
             .setMaxOpenFiles(160) // Bounds descriptors, and the indexes and filters in memory.
             .setTableCacheNumshardbits(0) // Split 64 ways, it would keep reopening hot files.
@@ -91,7 +92,7 @@ public final class Tuning {
         family(partitioned(tables(cache))).setEnableBlobFiles(true).setMinBlobSize(128);
     // An address that is looked for exists, and lies in the range of one file: no filter helps.
     ColumnFamilyOptions entries =
-        family(partitioned(new BlockBasedTableConfig().setBlockCache(cache)));
+        family(partitioned(new BlockBasedTableConfig().setBlockCache(cache))).setTargetFileSizeBase(512 * MIB);
     // Rewritten with every message, so apart from the facts, which compaction would drag along.
     // Each compaction copies all of them, and few reads get past the memory, so it is put off.
     ColumnFamilyOptions chains =

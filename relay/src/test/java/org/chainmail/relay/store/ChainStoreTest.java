@@ -1,5 +1,6 @@
 package org.chainmail.relay.store;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -480,6 +481,36 @@ class ChainStoreTest {
   }
 
   @Test
+  void theFilesOfManyFlushesAreMerged(@TempDir Path snapshots) throws IOException {
+    found(List.of("alice"));
+    int flushes = Rewriter.SMALL_FILES_ALLOWED + 2;
+    for (int i = 0; i < flushes; i++) {
+      append(staff.message("alice", state(), "round " + i));
+      ByteString photo = ByteString.copyFromUtf8(("photo " + i).repeat(50));
+      apply(op().setChunk(PutChunk.newBuilder().setConversation(Protos.bytes(id)).setData(photo)));
+      store.snapshot(snapshots.resolve("after-" + i));
+    }
+    assertThat(filesHolding("round ")).isEqualTo(flushes);
+    assertThat(filesHolding("photo ")).isEqualTo(flushes);
+
+    nowNanos += TimeUnit.MINUTES.toNanos(1);
+    rewriter.step(store);
+
+    assertThat(filesHolding("round ")).isLessThan(Rewriter.SMALL_FILES_ALLOWED);
+    assertThat(filesHolding("photo ")).isOne();
+    assertThat(replayed().statement()).isEqualTo(state().statement());
+  }
+
+  private long filesHolding(String text) throws IOException {
+    store.close();
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.filter(file -> holds(file, text)).count();
+    } finally {
+      open();
+    }
+  }
+
+  @Test
   void aFlippedBitInAMessageThatNobodyReadsIsFound() throws IOException {
     found(List.of("alice"));
     for (int i = 0; i < 20; i++) { // More than one step's worth.
@@ -521,9 +552,13 @@ class ChainStoreTest {
   }
 
   private static boolean holdsTheMessage(Path file) {
+    return holds(file, "stop dose");
+  }
+
+  private static boolean holds(Path file, String text) {
     try {
       return Files.isRegularFile(file)
-          && Files.readString(file, StandardCharsets.ISO_8859_1).contains("stop dose");
+          && Files.readString(file, StandardCharsets.ISO_8859_1).contains(text);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -137,6 +137,14 @@ final class MemoryDatabase implements Database {
   public void rewrite(KeySpace space, byte[] prefix) {}
 
   @Override
+  public void mergeSmallFiles(KeySpace space, int allowed) {}
+
+  @Override
+  public long blobFiles(KeySpace space) {
+    return 0;
+  }
+
+  @Override
   public void close() {
     closed = true;
   }

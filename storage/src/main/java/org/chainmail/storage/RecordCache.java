@@ -1,5 +1,6 @@
 package org.chainmail.storage;
 
+import java.util.List;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -87,6 +88,30 @@ public final class RecordCache {
       }
     }
   }
+
+  /**
+   * Brings some keys' cells into the processor's cache. These loads do not wait for one another, as
+   * those of one lookup after another do. It takes no lock, and whatever it reads is thrown away.
+   */
+  public void prefetch(List<Hash> keys) {
+    long[] words = new long[keys.size()];
+    for (int i = 0; i < words.length; i++) {
+      Stripe stripe = stripeOf(keys.get(i));
+      long[] index = stripe.index;
+      words[i] = index[(int) stripe.tagOf(keys.get(i)) & (index.length - 1)];
+    }
+    int sum = 0;
+    for (int i = 0; i < words.length; i++) {
+      byte[] @Nullable [] pages = stripeOf(keys.get(i)).pages;
+      long cell = words[i] & Stripe.POSITION;
+      byte[] page = pages[(int) (cell / PAGE_BYTES % pages.length)];
+      sum += page == null ? 0 : page[Stripe.offsetOf(cell)] + page[(Stripe.offsetOf(cell) + 192) % PAGE_BYTES];
+    }
+    prefetched = sum;
+  }
+
+  public static boolean on;
+  int prefetched;
 
   private Stripe stripeOf(Hash key) {
     return stripes[(int) ((key.b() * scatter) >>> (Long.SIZE - STRIPE_BITS))];

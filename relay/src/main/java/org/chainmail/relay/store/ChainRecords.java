@@ -42,6 +42,9 @@ final class ChainRecords {
     return record;
   }
 
+  void prefetch(java.util.List<Hash> keys) {
+ if (RecordCache.on) cache.prefetch(keys);
+ }
   byte @Nullable [] stored(ConversationId conversation) {
     return database.get(Table.CHAIN, key(conversation));
   }

@@ -275,6 +275,7 @@ public final class ChainStore implements AutoCloseable {
     return new StoredChunks(database);
   }
 
+  void prefetch(List<Hash> keys) { records.prefetch(keys); }
   EntryWriter writer() {
     return writer;
   }
@@ -302,6 +303,7 @@ public final class ChainStore implements AutoCloseable {
         new Encoder(17).u8(FORMAT_VERSION).u64(position).u64(writer.nextAddress()).toBytes());
     database.write(changes);
     writer.onCommitted();
+    prefetch(changed.stream().map(c -> c.conversation().founding()).toList());
     for (ChainEdit.Result chain : changed) {
       if (chain.state() != null) {
         decoded.put(chain.state());

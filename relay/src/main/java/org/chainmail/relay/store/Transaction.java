@@ -72,6 +72,7 @@ public final class Transaction {
       ChainStore store, long position, List<ParsedCommand> commands, Predicate<Hash> isRevoked) {
     Transaction transaction = new Transaction(store, isRevoked);
     for (ParsedCommand parsed : commands) {
+      if (org.chainmail.storage.RecordCache.on) store.prefetch(parsed.command().getOperationsList().stream().filter(Operation::hasPrepared).map(o -> Protos.conversation(o.getPrepared().getConversation()).founding()).toList());
       for (Operation operation : parsed.command().getOperationsList()) {
         transaction.perform(operation, parsed.judged().get(operation));
       }

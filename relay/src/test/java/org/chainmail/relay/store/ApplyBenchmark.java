@@ -135,7 +135,7 @@ public final class ApplyBenchmark {
     measure("leader", () -> Transaction.apply(leader, position, List.of(command), _ -> false));
     if (unapplied.size() == COMMANDS_A_FOLLOWERS_WRITE) {
       measure("follower", () -> Transaction.apply(follower, position, parseAll(), _ -> false));
-      unapplied.clear();
+      unapplied.clear(); org.chainmail.storage.RecordCache.on ^= true;
     }
   }
 
@@ -168,7 +168,7 @@ public final class ApplyBenchmark {
   }
 
   private <T> T measure(String part, Supplier<T> work) {
-    long[] cost = costs.computeIfAbsent(part, _ -> new long[2]);
+    long[] cost = costs.computeIfAbsent(part + org.chainmail.storage.RecordCache.on, _ -> new long[2]);
     cost[0] -= THREADS.getCurrentThreadCpuTime();
     cost[1] -= THREADS.getCurrentThreadAllocatedBytes();
     T result = work.get();

@@ -17,7 +17,7 @@ final class NetworkLoop extends SingleThreadIoEventLoop {
   private final TurnTaking turns = new TurnTaking(System.nanoTime());
   private final SideWork sideWork;
   private volatile @Nullable Thread resting;
-  private volatile boolean hurried;
+  long lastStart; private volatile boolean hurried;
 
   NetworkLoop(SideWork sideWork) {
     super(null, new DefaultThreadFactory("links", true), Transport.ioHandlers());
@@ -87,9 +87,11 @@ final class NetworkLoop extends SingleThreadIoEventLoop {
     }
     resting = null;
     long startNanos = System.nanoTime();
+    long gap = startNanos - lastStart; lastStart = startNanos; if (gap < 200000000) org.chainmail.wire.transport.Ab.note(4, gap, (int) (gap/10000));
     int tasks = pendingTasks();
     int reads = ioHandler().run(Transport.WITHOUT_WAITING);
     runAllTasks(TurnTaking.TURN_NANOS);
+    org.chainmail.wire.transport.Ab.due = turns.dueNanos();
     sideWork.onTurn(startNanos);
     turns.onTurn(startNanos, reads + tasks + sideWork.takeEvents());
     hurried = false; // The tasks run next.

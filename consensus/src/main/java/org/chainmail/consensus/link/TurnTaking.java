@@ -40,6 +40,6 @@ final class TurnTaking {
 
   /** When the next turn should start. */
   long dueNanos() {
-    return turnStartNanos + TURN_NANOS;
+    return turnStartNanos + org.chainmail.wire.transport.Ab.turn;
   }
 }

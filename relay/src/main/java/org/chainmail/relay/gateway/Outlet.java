@@ -37,7 +37,7 @@ final class Outlet {
   // Filled under the lock by any thread, and swapped with the spare by the loop.
   private WaitingFrames<Session> waiting = new WaitingFrames<>();
   private WaitingFrames<Session> spare = new WaitingFrames<>();
-  private boolean awake;
+  private boolean awake; long since;
 
   Outlet(EventLoop loop, Turnstiles turnstiles, long mostUnsentBytes, Counter holds) {
     this.holds = holds;
@@ -75,18 +75,18 @@ final class Outlet {
       if (awake || waiting.isEmpty()) {
         return;
       }
-      awake = true;
+      awake = true; since = System.nanoTime();
     }
     execute(drain);
   }
 
   private void drain() {
-    WaitingFrames<Session> frames;
+    WaitingFrames<Session> frames; long s0;
     synchronized (this) {
       frames = waiting;
       waiting = spare;
       spare = frames;
-      awake = false;
+      awake = false; s0 = since;
     }
     long nowNanos = nanoTime();
     held.onQueueing(turnstiles.queueingNanos());
@@ -101,8 +101,8 @@ final class Outlet {
                 (session.hasJustAppended(nowNanos) ? senders : readers).add(session);
               }
             });
-    flush(senders);
-    flush(readers);
+    int n = senders.size()+readers.size(); flush(senders);
+    flush(readers); org.chainmail.wire.transport.Ab.note(0, System.nanoTime()-s0, n);
     releaseHeld();
     if (!complete) {
       List.copyOf(sessions).forEach(Session::onSkipped);

@@ -129,6 +129,7 @@ final class Sessions {
       }
     }
     outlets.values().forEach(outlet -> outlet.push(recipients, frames));
+    org.chainmail.wire.transport.Ab.frames.add(frames.size());
     return frames.size();
   }
 

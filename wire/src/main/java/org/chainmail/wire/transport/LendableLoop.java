@@ -26,7 +26,7 @@ final class LendableLoop extends SingleThreadIoEventLoop {
 
   private final AtomicReference<State> state = new AtomicReference<>(State.OWN);
   private final AtomicInteger events = new AtomicInteger();
-  private volatile @Nullable Thread sleeper;
+  long last; private volatile @Nullable Thread sleeper;
   private volatile @Nullable Thread borrower;
 
   LendableLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
@@ -55,6 +55,7 @@ final class LendableLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  void tasksOnly() { if (state.get() != State.LENT) return; borrower = Thread.currentThread(); try { count(0); runAllTasks(TASKS_NANOS); } finally { borrower = null; } }
   /** For the borrower, which must call this before it stops taking turns. */
   void giveBack() {
     if (state.getAndSet(State.OWN) == State.LENT) {
@@ -75,6 +76,7 @@ final class LendableLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
+    if (Ab.nap && state.get() != State.ASKED) { LockSupport.parkNanos(last + 1000000 - System.nanoTime()); last = System.nanoTime(); return count(ioHandler().run(Transport.WITHOUT_WAITING)); }
     if (state.get() != State.ASKED) {
       return count(super.runIo());
     }

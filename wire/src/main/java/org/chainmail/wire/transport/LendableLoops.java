@@ -39,6 +39,7 @@ public final class LendableLoops extends MultiThreadIoEventLoopGroup implements 
     long usedBeforeNanos = THREADS.getCurrentThreadCpuTime();
     long nowNanos = System.nanoTime();
     long workedNanos = 0;
+    if (Ab.phases) for (int i = 0; i < loops.size(); i++) if (spareTime.allows(i, 0, nowNanos)) loops.get(i).tasksOnly();
     for (int i = 0; i < loops.size(); i++) {
       if (spareTime.allows(i, workedNanos, nowNanos)) {
         loops.get(i).runBorrowed();

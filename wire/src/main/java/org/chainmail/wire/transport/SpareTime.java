@@ -26,7 +26,7 @@ final class SpareTime {
   private static final long LONGEST_REST_NANOS = 10_000_000_000L;
 
   private final int loops;
-  private int served;
+  private int served; long oldRest = System.nanoTime();
   private long windowStartNanos;
   private long busyNanos;
   private long restUntilNanos;
@@ -40,20 +40,23 @@ final class SpareTime {
 
   /** Whether to serve the loop of this number, in a turn that has done so much work. */
   boolean allows(int loop, long workedNanos, long nowNanos) {
-    return loop < served && workedNanos < LONGEST_TURN_NANOS && nowNanos - restUntilNanos >= 0;
+    if (Ab.sticky) return true;
+ if (Ab.old) return loop < served && nowNanos - Ab.due < LONGEST_TURN_NANOS && nowNanos - oldRest >= 0;
+   return loop < served && workedNanos < Ab.longest && nowNanos - restUntilNanos >= 0;
   }
 
   void onTurn(long startNanos, long endNanos, long workedNanos) {
     if (workedNanos > STALL_NANOS) {
       restUntilNanos = endNanos + Math.min(REST_FOR_A_STALL * workedNanos, LONGEST_REST_NANOS);
     }
+    if (endNanos - startNanos > STALL_NANOS && startNanos - oldRest >= 0) oldRest = endNanos + Math.min(50*(endNanos-startNanos), LONGEST_REST_NANOS);
     busyNanos += endNanos - startNanos;
     long elapsedNanos = endNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
       double busy = (double) busyNanos / elapsedNanos;
-      if (busy > TOO_BUSY) {
+      if (busy > Ab.tooBusy) {
         served = Math.max(0, served - 1);
-      } else if (busy < IDLE_ENOUGH) {
+      } else if (busy < Ab.tooBusy-.2) {
         served = Math.min(loops, served + 1);
       }
       windowStartNanos = endNanos;

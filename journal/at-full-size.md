@@ -94,6 +94,8 @@ None of the twelve runs had a violation, or a refused or unfinished send. By the
 The median race is saved as soon as the release's, and races in the shift are no slower. **A race alone is still delivered 26% later.** The generator
 uses a quarter more CPU there, but these runs do not separate its share of the delay from the relay's.
 
+The generators' collectors differed too: generational in the release, and plain in `300db098`. `5b2d3017` has since made it generational again.
+
 ## Ten hospitals
 
 A model, not a measurement. Shards and gateways grow with the scale, so each keeps its load, and what changes is the number of messages between nodes.

@@ -25,7 +25,7 @@ record ClusterHealth(ClusterStatus status) {
           .formatted(count(shard -> shard.getLeader().isEmpty()), status.getShardsCount());
     }
     if (status.getShardsList().stream().anyMatch(ShardStatus::getMayHaveLostData)) {
-      return "DATA LOST: %d of %d shards may lack saved entries, so their conversations go on only in successors: see 'cluster resume'"
+      return "DATA LOST: %d of %d shards may lack saved entries, so their conversations go on only in successors: run 'cluster resume' once. This verdict stays after that, as those shards stay closed"
           .formatted(count(ShardStatus::getMayHaveLostData), status.getShardsCount());
     }
     if (status.getSettled()) {

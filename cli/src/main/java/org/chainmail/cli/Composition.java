@@ -36,15 +36,19 @@ record Composition(
     }
   }
 
-  /** A repeat under the same id uploads nothing, and gives the first send. */
-  Send send(DeviceAction action, Device device, Conversation named, SendOptions options)
+  /**
+   * It may cite any of the parts. A repeat under the same id uploads nothing, and gives the first
+   * send.
+   */
+  Send send(DeviceAction action, Device device, List<Conversation> parts, SendOptions options)
       throws IOException, InterruptedException, ExecutionException {
+    Conversation named = parts.getLast();
     Conversation conversation = Successors.onFrom(device, named).getLast();
     Content content = urgent ? Content.of(text).asUrgent() : Content.of(text);
     if (reply != null) {
-      content = content.citing(Citation.of(Citation.Kind.REPLY, Messages.at(action, named, reply)));
+      content = content.citing(Citation.of(Citation.Kind.REPLY, Messages.at(action, parts, reply)));
     } else if (correct != null) {
-      content = content.correcting(own(device, Messages.at(action, named, correct)));
+      content = content.correcting(own(device, Messages.at(action, parts, correct)));
     }
     Optional<OutgoingFile> attached = file == null ? Optional.empty() : Optional.of(read(file));
     if (options.id().isPresent() && device.outcome(options.id().get()).get().isPresent()) {

@@ -44,6 +44,13 @@ final class ConversationFinder {
     return find(name, true);
   }
 
+  /** Where an index given with that name may count: an id names one part, and a title all. */
+  static List<Conversation> partsNamed(Device device, String name, Conversation found) {
+    return WHOLE_ID.matcher(name).matches() || startsId(name, found.id())
+        ? List.of(found)
+        : Successors.partsOf(device, found);
+  }
+
   /** The user has been shown messages there, and so can answer them by title. */
   void onRead(Conversation conversation) {
     if (!isNoted(READ, conversation.id())) {
@@ -73,7 +80,7 @@ final class ConversationFinder {
       return action.await(device.onCall().writeTo(role.get().role()));
     }
     Summary found = only(name, matching(name));
-    if (writes && !startsId(name, found) && !isChosen(found)) {
+    if (writes && !startsId(name, found.id()) && !isChosen(found)) {
       throw new CommandFailure(
           """
           Nothing was sent. Someone else started '%s', and you have neither read nor written there.
@@ -88,7 +95,7 @@ final class ConversationFinder {
   /** Whether no conversation that the user has taken part in or read has that name. */
   private boolean isUnclaimed(String name) {
     return matching(name).stream()
-        .noneMatch(summary -> startsId(name, summary) || isChosen(summary));
+        .noneMatch(summary -> startsId(name, summary.id()) || isChosen(summary));
   }
 
   private Optional<Duty> roleNamed(String name) throws InterruptedException, ExecutionException {
@@ -119,7 +126,7 @@ final class ConversationFinder {
     return all.stream()
         .filter(
             summary ->
-                startsId(name, summary)
+                startsId(name, summary.id())
                     || (summary.title().equals(name) && successors.of(summary).isEmpty()))
         .toList();
   }
@@ -146,8 +153,8 @@ final class ConversationFinder {
                         || (old.members().containsKey(user) && !old.unconfirmed().contains(user)));
   }
 
-  private static boolean startsId(String name, Summary summary) {
-    return name.length() >= SHORTEST_PREFIX && summary.id().toString().startsWith(name);
+  private static boolean startsId(String name, ConversationId id) {
+    return name.length() >= SHORTEST_PREFIX && id.toString().startsWith(name);
   }
 
   /** Whether the user, on any device, founded it or wrote one of its recent messages. */

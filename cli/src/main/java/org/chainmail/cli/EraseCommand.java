@@ -45,6 +45,11 @@ final class EraseCommand extends DeviceAction {
     if (!catchesUp(conversation)) {
       throw new CommandFailure(noAnswer() + " Nothing was ordered.");
     }
+    List<Conversation> parts = ConversationFinder.partsNamed(device, name, conversation);
+    if (cutoff.before != null && parts.size() > 1) {
+      throw new CommandFailure(
+          "Numbers start again after a restore, so nothing was ordered. Give the id of a part, which 'read' shows, in place of the title.");
+    }
     long head = conversation.summary().get().head().index();
     long before = cutoff.before != null ? cutoff.before : endOfExpired(conversation);
     if (before > head + 1) {

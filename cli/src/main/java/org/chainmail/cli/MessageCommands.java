@@ -1,8 +1,10 @@
 package org.chainmail.cli;
 
 import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -17,6 +19,11 @@ final class MessageCommands {
 
     @Parameters(index = "1", paramLabel = "INDEX", description = "The message's number.")
     long index;
+
+    final Message messageIn(Device device, Conversation found)
+        throws InterruptedException, ExecutionException {
+      return Messages.at(this, ConversationFinder.partsNamed(device, name, found), index);
+    }
   }
 
   @Command(name = "acknowledge", description = "Say that you have read an urgent message.")
@@ -24,7 +31,7 @@ final class MessageCommands {
     @Override
     int run(Device device) throws Exception {
       Conversation conversation = findToWrite(device, name);
-      Send send = Messages.acknowledge(device, Messages.at(this, conversation, index));
+      Send send = Messages.acknowledge(device, messageIn(device, conversation));
       return conclude(conversation, report(send, send.await(patience)));
     }
   }
@@ -37,7 +44,7 @@ final class MessageCommands {
     @Override
     int run(Device device) throws Exception {
       Conversation conversation = find(device, name);
-      Messages.saveFile(conversation, Messages.at(this, conversation, index), file);
+      Messages.saveFile(device, messageIn(device, conversation), file);
       print("Wrote " + file + ".", new JsonObject().put("file", file));
       return conclude(conversation, Exit.DONE);
     }

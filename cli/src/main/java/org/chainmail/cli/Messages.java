@@ -5,8 +5,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
@@ -18,7 +22,33 @@ import org.chainmail.client.content.Content;
 final class Messages {
   private Messages() {}
 
-  static Message at(DeviceAction action, Conversation conversation, long index)
+  /** Indexes start again after a restore, so one that several parts have is refused. */
+  static Message at(DeviceAction action, List<Conversation> parts, long index)
+      throws InterruptedException, ExecutionException {
+    List<Message> found = new ArrayList<>();
+    for (Conversation part : parts) {
+      in(action, part, index).ifPresent(found::add);
+    }
+    if (found.isEmpty()) {
+      throw new CommandFailure("There is no message #" + index + " there.");
+    }
+    if (found.size() > 1) {
+      throw new CommandFailure(
+          "Numbers start again after a restore, so #%d could be any of these, the oldest first. Nothing was done. Give the id in place of the title.\n%s"
+              .formatted(
+                  index, found.stream().map(Messages::origin).collect(Collectors.joining("\n"))));
+    }
+    return found.getFirst();
+  }
+
+  private static String origin(Message message) {
+    return message.conversation()
+        + "  "
+        + message.letter().map(_ -> Wording.time(message.atMillis()) + "  ").orElse("")
+        + message.author();
+  }
+
+  private static Optional<Message> in(DeviceAction action, Conversation conversation, long index)
       throws InterruptedException, ExecutionException {
     if (DeviceAction.stored(conversation).filter(known -> index <= known.shown()).isEmpty()) {
       action.await(conversation.catchUp());
@@ -26,8 +56,7 @@ final class Messages {
     return action.await(conversation.from(index, 1)).stream()
         .filter(item -> item.index() == index && item instanceof Message)
         .map(Message.class::cast)
-        .findAny()
-        .orElseThrow(() -> new CommandFailure("There is no message #" + index + " there."));
+        .findAny();
   }
 
   static Send acknowledge(Device device, Message message) {
@@ -39,13 +68,14 @@ final class Messages {
   }
 
   /** The path is the caller's: a sender's name for a file is never used as one. */
-  static void saveFile(Conversation conversation, Message message, Path path)
+  static void saveFile(Device device, Message message, Path path)
       throws IOException, InterruptedException {
     Attachment file =
         message
             .content()
             .flatMap(Content::file)
             .orElseThrow(() -> new CommandFailure("#" + message.index() + " has no file."));
+    Conversation conversation = device.conversation(message.conversation());
     try {
       Files.write(path, file.download(conversation).get(), StandardOpenOption.CREATE_NEW);
     } catch (ExecutionException e) {

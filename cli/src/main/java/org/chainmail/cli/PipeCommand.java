@@ -123,9 +123,7 @@ final class PipeCommand extends DeviceAction {
               request, Messages.acknowledge(device, messageIn(conversation, request)));
       case "save" -> {
         Messages.saveFile(
-            conversation,
-            messageIn(conversation, request),
-            Path.of(required(request.file, "file")));
+            device, messageIn(conversation, request), Path.of(required(request.file, "file")));
         emit(
             new JsonObject()
                 .put("file", request.file)
@@ -156,12 +154,12 @@ final class PipeCommand extends DeviceAction {
     Path file = request.file == null ? null : Path.of(request.file);
     return new Composition(
             required(request.text, "text"), request.urgent, request.reply, request.correct, file)
-        .send(this, device, conversation, options);
+        .send(this, device, List.of(conversation), options);
   }
 
   private Message messageIn(Conversation conversation, Request request)
       throws InterruptedException, ExecutionException {
-    return Messages.at(this, conversation, required(request.index, "index"));
+    return Messages.at(this, List.of(conversation), required(request.index, "index"));
   }
 
   private void answerOnceSettled(Request request, Send send) throws InterruptedException {

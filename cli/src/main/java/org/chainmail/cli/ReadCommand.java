@@ -81,6 +81,9 @@ final class ReadCommand extends DeviceAction {
     }
     boolean hasKeys = awaitKeys(conversation, playback);
     device.heads().check(conversation.id()).get(); // A fork freezes it before anything is shown.
+    if (!json && Successors.partsOf(device, conversation).size() > 1) {
+      out().println("--- Part " + conversation.id() + ": give this id with a number below ---");
+    }
     playback.startAt(start);
     printNew(playback, shown);
     if (printedMessage) {

@@ -97,7 +97,8 @@ final class SendCommand extends DeviceAction {
     int status;
     if (!text.equals("-")) {
       Composition message = new Composition(text, urgent, reply, correct, file);
-      status = reportWithin(patience, message.send(this, device, named, options));
+      List<Conversation> parts = ConversationFinder.partsNamed(device, name, named);
+      status = reportWithin(patience, message.send(this, device, parts, options));
     } else {
       Lines lines = new Lines(System.in, Limits.TEXT_BYTES);
       status =

@@ -57,6 +57,17 @@ final class Successors {
         .toList();
   }
 
+  /** Every part of the history that restores have divided, the oldest first. */
+  static List<Conversation> partsOf(Device device, Conversation any) {
+    return Stream.iterate(
+            Optional.of(onFrom(device, any).getLast()),
+            Optional::isPresent,
+            part -> part.flatMap(next -> before(device, next)))
+        .map(Optional::orElseThrow)
+        .toList()
+        .reversed();
+  }
+
   /** The restored conversation that leads on to this one, if the device has it. */
   static Optional<Conversation> before(Device device, Conversation next) {
     return DeviceAction.stored(next)

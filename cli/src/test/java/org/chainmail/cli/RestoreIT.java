@@ -31,6 +31,9 @@ class RestoreIT {
         "results.txt",
         "position.txt"
       };
+      String scans = ward.create("alice", "Scans", "bob");
+      ward.as("alice", "send", scans, "old first").succeeds();
+      ward.as("alice", "send", scans, "old second", "--file=results.txt").succeeds();
       List<String> nodes = List.of("n1", "n2", "n3");
       nodes.forEach(node -> ward.onCluster("cluster", "backup", node, node + "-backup").succeeds());
       ward.as("alice", "send", chat, "after the backup").succeeds();
@@ -79,7 +82,25 @@ class RestoreIT {
               "No result yet for A2");
       assertThat(ward.as("bob", "read", "Results", "--last=5", "--json").succeeds().lines())
           .hasSize(5);
+      anIndexNeverPicksBetweenTwoMessages(ward, scans, folder);
       ward.as("alice", "status").succeeds();
     }
+  }
+
+  private static void anIndexNeverPicksBetweenTwoMessages(Ward ward, String old, Path folder) {
+    ward.as("alice", "send", "Scans", "new first").succeeds();
+    String next = ward.read("alice", "Scans").getLast().get("conversation").asText();
+    assertThat(
+            ward.as("alice", "send", "Scans", "which?", "--correct=1").exitsWith(Exit.ERROR).err())
+        .containsSubsequence("#1 could be any of these", old, next);
+    assertThat(ward.as("alice", "erase", "Scans", "--before=1").exitsWith(Exit.ERROR).err())
+        .contains("Give the id of a part");
+    ward.as("alice", "save", "Scans", "2", "saved.txt").succeeds();
+    assertThat(folder.resolve("saved.txt")).hasSameBinaryContentAs(folder.resolve("results.txt"));
+    ward.as("alice", "send", old.substring(0, 16), "mended", "--correct=1").succeeds();
+    assertThat(ward.as("alice", "read", "Scans").succeeds().out())
+        .containsSubsequence(
+            "--- Part " + old, "old first", "--- Part " + next, "alice: new first", "mended")
+        .doesNotContain("which?");
   }
 }

@@ -96,7 +96,7 @@ the 20 members that each of 20 gateways sees (one run, about 13 s of each rule a
 | Never hand a loop back | 24.9 | 0.06 | 41.7 |
 | The same, with turns of 2 ms | 24.5 | 0.05 | 40.2 |
 
-Never handing back is cheapest, but it is paid for in delay. In a like run on one loaded machine, a push waited 1.9 ms on average under the chosen rule,
+Never handing back (`10a4d9b3`) is cheapest, but it is paid for in delay. In a like run on one loaded machine, a push waited 1.9 ms on average under the chosen rule,
 3.2 ms with limits of 6 ms and 93% busy, and 4.2 ms with none, for 42, 34 and 32 µs. A relinked message crosses a gateway four times, so the limits stay.
 
 **A quiet day is not spent polling.** Sleeping, waking and polling are 16% of a gateway then, and pings about 8%. Everything else costs half as much again as at the

@@ -65,7 +65,8 @@ turn and on all during a partition. Its longest stall was 24 s.
 
 ## Ten machines, with browsers and a surge
 
-Two runs had the same schedule, seed and workloads. [The manual](../docs/fault-testing.md#on-ten-machines) has the second, on `6f8a5304`'s code.
+Two runs had the same schedule, seed and workloads. The second, on `6f8a5304`'s code, kept every rule of both judges, over 22,934 and 16,373 sends.
+After all servers lost power, its receipts resumed in 11 to 43 s.
 In the first, on `a371d040`, the checker kept all 13 rules over 22,926 sends and the bench found no violation, but the second judge failed two.
 
 **A browser froze for up to 96 s.** Two members piped lines in and never read, so each of their messages crossed thousands. To count those, the page
@@ -85,6 +86,35 @@ Under load, the first run's shards took 13 to 15 s from confirmed to leading, bo
 A shard's database has no write-ahead log of its own, so a crash loses its memtables, and a leader serves only once it has applied
 the log again. When one node restarts, another leads meanwhile. We read this from the logs and the code, and took no profile.
 Flushing more often would shorten it, at the price of more compaction all day. [RocksDB now keeps a log of its own](restarting.md) instead.
+
+## The same schedule, after the store was rebuilt
+
+Followers now [copy what the leader computed](prepared-runs.md), RocksDB keeps a log, and syncs are answered from recent pushes. So the schedule ran
+once more, on `5b2d3017`, with a new seed. [The manual](../docs/fault-testing.md#on-ten-machines) has that run. Only commands' handling of restored conversations
+changed afterwards.
+
+| | `6f8a5304` | `5b2d3017` |
+|---|---|---|
+| Receipts resume after all servers lose power | 11 to 43 s | 9 to 15 s |
+| And after a second power cut beside a dead node | 8 s | 13 s |
+| The judges' slowest sends | 82 and 54 s | 61 and 49 s |
+| The bench's saves a second, in the surge and after it | 1,821 and 1,930 | 1,885 and 1,661 |
+| Its measured sends that expired or stayed pending | 13% | 21% |
+
+Each column is one run, on different machines, so only the first row is likely to be more than noise. Load now hardly matters to it: Java's start and the
+election are what is left. **The surge did not improve here.** At over four times what these machines can save, two 2-core gateways still let handshakes time
+out, and the bench's devices were still behind when it ended. We did not profile that.
+
+**The second judge gained files, acknowledgements, handovers, a spare key and shared PCs,** which no fault run had used. Each step is a new process, so a run has
+only about a dozen of each.
+
+**A short rehearsal left the second judge no complete record.** Two browsers hung after being killed. The page is now drawn before its worker listens, and greets it
+until it answers; the recorder greeted it once. It now does as the page does. No rule, limit or seed changed, and the checker's record of that rehearsal kept every rule.
+
+On one machine, 59 of 59 runs passed, on four commits from `f20b034e` to `57864ff1`. The manual has the 15 on the last, where 2,000 new seeds of the simulation passed too.
+
+**An upgrade from 0.1.0, by hand.** Three nodes, one of them down and behind, were stopped under load with 445 sends pending. On `57864ff1` those landed once and in order, no
+receipt was lost, and a new device read all 3,702 messages with each node down in turn. The old export still passed `audit`. It had no attachment, erasure or backup, and no test repeats it.
 
 ## Earlier runs
 

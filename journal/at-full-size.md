@@ -95,6 +95,8 @@ The median race is saved as soon as the release's, and races in the shift are no
 uses a quarter more CPU there, but these runs do not separate its share of the delay from the relay's.
 
 The generators' collectors differed too: generational in the release, and plain in `300db098`. `5b2d3017` has since made it generational again.
+That is not the cause: in one more pair of ward races, `1c3a587f`'s median was saved in 176 ms against the release's 181, and delivered in 270 against 221
+(the slowest in 308 against 237). Shift change was not run again.
 
 ## Ten hospitals
 

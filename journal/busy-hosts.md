@@ -1,6 +1,6 @@
-# Three runs that measured their machines
+# Runs that measured their machines
 
-The last runs at full size and above cost 340 core-hours and gave one usable figure. [Performance](../docs/performance.md) reports them.
+The last runs on separate machines cost 370 core-hours and gave few usable figures. [Performance](../docs/performance.md) reports them.
 This is why they failed, and what the next attempt should do differently.
 
 ## Three hospitals on 256 machines
@@ -35,6 +35,21 @@ Neither broke a promise. Neither can say whether the relay had become better or 
 core on any gateway.
 
 They do show one thing about the product. A gateway that is slow, and not dead, keeps its devices: nothing moves them to a quicker one.
+
+## A quarter, twice
+
+The same build and workloads at `--scale 0.25`, each on 3 stores, 5 gateways, 3 witnesses and 8 generators of 6 cores, half an hour later.
+
+| Run | Seen |
+|---|---|
+| `shift-then-surge.json` | At the peak p50 59 ms and p99 231, on 6.9 relay cores. On the quiet day p99 60, on 3.3. After the storm 7,464 devices never caught up. No violation |
+| `shift-then-faults.json` | Up to 88,000 sends were waiting at once, and 31,000 already in the warm-up. The host took 1 to 2 of one store's 4 cores. The budget ended before its report |
+
+After that storm the relay was nearly idle, and six generators were well. In the other two the collector ran without a break and the devices got about one core.
+**So the storm has failed to finish twice on this build, and it finished in 13 s at `6dc72f81`.** The signs point at the generator, whose heaps were 12 to 15 GiB where they had been
+19. It has also changed since: it asks for huge pages, and a turn that has waited a second goes first, which lets new handshakes crowd out those that have begun.
+None of the three was isolated, and a fault in the device's return is not ruled out. On one 32-core machine the same build finished
+`hospital-storm.json --scale 0.1`: all 15,000 devices caught up, in 6.8 s at p99 (one run).
 
 ## Wrong guesses
 

@@ -22,6 +22,13 @@ public final class Changes {
   private final List<Change> changes = new ArrayList<>();
   private long bytes;
 
+  /** One put. */
+  public static Changes of(KeySpace space, byte[] key, byte[] value) {
+    Changes one = new Changes();
+    one.put(space, key, value);
+    return one;
+  }
+
   public void put(KeySpace space, byte[] key, byte[] value) {
     add(new Change(space, key, value));
   }

@@ -76,12 +76,14 @@ public final class RecordTable {
     return length;
   }
 
-  /** Stores the start of an array. */
-  public void put(Hash key, byte[] record, int length) {
+  /** Leaves the buffer as it is. Gives whether the key had a record. */
+  public boolean put(Hash key, ByteBuffer record) {
+    int length = record.remaining();
     Part part = partOf(key);
     synchronized (part) {
       int place = placeOf(part, key);
       long cell = part.index[place] & CELL;
+      boolean replaces = cell != 0;
       if (cell == 0 || intAt(cell, CAPACITY_AT) < RECORD_AT + length) {
         long outgrown = cell;
         cell = newCell(key, length);
@@ -93,7 +95,9 @@ public final class RecordTable {
         }
       }
       int at = Cells.offsetOf(cell);
-      cells.pageOf(cell).putInt(at + LENGTH_AT, length).put(at + RECORD_AT, record, 0, length);
+      ByteBuffer page = cells.pageOf(cell).putInt(at + LENGTH_AT, length);
+      page.put(at + RECORD_AT, record, record.position(), length);
+      return replaces;
     }
   }
 

@@ -32,7 +32,7 @@ class RecordTableTest {
       assertThat(found == null ? null : ByteBuffer.wrap(found)).isEqualTo(last.get(key));
       byte[] record = new byte[1 + random.nextInt(random.nextInt(1000) == 0 ? 200_000 : 1000)];
       random.nextBytes(record);
-      table.put(key, record, record.length);
+      table.put(key, ByteBuffer.wrap(record));
       last.put(key, ByteBuffer.wrap(record));
     }
 
@@ -55,7 +55,7 @@ class RecordTableTest {
         CompletableFuture.runAsync(
             () -> {
               for (int version = 1; version <= 20_000; version++) {
-                table.put(key(version % 200), filled(version), version);
+                table.put(key(version % 200), ByteBuffer.wrap(filled(version), 0, version));
                 written.set(version % 200, version);
               }
             });

@@ -101,7 +101,7 @@ public final class Gateway implements Gate {
   }
 
   @Override
-  public Optional<EventLoopGroup> loopsOfPeers() {
+  public Optional<EventLoopGroup> loopsFor(Certificate peer) {
     return Optional.of(threads);
   }
 

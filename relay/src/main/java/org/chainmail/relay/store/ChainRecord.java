@@ -73,17 +73,6 @@ final class ChainRecord {
     return stored > 0;
   }
 
-  /** Consumes the buffer. */
-  void load(ByteBuffer stored) {
-    size = stored.remaining();
-    reserve(size);
-    stored.get(bytes, 0, size);
-  }
-
-  void storeIn(RecordTable table, Hash key) {
-    table.put(key, bytes, size);
-  }
-
   /** Valid until the next change. */
   ByteBuffer bytes() {
     return view.slice(0, size);

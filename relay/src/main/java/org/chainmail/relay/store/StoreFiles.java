@@ -12,6 +12,7 @@ import org.chainmail.storage.DeferredRecords;
 import org.chainmail.storage.Folder;
 import org.chainmail.storage.RecordLog;
 import org.chainmail.storage.Records;
+import org.chainmail.storage.SavedTable;
 import org.chainmail.storage.StorageException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class StoreFiles implements AutoCloseable {
   private final DeferredRecords facts;
   private final EntryLog entries;
   private final ChainTable chains;
+  private final SavedTable table;
   private final long mostUnsyncedBytes;
 
   /** Taken before {@link #writing}. */
@@ -52,6 +54,7 @@ final class StoreFiles implements AutoCloseable {
     facts = new DeferredRecords(database);
     entries = new EntryLog(folder, mark.entriesEnd());
     chains = new ChainTable(folder, tuning.tableHeapBytes, mark.table());
+    table = chains.saved();
     mostUnsyncedBytes = tuning.mostUnsyncedBytes;
     synced = mark;
     position = mark.position();
@@ -108,7 +111,7 @@ final class StoreFiles implements AutoCloseable {
   }
 
   private long unsyncedBytes() {
-    return entries.log().unflushedBytes() + chains.log().unflushedBytes() + facts.openBytes();
+    return entries.log().unflushedBytes() + table.log().unflushedBytes() + facts.openBytes();
   }
 
   /** Makes all writes so far durable. */
@@ -125,26 +128,26 @@ final class StoreFiles implements AutoCloseable {
   }
 
   private void commit() {
-    while (whileWriting(chains::copyNextPart)) {}
+    while (whileWriting(table::copyNextPart)) {}
     StoreMark mark =
         whileWriting(
             () -> {
               facts.cut();
-              return new StoreMark(false, position, entryCount, entries.log().cut(), chains.cut());
+              return new StoreMark(false, position, entryCount, entries.log().cut(), table.cut());
             });
     entries.log().flush();
-    chains.log().flush();
+    table.log().flush();
     facts.commit(mark.asChanges());
     database.sync();
     if (mark.table().start() != synced.table().start()) {
-      chains.log().dropBefore(mark.table().start());
+      table.log().dropBefore(mark.table().start());
     }
     synced = mark;
   }
 
   /** For {@link Conversion}: frees the logs' memory, but a crash still drops what they hold. */
   void spillIfFull() {
-    for (RecordLog log : List.of(entries.log(), chains.log())) {
+    for (RecordLog log : List.of(entries.log(), table.log())) {
       if (log.unflushedBytes() > mostUnsyncedBytes / 2) {
         log.cut();
         log.flush();
@@ -169,7 +172,7 @@ final class StoreFiles implements AutoCloseable {
       sync();
       database.snapshot(newFolder);
       entries.log().linkInto(newFolder);
-      chains.log().linkInto(newFolder);
+      table.log().linkInto(newFolder);
     }
   }
 
@@ -216,7 +219,7 @@ final class StoreFiles implements AutoCloseable {
     try {
       failure = StorageException.closed();
       entries.log().close();
-      chains.close();
+      table.close();
     } finally {
       writing.unlock();
       database.close();

@@ -4,6 +4,7 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.storage.Changes;
 import org.chainmail.storage.Database;
+import org.chainmail.storage.SavedTable;
 
 /**
  * How far a store's files have come.
@@ -12,7 +13,7 @@ import org.chainmail.storage.Database;
  * @param position that of the last command that it holds
  */
 record StoreMark(
-    boolean isOld, long position, long entryCount, long entriesEnd, ChainTable.Progress table) {
+    boolean isOld, long position, long entryCount, long entriesEnd, SavedTable.Progress table) {
   private static final int FORMAT_VERSION = 3;
   private static final byte[] KEY = Table.META.key().toBytes();
 
@@ -20,7 +21,7 @@ record StoreMark(
   static StoreMark of(Database database) {
     byte[] stored = database.get(Table.META, KEY);
     return stored == null
-        ? new StoreMark(false, 0, 0, 0, ChainTable.Progress.NONE)
+        ? new StoreMark(false, 0, 0, 0, SavedTable.Progress.NONE)
         : Decoder.whole(stored, "shard", StoreMark::read);
   }
 
@@ -33,20 +34,14 @@ record StoreMark(
     long position = in.u64();
     long entryCount = version == 1 ? 0 : in.u64();
     return version < FORMAT_VERSION
-        ? new StoreMark(true, position, entryCount, 0, ChainTable.Progress.NONE)
-        : new StoreMark(
-            false,
-            position,
-            entryCount,
-            in.u64(),
-            new ChainTable.Progress(in.u64(), in.u64(), in.u32(), in.u64()));
+        ? new StoreMark(true, position, entryCount, 0, SavedTable.Progress.NONE)
+        : new StoreMark(false, position, entryCount, in.u64(), SavedTable.Progress.read(in));
   }
 
   Changes asChanges() {
     Encoder out = new Encoder().u8(FORMAT_VERSION).u64(position).u64(entryCount).u64(entriesEnd);
-    out.u64(table.start()).u64(table.passStart()).u32(table.nextPart()).u64(table.end());
     Changes changes = new Changes();
-    changes.put(Table.META, KEY, out.toBytes());
+    changes.put(Table.META, KEY, table.write(out).toBytes());
     return changes;
   }
 }

@@ -15,8 +15,8 @@ public interface Gate {
    */
   FrameHandler admit(Connection connection, Certificate peer) throws Disconnect;
 
-  /** Where certified peers are admitted and served, if not on the loop of their handshake. */
-  default Optional<EventLoopGroup> loopsOfPeers() {
+  /** Where a certified peer is admitted and served, if not on the loop of its handshake. */
+  default Optional<EventLoopGroup> loopsFor(Certificate peer) {
     return Optional.empty();
   }
 

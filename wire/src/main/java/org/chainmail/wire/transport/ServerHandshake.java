@@ -138,7 +138,7 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
           admit(_ -> gate.admit(connection, peer.get()), Limits.FRAME_BYTES);
           stay.ifPresent(left -> connection.closeAfter(left, expired()));
         };
-    Optional<EventLoopGroup> loops = gate.loopsOfPeers();
+    Optional<EventLoopGroup> loops = gate.loopsFor(peer.get());
     if (loops.isPresent()) {
       connection.moveTo(loops.get().next(), admission);
     } else {

@@ -7,7 +7,7 @@ import java.util.Optional;
 import org.chainmail.app.http.LoopbackServer;
 import org.chainmail.client.Device;
 import org.chainmail.client.content.Pages;
-import org.chainmail.client.crypto.Aead;
+import org.chainmail.client.primitives.Aead;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.slf4j.Logger;

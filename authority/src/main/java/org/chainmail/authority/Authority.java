@@ -63,7 +63,7 @@ public final class Authority implements AutoCloseable {
   private final Issuer issuer;
   private final InstantSource clock;
   private final Ledger ledger;
-  private final DirectoryState roster;
+  private final DirectoryState directory;
   private final Invitations invitations;
   private final Registrar registrar;
   private final Decreer decreer;
@@ -74,10 +74,10 @@ public final class Authority implements AutoCloseable {
     this.issuer = issuer;
     this.clock = clock;
     ledger = new Ledger(folder, issuer, clock);
-    roster = ledger.roster;
+    directory = ledger.directory;
     invitations = ledger.invitations;
-    registrar = new Registrar(roster, ledger.numbers, issuer.signingKey());
-    decreer = new Decreer(roster, issuer.signingKey());
+    registrar = new Registrar(directory, ledger.numbers, issuer.signingKey());
+    decreer = new Decreer(directory, issuer.signingKey());
     certifier = new Certifier(ledger, registrar, issuer, clock);
     recordEarlierDepartures();
     retireEarlierSpareKeys();
@@ -87,8 +87,8 @@ public final class Authority implements AutoCloseable {
   /** The first release signed nothing about a leaver, so their wards could not tell. */
   private void recordEarlierDepartures() throws IOException {
     List<UserId> leavers =
-        Streams.stream(roster.staff().after(""))
-            .filter(it -> it.left() && !roster.hasDeparted(it.user()))
+        Streams.stream(directory.staff().after(""))
+            .filter(it -> it.left() && !directory.hasDeparted(it.user()))
             .map(Staff.Member::user)
             .toList();
     if (!leavers.isEmpty()) {
@@ -107,7 +107,7 @@ public final class Authority implements AutoCloseable {
   /** Release 0.2.0 only marked a revoked device's spare keys, and they went on getting keys. */
   private void retireEarlierSpareKeys() throws IOException {
     List<Certificate> marked =
-        ledger.devices.exposed().stream().filter(it -> !roster.isRevoked(it.id())).toList();
+        ledger.devices.exposed().stream().filter(it -> !directory.isRevoked(it.id())).toList();
     if (!marked.isEmpty()) {
       ledger.commit(
           Lists.partition(marked, ORDERS_PER_RECORD).stream().map(this::retiring).toList());
@@ -165,7 +165,7 @@ public final class Authority implements AutoCloseable {
   }
 
   public DirectoryState directory() {
-    return roster;
+    return directory;
   }
 
   /** Fresh keys for a relay node, a witness or an operator. */
@@ -185,7 +185,7 @@ public final class Authority implements AutoCloseable {
 
   /** A TLS certificate for a server that the directory lists. */
   public X509Certificate certifyTls(Certificate server, PublicKey key) throws AuthorityRefusal {
-    if (!roster.certificates(server.subject()).contains(server)) {
+    if (!directory.certificates(server.subject()).contains(server)) {
       throw new AuthorityRefusal(server + " is revoked, or is not in the directory");
     }
     return issuer.certifyTls(ServerName.of(server), key, clock.instant());
@@ -266,7 +266,7 @@ public final class Authority implements AutoCloseable {
   Handover handOver(Handover.Request request) throws IOException {
     synchronized (ledger) {
       Optional<Handover> repeated =
-          roster
+          directory
               .decrees()
               .newestHandover(request.role())
               .filter(last -> Arrays.equals(last.request().encode(), request.encode()));
@@ -290,7 +290,7 @@ public final class Authority implements AutoCloseable {
 
   PersonRecord describe(Staff.Member member) {
     synchronized (ledger) {
-      Optional<UserId> keeper = roster.decrees().policy().flatMap(RecordsPolicy::keeper);
+      Optional<UserId> keeper = directory.decrees().policy().flatMap(RecordsPolicy::keeper);
       return PersonRecord.newBuilder()
           .setUser(member.user().name())
           .setName(member.name())
@@ -300,7 +300,7 @@ public final class Authority implements AutoCloseable {
           .setKeeper(keeper.equals(Optional.of(member.user())))
           .setStaffNumber(ledger.numbers.of(member.user().name()))
           .addAllDevices(
-              Lists.transform(roster.devicesAndRetiredKeys(member.user()), ledger.devices::of))
+              Lists.transform(directory.devicesAndRetiredKeys(member.user()), ledger.devices::of))
           .addAllInvitationsExpireMs(invitations.expiries(member.user(), clock.millis()))
           .build();
     }
@@ -322,16 +322,17 @@ public final class Authority implements AutoCloseable {
     synchronized (ledger) {
       List<Certificate> found =
           Stream.concat(
-                  roster.certificates(subject).stream(), roster.retiredSpareKeys(subject).stream())
+                  directory.certificates(subject).stream(),
+                  directory.retiredSpareKeys(subject).stream())
               .filter(held -> held.id().equals(id))
               .toList();
-      if (found.isEmpty() && !roster.isRevoked(id)) {
+      if (found.isEmpty() && !directory.isRevoked(id)) {
         throw new AuthorityRefusal(subject + " has no certificate " + id);
       }
       for (Certificate certificate : found) {
         List<Certificate> exposed =
             certificate.role() == Role.DEVICE && !certificate.isSpareKey()
-                ? roster.devices(subject).stream().filter(Certificate::isSpareKey).toList()
+                ? directory.devices(subject).stream().filter(Certificate::isSpareKey).toList()
                 : List.of();
         ledger.commit(List.of(retiring(exposed).addRevocations(registrar.revocation(certificate))));
         LOG.info("Revoked {}", certificate);

@@ -48,7 +48,7 @@ final class Certifier {
   private static final Logger LOG = LoggerFactory.getLogger(Certifier.class);
 
   private final Ledger ledger;
-  private final DirectoryState roster;
+  private final DirectoryState directory;
   private final Invitations invitations;
   private final DeviceRecords devices;
   private final Registrar registrar;
@@ -64,7 +64,7 @@ final class Certifier {
     this.registrar = registrar;
     this.issuer = issuer;
     this.clock = clock;
-    roster = ledger.roster;
+    directory = ledger.directory;
     invitations = ledger.invitations;
     devices = ledger.devices;
   }
@@ -169,7 +169,7 @@ final class Certifier {
       throws IOException {
     synchronized (ledger) {
       Staff.Member member =
-          roster
+          directory
               .staff()
               .find(login)
               .filter(it -> !it.left())
@@ -226,7 +226,7 @@ final class Certifier {
     }
     checkUsable(invitation);
     registrar.checkStillMeant(invitation);
-    if (roster.devices(invitation.user()).contains(certificate)) {
+    if (directory.devices(invitation.user()).contains(certificate)) {
       return certificate;
     }
     list(
@@ -248,7 +248,8 @@ final class Certifier {
       for (Certificate certificate : certificates) {
         refuseIfRevoked(certificate);
         Set<Certificate> ofSubject =
-            held.computeIfAbsent(certificate.subject(), s -> new HashSet<>(roster.certificates(s)));
+            held.computeIfAbsent(
+                certificate.subject(), s -> new HashSet<>(directory.certificates(s)));
         if (ofSubject.add(certificate)) {
           change.addCertificates(Protos.bytes(certificate.encode()));
         }
@@ -283,7 +284,7 @@ final class Certifier {
   }
 
   private void refuseIfRevoked(Certificate certificate) throws AuthorityRefusal {
-    if (roster.isRevoked(certificate.id())) {
+    if (directory.isRevoked(certificate.id())) {
       throw new AuthorityRefusal(certificate + " is revoked: enrol it again with new keys");
     }
   }

@@ -36,11 +36,11 @@ final class Decreer {
   /** So that all the rotas fit in one frame. */
   private static final int MOST_ROTA_BYTES = 4 << 20;
 
-  private final DirectoryState roster;
+  private final DirectoryState directory;
   private final SigningKey key;
 
-  Decreer(DirectoryState roster, SigningKey key) {
-    this.roster = roster;
+  Decreer(DirectoryState directory, SigningKey key) {
+    this.directory = directory;
     this.key = key;
   }
 
@@ -52,7 +52,7 @@ final class Decreer {
     }
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
     // A new policy puts an entry into every conversation that it covers.
-    if (roster
+    if (directory
         .decrees()
         .policy()
         .filter(it -> it.keeper().equals(keeper) && it.coversChats() == order.getCoversChats())
@@ -64,7 +64,7 @@ final class Decreer {
 
   private void replacePolicy(
       Optional<UserId> keeper, boolean coversChats, DirectoryChange.Builder change) {
-    Optional<RecordsPolicy> old = roster.decrees().policy();
+    Optional<RecordsPolicy> old = directory.decrees().policy();
     old.ifPresent(it -> revoke(it.id(), RecordsPolicy.SUBJECT, change));
     RecordsPolicy next =
         RecordsPolicy.issue(
@@ -78,7 +78,7 @@ final class Decreer {
     long replacedBytes = 0;
     for (ListRole order : orders) {
       UserId role = roleNamed(order.getName());
-      Optional<Rota> old = roster.decrees().rota(role);
+      Optional<Rota> old = directory.decrees().rota(role);
       List<UserId> people =
           order.getPeopleList().stream().map(UserId::new).distinct().sorted().toList();
       check(order, role, people);
@@ -99,7 +99,7 @@ final class Decreer {
         replacedBytes += old.map(it -> it.encode().length).orElse(0);
       }
     }
-    if (roster.decrees().all().toBuilder().clearHandovers().build().getSerializedSize()
+    if (directory.decrees().all().toBuilder().clearHandovers().build().getSerializedSize()
             - replacedBytes
             + change.getDecreed().getSerializedSize()
         > MOST_ROTA_BYTES) {
@@ -111,10 +111,10 @@ final class Decreer {
 
   private void check(ListRole order, UserId role, List<UserId> people) throws AuthorityRefusal {
     Vetting.checkDisplayName(role, order.getName());
-    if (roster.staff().find(role.name()).isPresent()) {
+    if (directory.staff().find(role.name()).isPresent()) {
       throw new AuthorityRefusal(role + " is someone's login, so give the role another name");
     }
-    if (people.isEmpty() && roster.decrees().rota(role).isEmpty()) {
+    if (people.isEmpty() && directory.decrees().rota(role).isEmpty()) {
       throw new AuthorityRefusal("there is no role \"%s\" to end".formatted(order.getName()));
     }
     if (people.size() > Rota.MOST_PEOPLE) {
@@ -144,7 +144,7 @@ final class Decreer {
 
   private void replaceRota(
       UserId role, String name, List<UserId> people, int patience, DirectoryChange.Builder change) {
-    Optional<Rota> old = roster.decrees().rota(role);
+    Optional<Rota> old = directory.decrees().rota(role);
     old.ifPresent(it -> revoke(it.id(), role, change));
     Rota next = Rota.issue(role, name, people, patience, old.map(Rota::serial).orElse(0L) + 1, key);
     change.getDecreedBuilder().addRotas(Protos.bytes(next.encode()));
@@ -153,14 +153,14 @@ final class Decreer {
   /** Leavers come off every rota, and keep no records. */
   DirectoryChange.Builder without(Set<UserId> leavers) {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
-    roster
+    directory
         .decrees()
         .policy()
         .filter(policy -> policy.keeper().filter(leavers::contains).isPresent())
         .ifPresent(policy -> replacePolicy(Optional.empty(), policy.coversChats(), change));
     for (Rota rota :
         leavers.stream()
-            .flatMap(user -> roster.decrees().rotasListing(user).stream())
+            .flatMap(user -> directory.decrees().rotasListing(user).stream())
             .distinct()
             .toList()) {
       List<UserId> rest = rota.people().stream().filter(user -> !leavers.contains(user)).toList();
@@ -174,11 +174,11 @@ final class Decreer {
    */
   Handover handOver(Handover.Request request, long nowMillis) throws AuthorityRefusal {
     Rota rota =
-        roster
+        directory
             .decrees()
             .rota(request.role())
             .orElseThrow(() -> new AuthorityRefusal("there is no role " + request.role()));
-    Optional<Handover> last = roster.decrees().newestHandover(rota.role());
+    Optional<Handover> last = directory.decrees().newestHandover(rota.role());
     if (!last.map(Handover::head).orElse(Head.ZERO).equals(request.previous())) {
       throw new AuthorityRefusal(
           "\"%s\" has just been handed over, so look again at who holds it".formatted(rota.name()));
@@ -194,8 +194,8 @@ final class Decreer {
     if (request.backup().equals(Optional.of(request.holder()))) {
       throw new AuthorityRefusal("the holder cannot also be the backup");
     }
-    if (roster.devices(request.holder()).isEmpty()
-        || request.backup().filter(it -> roster.devices(it).isEmpty()).isPresent()) {
+    if (directory.devices(request.holder()).isEmpty()
+        || request.backup().filter(it -> directory.devices(it).isEmpty()).isPresent()) {
       throw new AuthorityRefusal("the holder and the backup must each have a device");
     }
     return Handover.issue(request, nowMillis, key);
@@ -222,7 +222,7 @@ final class Decreer {
 
   /** Devices rank a shard's notices by their dates, and the clock may have been put back. */
   private long dateOfNextNotice(int shard, long nowMillis) {
-    return roster
+    return directory
         .decrees()
         .restoreNotice(shard)
         .map(last -> Math.max(nowMillis, last.atMillis() + 1))
@@ -234,7 +234,7 @@ final class Decreer {
   }
 
   private void requireOnStaff(UserId user) throws AuthorityRefusal {
-    if (roster.staff().find(user.name()).filter(known -> !known.left()).isEmpty()) {
+    if (directory.staff().find(user.name()).filter(known -> !known.left()).isEmpty()) {
       throw new AuthorityRefusal(
           user + " is not on the staff. Check the login, or invite them first");
     }

@@ -25,7 +25,7 @@ import org.chainmail.wire.identity.Issuer;
 final class Ledger implements AutoCloseable {
   private static final int FEED_BYTES = 1024 * 1024;
 
-  final DirectoryState roster = new DirectoryState();
+  final DirectoryState directory = new DirectoryState();
   final StaffNumbers numbers = new StaffNumbers();
   final Invitations invitations;
   final DeviceRecords devices;
@@ -65,7 +65,7 @@ final class Ledger implements AutoCloseable {
   private void apply(DirectoryChange record, DirectoryLog.Position after) {
     handovers.apply(record, after);
     for (DirectoryChange change : parts.add(record)) {
-      roster.apply(change);
+      directory.apply(change);
       invitations.apply(change, after.offset());
       devices.apply(change);
       numbers.apply(change);
@@ -78,7 +78,7 @@ final class Ledger implements AutoCloseable {
 
   /** Dates the revocation list afresh. Devices accept each head for an hour. */
   synchronized void signHead() {
-    roster.signHead(issuer.signingKey(), clock.millis());
+    directory.signHead(issuer.signingKey(), clock.millis());
     notifyAll();
   }
 
@@ -119,7 +119,7 @@ final class Ledger implements AutoCloseable {
   }
 
   private ByteString encodedHead() {
-    return Protos.bytes(roster.head().orElseThrow().encode());
+    return Protos.bytes(directory.head().orElseThrow().encode());
   }
 
   @Override

@@ -36,13 +36,13 @@ final class Registrar {
       Optional<Staff.Member> known,
       DirectoryChange change) {}
 
-  private final DirectoryState roster;
+  private final DirectoryState directory;
   private final StaffNumbers numbers;
   private final SigningKey key;
 
-  Registrar(DirectoryState roster, StaffNumbers numbers, SigningKey key) {
+  Registrar(DirectoryState directory, StaffNumbers numbers, SigningKey key) {
     this.numbers = numbers;
-    this.roster = roster;
+    this.directory = directory;
     this.key = key;
   }
 
@@ -51,7 +51,7 @@ final class Registrar {
     Vetting.checkDisplayName(user, order.getName());
     Vetting.checkDisplayName(user, order.getDepartment());
     Vetting.checkDisplayName(user, order.getStaffNumber());
-    Staff.Member known = roster.staff().find(user.name()).orElse(null);
+    Staff.Member known = directory.staff().find(user.name()).orElse(null);
     if (known == null && user.isRole()) {
       throw new AuthorityRefusal("a login cannot start with @, which marks an on-call role");
     }
@@ -94,7 +94,7 @@ final class Registrar {
             .setUser(invitation.user().name())
             .setName(invitation.terms().displayName())
             .build();
-    Optional<Staff.Member> known = roster.staff().find(order.getUser());
+    Optional<Staff.Member> known = directory.staff().find(order.getUser());
     if (known.filter(it -> !Names.same(it.name(), nameAfter(order))).isPresent()) {
       throw new AuthorityRefusal("the invitation's login now has another name. Ask for another");
     }
@@ -103,7 +103,7 @@ final class Registrar {
   /** An order that gives no name, or only the login, keeps the name that the person has. */
   String nameAfter(Order order) {
     return order.getName().isEmpty() || order.getName().equals(order.getUser())
-        ? roster.staff().find(order.getUser()).map(Staff.Member::name).orElse(order.getUser())
+        ? directory.staff().find(order.getUser()).map(Staff.Member::name).orElse(order.getUser())
         : order.getName();
   }
 
@@ -113,7 +113,7 @@ final class Registrar {
     for (Approved approved : orders) {
       Order order = approved.order;
       boolean fits =
-          !order.getLeaves() && roster.staff().find(order.getUser()).equals(approved.known);
+          !order.getLeaves() && directory.staff().find(order.getUser()).equals(approved.known);
       change.mergeFrom((fits ? approved : sign(order, approved.invited, serial)).change);
     }
     return change;
@@ -121,7 +121,7 @@ final class Registrar {
 
   Approved sign(Order order, Optional<Invite> invited, long serial) {
     UserId user = new UserId(order.getUser());
-    Optional<Staff.Member> known = roster.staff().find(user.name());
+    Optional<Staff.Member> known = directory.staff().find(user.name());
     String name = nameAfter(order);
     String department =
         order.hasDepartment()
@@ -146,7 +146,7 @@ final class Registrar {
     }
     if (order.getLeaves()) {
       personalCertificates(user).forEach(held -> change.addRevocations(revocation(held)));
-      roster.retiredSpareKeys(user).forEach(held -> change.addRevocations(revocation(held)));
+      directory.retiredSpareKeys(user).forEach(held -> change.addRevocations(revocation(held)));
       if (known.filter(it -> !it.left()).isPresent()) {
         change.addRevocations(departure(user, serial));
       }
@@ -164,7 +164,7 @@ final class Registrar {
 
   /** Devices and operators' certificates, but not those of a server with the same name. */
   List<Certificate> personalCertificates(UserId user) {
-    return roster.certificates(user).stream()
+    return directory.certificates(user).stream()
         .filter(c -> ServerRole.of(c.role()).isEmpty())
         .toList();
   }

@@ -62,21 +62,22 @@ class DirectoryTest {
 
   @Test
   void aMirrorFollowsEnrolmentsAndRevocations() throws Exception {
-    DirectoryState roster = followingMirror().directory();
+    DirectoryState directory = followingMirror().directory();
     Certificate phone = hospital.enrol("alice");
     Certificate laptop = hospital.enrol("alice");
     hospital.operator().revoke(ALICE, phone.id());
     until(() -> !heard.isEmpty());
 
     assertThat(heard).extracting(Revocation::certificate).containsExactly(phone.id());
-    assertThat(roster.isRevoked(phone.id())).isTrue();
-    Directory answer = roster.lookup(Lookup.newBuilder().addUsers("alice").addUsers("n1").build());
+    assertThat(directory.isRevoked(phone.id())).isTrue();
+    Directory answer =
+        directory.lookup(Lookup.newBuilder().addUsers("alice").addUsers("n1").build());
     assertThat(answer.getCertificatesList()).containsExactly(Protos.bytes(laptop.encode()));
     RevocationHead head = RevocationHead.decode(answer.getRevocationHead().toByteArray());
     Revocation listed = Revocation.decode(answer.getRevocations(0).toByteArray());
     assertThat(head.isAuthentic(node.trust())).isTrue();
     assertThat(head.list()).isEqualTo(listed.appendTo(Hash.ZERO));
-    assertThat(roster.revocations(1)).isEmpty();
+    assertThat(directory.revocations(1)).isEmpty();
   }
 
   @Test
@@ -109,18 +110,18 @@ class DirectoryTest {
     hospital.stop();
 
     DirectoryMirror restarted = hospital.mirror(node, heard::add);
-    DirectoryState roster = restarted.directory();
+    DirectoryState directory = restarted.directory();
     assertThat(restarted.whyNotReady()).isEmpty();
-    assertThat(roster.devices(ALICE)).containsExactly(kept);
-    assertThat(roster.isRevoked(lost.id())).isTrue();
+    assertThat(directory.devices(ALICE)).containsExactly(kept);
+    assertThat(directory.isRevoked(lost.id())).isTrue();
     assertThatThrownBy(() -> hospital.redeem(unused, Keys.fresh()))
         .hasMessageContaining("cannot reach");
 
     hospital.clockAhead = Duration.ofHours(2);
     long later = Instant.now().plus(hospital.clockAhead).toEpochMilli();
-    assertThat(roster.head().orElseThrow().isExpired(later)).isTrue();
+    assertThat(directory.head().orElseThrow().isExpired(later)).isTrue();
     hospital.start(hospital.folder());
-    until(() -> !roster.head().orElseThrow().isExpired(later));
+    until(() -> !directory.head().orElseThrow().isExpired(later));
     assertThat(hospital.redeem(unused, Keys.fresh()).certificate().subject().name())
         .isEqualTo("bob");
   }
@@ -146,7 +147,7 @@ class DirectoryTest {
   void aStandbyTakesOverWithEveryRevocationAndUsedInvitation() throws Exception {
     Path spare = Files.createDirectory(hospital.root.resolve("standby"));
     Files.copy(hospital.folder().resolve(Authority.KEY_FILE), spare.resolve(Authority.KEY_FILE));
-    DirectoryState roster = followingMirror().directory();
+    DirectoryState directory = followingMirror().directory();
     Invitation used = hospital.invite("alice");
     try (DirectoryMirror standby =
         AuthorityMain.startStandby(
@@ -162,8 +163,8 @@ class DirectoryTest {
     hospital.clockAhead = Duration.ofMinutes(30);
     long takeOver = Instant.now().plus(hospital.clockAhead).toEpochMilli();
     hospital.start(spare);
-    until(() -> roster.head().orElseThrow().issuedAtMillis() >= takeOver);
-    assertThat(roster.head().orElseThrow().size()).isEqualTo(1);
+    until(() -> directory.head().orElseThrow().issuedAtMillis() >= takeOver);
+    assertThat(directory.head().orElseThrow().size()).isEqualTo(1);
     assertThatThrownBy(() -> hospital.redeem(used, Keys.fresh()))
         .hasMessageContaining("has been used");
   }

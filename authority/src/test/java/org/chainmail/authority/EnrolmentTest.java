@@ -25,8 +25,8 @@ import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.directory.Draft;
 import org.chainmail.wire.directory.Enrolment;
+import org.chainmail.wire.directory.JudgedOrders;
 import org.chainmail.wire.identity.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,7 +146,7 @@ class EnrolmentTest {
     assertRefused(unused, "cancelled");
     assertThatThrownBy(() -> hospital.invite("alice")).hasMessageContaining("--returning");
     Order.Builder order = Order.newBuilder().setUser("alice").setInvitationMs(60_000);
-    Draft returning = hospital.operator().draft(List.of(order.setReturning(true).build()));
+    JudgedOrders returning = hospital.operator().draft(List.of(order.setReturning(true).build()));
     returning.apply();
     Invitation again = Invitation.parse(returning.rulings().getFirst().getInvitation());
     Certificate back = hospital.redeem(again, Keys.fresh()).certificate();

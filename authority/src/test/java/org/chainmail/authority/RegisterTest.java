@@ -22,7 +22,7 @@ import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.DirectoryState;
-import org.chainmail.wire.directory.Draft;
+import org.chainmail.wire.directory.JudgedOrders;
 import org.chainmail.wire.relay.Card;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.Search;
@@ -65,7 +65,7 @@ class RegisterTest {
   @Test
   void aNewNameCancelsOnlyTheInvitationsInTheOldOne() throws Exception {
     Invitation old = hospital.operator().invite(BOB, "Bob Ray", DAY);
-    Draft renaming =
+    JudgedOrders renaming =
         hospital.operator().draft(List.of(inviting("bob", "Bob Stone").setRenamed(true).build()));
     renaming.apply();
     hospital.restart();
@@ -79,7 +79,7 @@ class RegisterTest {
 
   @Test
   void aDraftIsJudgedAgainWhenItIsApplied() throws IOException {
-    Draft draft =
+    JudgedOrders draft =
         hospital
             .operator()
             .draft(List.of(inviting("ann", "Ann").build(), inviting("bob", "Bob Stone").build()));
@@ -91,7 +91,7 @@ class RegisterTest {
 
   @Test
   void aDraftKeepsWhatWasChangedAfterItWasMade() throws IOException {
-    Draft draft = hospital.operator().draft(List.of(inviting("bob", "Bob").build()));
+    JudgedOrders draft = hospital.operator().draft(List.of(inviting("bob", "Bob").build()));
     hospital.operator().draft(List.of(inviting("bob", "Bob").setDepartment("ICU").build())).apply();
 
     draft.apply();
@@ -101,10 +101,10 @@ class RegisterTest {
 
   @Test
   void aLeaverFromBeforeListingsIsStillOne() {
-    DirectoryState roster = new DirectoryState();
-    roster.apply(DirectoryChange.newBuilder().addUninvited("bob").setLeft(true).build());
+    DirectoryState directory = new DirectoryState();
+    directory.apply(DirectoryChange.newBuilder().addUninvited("bob").setLeft(true).build());
 
-    assertThat(roster.lookup(Lookup.newBuilder().addUsers("bob").build()).getCards(0).getLeft())
+    assertThat(directory.lookup(Lookup.newBuilder().addUsers("bob").build()).getCards(0).getLeft())
         .isTrue();
   }
 
@@ -141,13 +141,13 @@ class RegisterTest {
                 inviting("gone", "Dev Gone").setLeaves(true).build(),
                 inviting("h.o'dwyer", "Hélène O’Dwyer").build()))
         .apply();
-    DirectoryState roster = hospital.authority.directory();
+    DirectoryState directory = hospital.authority.directory();
 
-    assertThat(search(roster, "O'Dwyer helene")).containsExactly("h.o'dwyer");
-    assertThat(search(roster, "@dev")).containsExactly("dev", "b.devlin", "a.mcdevitt");
-    assertThat(search(roster, "cardio")).containsExactly("b.devlin");
+    assertThat(search(directory, "O'Dwyer helene")).containsExactly("h.o'dwyer");
+    assertThat(search(directory, "@dev")).containsExactly("dev", "b.devlin", "a.mcdevitt");
+    assertThat(search(directory, "cardio")).containsExactly("b.devlin");
     Search.Builder outside = Search.newBuilder().setText("dev").setLimit(1).addExcept("dev");
-    assertThat(roster.search(outside.build()).getCards(0).getUser()).isEqualTo("b.devlin");
+    assertThat(directory.search(outside.build()).getCards(0).getUser()).isEqualTo("b.devlin");
   }
 
   @Test
@@ -176,8 +176,8 @@ class RegisterTest {
     return mirror;
   }
 
-  private static List<String> search(DirectoryState roster, String text) {
-    return roster
+  private static List<String> search(DirectoryState directory, String text) {
+    return directory
         .search(Search.newBuilder().setText(text).setLimit(10).build())
         .getCardsList()
         .stream()

@@ -14,7 +14,7 @@ import org.chainmail.authority.StaffList;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Ruling;
-import org.chainmail.wire.directory.Draft;
+import org.chainmail.wire.directory.JudgedOrders;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -75,7 +75,7 @@ final class InvitationOptions {
   }
 
   /** The file comes first, so that nothing is changed unless its invitations can be handed out. */
-  List<Invitation> apply(Draft draft, String page) throws IOException {
+  List<Invitation> apply(JudgedOrders draft, String page) throws IOException {
     List<Invitation> invitations =
         draft.rulings().stream()
             .map(Ruling::getInvitation)

@@ -8,7 +8,7 @@ import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.directory.Draft;
+import org.chainmail.wire.directory.JudgedOrders;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -95,7 +95,7 @@ final class InviteCommand extends AuthorityAction {
     return qr ? new QrSymbol(address).toText() + address : address;
   }
 
-  private Draft draft(AuthorityClient authority) throws IOException {
+  private JudgedOrders draft(AuthorityClient authority) throws IOException {
     if (user != null && staff == null) {
       Order.Builder order = Order.newBuilder().setUser(user.name()).setName(name.strip());
       if (number != null) {
@@ -109,7 +109,7 @@ final class InviteCommand extends AuthorityAction {
     }
     StaffList list = options.read(staff);
     List<Order> orders = list.people().stream().map(person -> inviting(person.toOrder())).toList();
-    Draft draft = authority.draft(orders);
+    JudgedOrders draft = authority.draft(orders);
     list.requireApproved(orders, draft.rulings());
     tell("Inviting %d, by the column '%s'.".formatted(orders.size(), list.userHeading()));
     long nameless = orders.stream().filter(it -> it.getName().equals(it.getUser())).count();

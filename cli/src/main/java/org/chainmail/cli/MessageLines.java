@@ -13,7 +13,7 @@ import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.protocol.UserId;
 

@@ -10,7 +10,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.protocol.ConversationId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

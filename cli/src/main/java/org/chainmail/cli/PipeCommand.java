@@ -84,7 +84,7 @@ final class PipeCommand extends DeviceAction {
       @Nullable List<String> remove,
       @Nullable Boolean admin) {}
 
-  private final Map<ConversationId, Shown> shown = new ConcurrentHashMap<>();
+  private final Map<ConversationId, Printed> shown = new ConcurrentHashMap<>();
   private final Map<ConversationId, Supplier<List<String>>> audiences = new ConcurrentHashMap<>();
   private final Map<String, UserId> roles = new HashMap<>();
   private final Map<ConversationId, Send> lastChanges = new HashMap<>();
@@ -315,12 +315,12 @@ final class PipeCommand extends DeviceAction {
         .get();
   }
 
-  private Shown shown(Device device, Conversation conversation) {
-    return shown.computeIfAbsent(conversation.id(), _ -> new Shown(device, conversation));
+  private Printed shown(Device device, Conversation conversation) {
+    return shown.computeIfAbsent(conversation.id(), _ -> new Printed(device, conversation));
   }
 
   private void follow(Device device, Conversation conversation, long from, Request request) {
-    Shown given = shown(device, conversation);
+    Printed given = shown(device, conversation);
     Playback playback = new Playback(this, conversation, given.reading());
     playback.startAt(Math.max(0, from));
     try (Subscription _ = device.listen(playback)) {

@@ -21,7 +21,6 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
-import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Pages;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
@@ -201,7 +200,7 @@ final class Playback implements DeviceListener {
                     .filter(Message::disowned)
                     .toList()))
         .filter(disowned -> !disowned.isEmpty())
-        .map(disowned -> disowned + ": " + Caveats.DISOWNED + ".");
+        .map(disowned -> disowned + ": " + Message.DISOWNED + ".");
   }
 
   /** False if nothing changed in time. */

@@ -74,7 +74,7 @@ final class ReadCommand extends DeviceAction {
 
   private int read(Device device, Conversation conversation, boolean caughtUp, long start)
       throws Exception {
-    Shown shown = new Shown(device, conversation);
+    Printed shown = new Printed(device, conversation);
     Playback playback = new Playback(this, conversation, shown.reading());
     device.listen(playback);
     if (stored(conversation).isEmpty()) {
@@ -126,7 +126,7 @@ final class ReadCommand extends DeviceAction {
     return start;
   }
 
-  private void printNew(Playback playback, Shown shown)
+  private void printNew(Playback playback, Printed shown)
       throws InterruptedException, ExecutionException {
     BiConsumer<Item, Annotations> printer =
         (item, annotations) -> {
@@ -155,7 +155,7 @@ final class ReadCommand extends DeviceAction {
   }
 
   /** Tells the user's other devices and the members what was read, if the relay takes it. */
-  private void share(Device device, Shown shown) {
+  private void share(Device device, Printed shown) {
     if (device.isOnline() && unshared.getAndSet(false)) {
       try {
         shown.reading().marks().share();
@@ -166,7 +166,7 @@ final class ReadCommand extends DeviceAction {
   }
 
   /** Ends only when the conversation is frozen, since nothing can follow that. */
-  private int follow(Device device, Conversation conversation, Playback playback, Shown shown)
+  private int follow(Device device, Conversation conversation, Playback playback, Printed shown)
       throws Exception {
     Thread.startVirtualThread(
         () -> {

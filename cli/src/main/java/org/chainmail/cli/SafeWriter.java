@@ -4,7 +4,7 @@ import java.io.FilterWriter;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.HexFormat;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 
 /**
  * Replaces whatever could steer a terminal, or reorder what it shows, by a visible escape. Only the

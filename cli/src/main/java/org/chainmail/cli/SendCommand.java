@@ -93,7 +93,7 @@ final class SendCommand extends DeviceAction {
     Conversation named = findToWrite(device, name);
     Conversation conversation = Successors.onFrom(device, named).getLast();
     SendOptions options =
-        feed ? chosen.asFeed() : new Shown(device, conversation).sight().declareIn(chosen);
+        feed ? chosen.asFeed() : new Printed(device, conversation).sight().declareIn(chosen);
     int status;
     if (!text.equals("-")) {
       Composition message = new Composition(text, urgent, reply, correct, file);

@@ -13,7 +13,7 @@ import org.chainmail.authority.StaffPlan.Change;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
-import org.chainmail.wire.directory.Draft;
+import org.chainmail.wire.directory.JudgedOrders;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,7 +64,7 @@ final class SyncCommand extends AuthorityAction {
     List<Order> orders =
         plan.steps().stream().map(step -> options.confirmed(step.order().toBuilder())).toList();
     requireConfirmed(plan);
-    Draft draft = authority.draft(orders);
+    JudgedOrders draft = authority.draft(orders);
     list.requireApproved(orders, draft.rulings());
     if (options.file == null && orders.stream().anyMatch(Order::hasInvitationMs)) {
       throw new CommandFailure("Nothing was changed. Say where the invitations go, with --out.");

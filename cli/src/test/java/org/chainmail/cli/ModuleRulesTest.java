@@ -1,19 +1,26 @@
 package org.chainmail.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
-import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Content;
 import org.chainmail.frames.channel.Greeting;
 import org.chainmail.frames.channel.SealedFrames;
 import org.chainmail.protocol.crypto.Primitives;
@@ -71,14 +78,27 @@ class ModuleRulesTest {
     }
   }
 
-  /** The library's packages are left to {@code DeviceRulesTest}. */
+  /**
+   * One reference is let through, because no layout can turn it round. The manual shows both {@code
+   * message.content()} and calls of the package {@code content} that take messages.
+   */
   @Test
   void noPackagesFormACycle() {
     slices()
-        .matching("org.chainmail.(**)")
+        .assignedFrom(new PackagesOfEachJar())
         .should()
         .beFreeOfCycles()
-        .check(PRODUCT.that(not(resideInAnyPackage(packages(List.of("client"))))));
+        .ignoreDependency(Message.class, Content.class)
+        .check(PRODUCT);
+  }
+
+  @Test
+  void onlyThePackagesThatTheManualNamesAreInTwoJars() {
+    SetMultimap<String, String> jarsByPackage = HashMultimap.create();
+    PRODUCT.forEach(type -> jarsByPackage.put(type.getPackageName(), jarOf(type)));
+
+    assertThat(Maps.filterValues(jarsByPackage.asMap(), jars -> jars.size() > 1))
+        .containsOnlyKeys("org.chainmail.client", "org.chainmail.client.content");
   }
 
   @Test
@@ -138,6 +158,25 @@ class ModuleRulesTest {
         .dependOnClassesThat()
         .resideInAPackage("com.alipay..")
         .check(PRODUCT);
+  }
+
+  private static final class PackagesOfEachJar implements SliceAssignment {
+    @Override
+    public SliceIdentifier getIdentifierOf(JavaClass type) {
+      return type.getPackageName().startsWith("org.chainmail")
+          ? SliceIdentifier.of(type.getPackageName(), jarOf(type))
+          : SliceIdentifier.ignore();
+    }
+
+    @Override
+    public String getDescription() {
+      return "the packages of each jar";
+    }
+  }
+
+  private static String jarOf(JavaClass type) {
+    String uri = type.getBaseComponentType().getSource().orElseThrow().getUri().toString();
+    return uri.substring(0, uri.lastIndexOf(type.getPackageName().replace('.', '/')));
   }
 
   /** The library's values are in the device's module, and wire's generated frames in frames. */

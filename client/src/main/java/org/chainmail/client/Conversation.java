@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Carrier;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.host.CoreThread;

@@ -121,7 +121,17 @@ public final class DeviceBuilder {
             oldestRevocations,
             used.sharedChecks().orElse(null));
     CoreThread core =
-        new CoreThread(setup, it -> new NettyHost(used, thread, own.signer(), route, clock, it));
+        new CoreThread(
+            setup,
+            it ->
+                new NettyHost(
+                    used::client,
+                    used.sharedChecks().orElse(null),
+                    thread,
+                    own.signer(),
+                    route,
+                    clock,
+                    it));
     if (listener != null) {
       core.core().listen(listener);
     }

@@ -3,7 +3,7 @@ package org.chainmail.client;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;

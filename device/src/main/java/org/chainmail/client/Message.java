@@ -1,9 +1,7 @@
 package org.chainmail.client;
 
 import java.util.Optional;
-import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.crypto.Letter;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -34,6 +32,8 @@ public record Message(
     boolean disowned,
     Optional<Arrival> arrival)
     implements Item {
+
+  public static final String DISOWNED = "FROM A REVOKED DEVICE: do not act on it";
 
   /** The end of the year 9999, past which not every interface can write a date. */
   private static final long LATEST_MILLIS = 253_402_300_799_000L;
@@ -78,7 +78,7 @@ public record Message(
 
   /** All of its {@link #content} as text, such as "[urgent] [corrects #12] 5 mg". */
   public Optional<String> text() {
-    return content().map(it -> (disowned ? "[" + Caveats.DISOWNED + "] " : "") + it.describe());
+    return content().map(it -> (disowned ? "[" + DISOWNED + "] " : "") + it.describe());
   }
 
   /** Whether it says that its author reads nothing here, so that it answers and crosses nothing. */

@@ -3,7 +3,7 @@ package org.chainmail.client;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
-import org.chainmail.client.crypto.Entropy;
+import org.chainmail.client.primitives.Entropy;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.MalformedException;
 

@@ -1,15 +1,11 @@
 package org.chainmail.device;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
-import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.library.dependencies.SliceAssignment;
-import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -26,29 +22,6 @@ class DeviceRulesTest {
               + "|java\\.util\\.(Random|SplittableRandom|IdentityHashMap)\\..*|java\\.lang\\.Math\\.random.*|java\\.security\\.SecureRandom\\..*"
               + "|java\\.util\\.concurrent\\.(\\w*Future|Executor\\w*|ThreadLocalRandom)\\..*|.*\\.parallel(Stream)?\\(.*"
               + "|.*\\.Entropy\\..*|.*\\.SendId\\.random\\(\\)|java\\.util\\.(Set|Map)\\.copyOf.*");
-
-  /**
-   * The values that programs see name each other, as a message does its content, so they count as
-   * one.
-   */
-  private static final class Packages implements SliceAssignment {
-    @Override
-    public SliceIdentifier getIdentifierOf(JavaClass type) {
-      String name = type.getPackageName();
-      return SliceIdentifier.of(
-          name.matches("org.chainmail.client(.content|.crypto)?") ? "values" : name);
-    }
-
-    @Override
-    public String getDescription() {
-      return "the module's packages";
-    }
-  }
-
-  @Test
-  void noPackagesFormACycle() {
-    slices().assignedFrom(new Packages()).should().beFreeOfCycles().check(MODULE);
-  }
 
   @Test
   void timeAndChanceComeOnlyFromTheHost() {

@@ -4,7 +4,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Excerpt;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.jspecify.annotations.Nullable;
 
 /**

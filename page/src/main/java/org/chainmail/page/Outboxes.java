@@ -11,7 +11,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.device.ConversationCore;
 import org.jspecify.annotations.Nullable;
 

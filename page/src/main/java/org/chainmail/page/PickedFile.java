@@ -1,7 +1,7 @@
 package org.chainmail.page;
 
 import org.chainmail.client.content.Attachment;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 

@@ -15,7 +15,7 @@ import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Excerpt;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.protocol.UserId;

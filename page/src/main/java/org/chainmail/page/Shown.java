@@ -3,7 +3,7 @@ package org.chainmail.page;
 import java.util.List;
 import java.util.Locale;
 import org.chainmail.client.Spans;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.device.content.MessageSearch;
 import org.jspecify.annotations.Nullable;
 

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
-import org.chainmail.client.content.Legible;
 import org.chainmail.client.people.Chats;
+import org.chainmail.client.text.Legible;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 

@@ -17,7 +17,7 @@ import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Trouble;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.protocol.ConversationId;
 

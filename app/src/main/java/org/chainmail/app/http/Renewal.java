@@ -2,7 +2,7 @@ package org.chainmail.app.http;
 
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
-import org.chainmail.client.crypto.Aead;
+import org.chainmail.client.primitives.Aead;
 import org.chainmail.page.Reply;
 import org.chainmail.page.Request;
 

@@ -10,10 +10,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.chainmail.client.DeviceHost;
-import org.chainmail.client.crypto.Entropy;
+import org.chainmail.client.primitives.Entropy;
 import org.chainmail.client.store.StoreFailure;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.host.Socket;
@@ -21,6 +21,7 @@ import org.chainmail.device.host.SocketEvents;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.transport.Route;
+import org.chainmail.wire.transport.WebSocketClient;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +45,8 @@ public final class NettyHost implements Host {
     default void onThreadStopped() {}
   }
 
-  private final DeviceHost shared;
+  private final Function<ServerRole, WebSocketClient> clients;
+  private final @Nullable SharedChecks sharedChecks;
   private final EventLoop loop;
   private final Signer signer;
   private final Route route;
@@ -60,13 +62,15 @@ public final class NettyHost implements Host {
   private @Nullable Future<?> timer;
 
   public NettyHost(
-      DeviceHost shared,
+      Function<ServerRole, WebSocketClient> clients,
+      @Nullable SharedChecks sharedChecks,
       EventLoop loop,
       Signer signer,
       Route route,
       InstantSource clock,
       Stepped stepped) {
-    this.shared = shared;
+    this.clients = clients;
+    this.sharedChecks = sharedChecks;
     this.loop = loop;
     this.signer = signer;
     this.route = route;
@@ -161,9 +165,8 @@ public final class NettyHost implements Host {
 
   @Override
   public <F> Socket dial(ServerRole server, HostAndPort address, SocketEvents<F> events) {
-    NettySocket<F> socket =
-        new NettySocket<>(this, address, events, shared.sharedChecks().orElse(null));
-    socket.dial(shared.client(server).on(loop), signer, route);
+    NettySocket<F> socket = new NettySocket<>(this, address, events, sharedChecks);
+    socket.dial(clients.apply(server).on(loop), signer, route);
     return socket;
   }
 

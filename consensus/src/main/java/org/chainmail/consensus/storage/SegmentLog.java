@@ -37,7 +37,7 @@ public final class SegmentLog implements AutoCloseable {
   private final Path folder;
   private final int segmentBytes;
   private final SpareFiles spares;
-  private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private final ConcurrentNavigableMap<Long, RaftSegment> segments = new ConcurrentSkipListMap<>();
   private final ConcurrentNavigableMap<Long, LogRecord> configurations =
       new ConcurrentSkipListMap<>();
   private final AtomicReferenceArray<@Nullable LogRecord> recent =
@@ -67,20 +67,20 @@ public final class SegmentLog implements AutoCloseable {
     Disk.createFolder(folder);
     spares.deleteLeftovers();
     for (Path file : Disk.list(folder)) {
-      if (Disk.name(file).endsWith(Segment.SUFFIX)) {
-        add(new Segment(file));
+      if (Disk.name(file).endsWith(RaftSegment.SUFFIX)) {
+        add(new RaftSegment(file));
       }
     }
     if (segments.isEmpty()) {
-      add(Segment.create(folder, snapshotIndex + 1));
+      add(RaftSegment.create(folder, snapshotIndex + 1));
     }
     if (firstIndex() > snapshotIndex + 1) {
       throw new DamageException(folder, "entry " + (snapshotIndex + 1) + " is missing");
     }
     ByteBuffer buffer =
         ByteBuffer.allocate(
-            segments.values().stream().mapToInt(Segment::fileBytes).max().orElse(0));
-    for (Segment segment : segments.values()) {
+            segments.values().stream().mapToInt(RaftSegment::fileBytes).max().orElse(0));
+    for (RaftSegment segment : segments.values()) {
       Long next = segments.higherKey(segment.firstIndex());
       if (next == null) {
         segment.scanLast(buffer, this::noteConfiguration);
@@ -116,7 +116,7 @@ public final class SegmentLog implements AutoCloseable {
   public long bytesAfter(long index) {
     Long from = segments.floorKey(index + 1);
     return segments.tailMap(from == null ? 0 : from).values().stream()
-        .mapToLong(Segment::usedBytes)
+        .mapToLong(RaftSegment::usedBytes)
         .sum();
   }
 
@@ -126,7 +126,7 @@ public final class SegmentLog implements AutoCloseable {
     if (cached != null && cached.index() == index) {
       return cached;
     }
-    Map.Entry<Long, Segment> holder = segments.floorEntry(index);
+    Map.Entry<Long, RaftSegment> holder = segments.floorEntry(index);
     if (holder == null || index > last.getIndex()) {
       return null;
     }
@@ -142,7 +142,7 @@ public final class SegmentLog implements AutoCloseable {
       throw new IllegalStateException(
           "entry " + records.getFirst().index() + " does not follow " + last.getIndex());
     }
-    Segment segment = lastSegment();
+    RaftSegment segment = lastSegment();
     if (segment.usedBytes() >= segmentBytes) {
       segment = add(spares.newSegment(segment.nextIndex()));
     }
@@ -162,10 +162,10 @@ public final class SegmentLog implements AutoCloseable {
       restartAt(index);
       return;
     }
-    Segment newest = lastSegment();
+    RaftSegment newest = lastSegment();
     if (newest.firstIndex() < index) {
       // A quiet shard might never fill this file, and would keep erased messages in it for ever.
-      add(Segment.create(folder, newest.nextIndex()));
+      add(RaftSegment.create(folder, newest.nextIndex()));
     }
     spares.deleteOld();
     Long kept = segments.floorKey(index);
@@ -175,7 +175,8 @@ public final class SegmentLog implements AutoCloseable {
 
   public void dropAfter(long index) throws IOException {
     if (index < last.getIndex()) {
-      Segment holder = scanned(Objects.requireNonNull(segments.floorEntry(index + 1)).getValue());
+      RaftSegment holder =
+          scanned(Objects.requireNonNull(segments.floorEntry(index + 1)).getValue());
       forgetAfter(index);
       remove(segments.tailMap(index + 1, false).descendingMap().values(), false);
       holder.truncate(index + 1);
@@ -187,7 +188,7 @@ public final class SegmentLog implements AutoCloseable {
   public void restartAt(long nextIndex) throws IOException {
     forgetAfter(0);
     remove(segments.descendingMap().values(), false);
-    add(Segment.create(folder, nextIndex));
+    add(RaftSegment.create(folder, nextIndex));
     findLast();
   }
 
@@ -195,7 +196,7 @@ public final class SegmentLog implements AutoCloseable {
   void copyAfter(long index, Path destination) throws IOException {
     Disk.createFolder(destination);
     Long from = segments.floorKey(index + 1);
-    for (Segment segment : List.copyOf(segments.tailMap(from == null ? 0 : from).values())) {
+    for (RaftSegment segment : List.copyOf(segments.tailMap(from == null ? 0 : from).values())) {
       Path copy = destination.resolve(Disk.name(segment.file()));
       int synced = segment.usedBytes();
       Files.copy(segment.file(), copy);
@@ -214,7 +215,7 @@ public final class SegmentLog implements AutoCloseable {
     segments.values().forEach(SegmentLog::closeQuietly);
   }
 
-  private Segment scanned(Segment segment) throws IOException {
+  private RaftSegment scanned(RaftSegment segment) throws IOException {
     Long next = segments.higherKey(segment.firstIndex());
     if (next != null) {
       segment.ensureScanned(next);
@@ -224,7 +225,7 @@ public final class SegmentLog implements AutoCloseable {
 
   private void findLast() throws IOException {
     long index = lastSegment().nextIndex() - 1;
-    Map.Entry<Long, Segment> holder = segments.floorEntry(index);
+    Map.Entry<Long, RaftSegment> holder = segments.floorEntry(index);
     LogRecord record = holder == null ? null : scanned(holder.getValue()).read(index);
     recent.set(slot(index), record);
     last = Positions.of(record == null ? 0 : record.term(), index);
@@ -238,9 +239,9 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   /** In the order given, which must leave the remaining files consecutive after a crash. */
-  private void remove(Collection<Segment> doomed, boolean reusable) throws IOException {
-    List<Segment> removed = List.copyOf(doomed);
-    for (Segment segment : removed) {
+  private void remove(Collection<RaftSegment> doomed, boolean reusable) throws IOException {
+    List<RaftSegment> removed = List.copyOf(doomed);
+    for (RaftSegment segment : removed) {
       segments.remove(segment.firstIndex());
       if (!reusable || !spares.take(segment)) {
         Files.delete(segment.file());
@@ -256,12 +257,12 @@ public final class SegmentLog implements AutoCloseable {
     }
   }
 
-  private Segment add(Segment segment) {
+  private RaftSegment add(RaftSegment segment) {
     segments.put(segment.firstIndex(), segment);
     return segment;
   }
 
-  private Segment lastSegment() {
+  private RaftSegment lastSegment() {
     return segments.lastEntry().getValue();
   }
 
@@ -277,7 +278,7 @@ public final class SegmentLog implements AutoCloseable {
     return Math.floorMod(index, RECENT_ENTRIES);
   }
 
-  private static void closeQuietly(Segment segment) {
+  private static void closeQuietly(RaftSegment segment) {
     try {
       segment.close();
     } catch (IOException e) {

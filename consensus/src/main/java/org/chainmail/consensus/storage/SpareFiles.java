@@ -29,7 +29,7 @@ final class SpareFiles {
   }
 
   /** Takes the file out of the log, unless it is old or was not filled. Sync the folder next. */
-  boolean take(Segment dropped) throws IOException {
+  boolean take(RaftSegment dropped) throws IOException {
     if (dropped.usedBytes() < segmentBytes
         || dropped.createdNanos().isEmpty()
         || isOld(dropped.createdNanos().getAsLong())) {
@@ -41,11 +41,11 @@ final class SpareFiles {
     return true;
   }
 
-  Segment newSegment(long firstIndex) throws IOException {
+  RaftSegment newSegment(long firstIndex) throws IOException {
     deleteOld();
     return spares.isEmpty()
-        ? Segment.create(folder, firstIndex)
-        : Segment.reuse(spares.remove().file, segmentBytes, folder, firstIndex);
+        ? RaftSegment.create(folder, firstIndex)
+        : RaftSegment.reuse(spares.remove().file, segmentBytes, folder, firstIndex);
   }
 
   void deleteOld() throws IOException {

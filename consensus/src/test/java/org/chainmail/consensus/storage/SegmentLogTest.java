@@ -114,7 +114,7 @@ class SegmentLogTest {
       for (long index = 18; index <= 27; index++) {
         assertThat(log.read(index)).isEqualTo(entry(index <= 20 ? 1 : 2, index));
       }
-      assertThat(Disk.list(folder)).allMatch(file -> Disk.name(file).endsWith(Segment.SUFFIX));
+      assertThat(Disk.list(folder)).allMatch(file -> Disk.name(file).endsWith(RaftSegment.SUFFIX));
     }
   }
 

@@ -3,13 +3,11 @@ package org.chainmail.client.content;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
-import org.chainmail.client.crypto.Letter;
 
 /** What a reader must know of a message besides its words, for interfaces that show only text. */
 public final class Caveats {
-  public static final String DISOWNED = "FROM A REVOKED DEVICE: do not act on it";
-
   private Caveats() {}
 
   /** Short phrases, which hold nothing that a sender wrote. {@code time} writes out a moment. */
@@ -17,7 +15,7 @@ public final class Caveats {
       Message message, Annotations annotations, LongFunction<String> time) {
     List<String> caveats = new ArrayList<>();
     if (message.disowned()) {
-      caveats.add(DISOWNED);
+      caveats.add(Message.DISOWNED);
     }
     annotations
         .successorOf(message)

@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.chainmail.client.Carrier;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.chainmail.client.Message;
+import org.chainmail.client.text.Legible;
 import org.chainmail.protocol.Hash;
 
 /** Short forms of messages. Every cut shows, since half an order must not look like the whole. */

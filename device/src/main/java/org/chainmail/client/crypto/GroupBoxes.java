@@ -3,6 +3,7 @@ package org.chainmail.client.crypto;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.chainmail.client.primitives.Aead;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.primitives.Aead;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;

@@ -1,7 +1,7 @@
 package org.chainmail.client.people;
 
 import java.util.List;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.authority.AuthorityReply;

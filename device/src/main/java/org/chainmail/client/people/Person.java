@@ -2,7 +2,7 @@ package org.chainmail.client.people;
 
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.protocol.UserId;
 
 /**

@@ -33,7 +33,7 @@ public record Outgoing(
   /**
    * A message.
    *
-   * @param missedBeforeRestore as in {@link org.chainmail.client.crypto.Letter}
+   * @param missedBeforeRestore as in {@link org.chainmail.client.Letter}
    * @param bodies the hash of each body in which it may have left. Erasing a body takes its send's
    *     id with it, and leaves only this to know the entry by
    */

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
-import org.chainmail.client.crypto.Letter;
 import org.chainmail.protocol.UserId;
 
 /**

@@ -19,7 +19,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.device.directory.ColleagueLookups;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.step.Steps;

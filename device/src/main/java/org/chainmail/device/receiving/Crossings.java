@@ -2,10 +2,10 @@ package org.chainmail.device.receiving;
 
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.crypto.Letter;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.protocol.Entry;

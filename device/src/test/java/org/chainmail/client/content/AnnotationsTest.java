@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.Arrival;
+import org.chainmail.client.Letter;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.SendId;
-import org.chainmail.client.crypto.Letter;
 import org.chainmail.device.TestAuthority;
 import org.chainmail.device.content.RecentMessages;
 import org.chainmail.protocol.Access;
@@ -150,7 +150,7 @@ class AnnotationsTest {
 
     assertThat(annotations.successorOf(order)).isEmpty();
     assertThat(annotations.owedBy(new UserId("ann"))).containsExactly(order);
-    assertThat(forged.text()).contains("[" + Caveats.DISOWNED + "] [replies to #1] 50 mg");
+    assertThat(forged.text()).contains("[" + Message.DISOWNED + "] [replies to #1] 50 mg");
   }
 
   @Test

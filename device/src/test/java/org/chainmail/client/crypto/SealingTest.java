@@ -12,6 +12,7 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.crypto.hpke.HPKE;
+import org.chainmail.client.primitives.Entropy;
 import org.chainmail.device.TestAuthority;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;

@@ -7,7 +7,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.MemoryStore;
-import org.chainmail.client.store.Records;
+import org.chainmail.client.store.StoredLayouts;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
@@ -36,6 +36,6 @@ class RestoredByAnEarlierReleaseTest {
     Encoder send = old.write(SendId.random().write(new Encoder())).u8(5);
     byte[] stored = send.u64(1).u64(2).bool(true).bool(false).u8(0).toBytes();
 
-    assertThat(Records.decodeOutgoing(stored).outcome()).isEqualTo(Outcome.UNKNOWN);
+    assertThat(StoredLayouts.decodeOutgoing(stored).outcome()).isEqualTo(Outcome.UNKNOWN);
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
 import org.chainmail.client.Summary;
-import org.chainmail.client.store.SqliteStore;
+import org.chainmail.client.sqlite.SqliteStore;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

@@ -42,7 +42,7 @@ import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
-import org.chainmail.client.crypto.Entropy;
+import org.chainmail.client.primitives.Entropy;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.ClusterAdmin;
 import org.chainmail.cluster.LocalCluster;

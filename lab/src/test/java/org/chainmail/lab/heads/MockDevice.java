@@ -26,7 +26,9 @@ final class MockDevice implements NettyHost.Stepped {
       Signer signer,
       List<HostAndPort> witnesses,
       Chains chains) {
-    host = new NettyHost(shared, loop, signer, Route.DIRECT, InstantSource.system(), this);
+    host =
+        new NettyHost(
+            shared::client, null, loop, signer, Route.DIRECT, InstantSource.system(), this);
     steps = new Steps(host, new MemoryStore(), new Steps.Hooks() {});
     heads = new HeadChecks(host, steps, signer, shared.trust(), witnesses, chains);
   }

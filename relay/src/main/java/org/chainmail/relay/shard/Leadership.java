@@ -35,7 +35,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.relay.peer.Traffic;
-import org.chainmail.relay.space.Account;
+import org.chainmail.relay.space.Payer;
 import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.timing.Timings;
@@ -206,7 +206,7 @@ final class Leadership {
   }
 
   private CompletableFuture<RelayFrame> upload(Caller caller, PutChunk chunk) {
-    requireRoom(Account.ordinary(caller.user()));
+    requireRoom(Payer.ordinary(caller.user()));
     Operation.Builder put =
         op().setUser(caller.user().name())
             .setAtMillis(services.scheduler().wallMillis())
@@ -224,7 +224,7 @@ final class Leadership {
             });
   }
 
-  private void requireRoom(Account account) {
+  private void requireRoom(Payer account) {
     Optional<Failure> noRoom = space.refusalOf(account);
     if (noRoom.isPresent()) {
       throw new RequestRefused(noRoom.get());
@@ -232,7 +232,7 @@ final class Leadership {
   }
 
   private CompletableFuture<RelayFrame> grant(Caller caller, Grant grant) {
-    requireRoom(Account.ofGrant(caller.user()));
+    requireRoom(Payer.ofGrant(caller.user()));
     ByteString conversation = grant.getConversation();
     if (grant.getPushWraps()) {
       push(caller, conversation, grant.getWrapsList());

@@ -37,7 +37,7 @@ import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.contention.ProposedRun;
-import org.chainmail.relay.space.Account;
+import org.chainmail.relay.space.Payer;
 import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.CommittedChain;
@@ -328,7 +328,7 @@ final class Sequencer {
     } else if (run.frame().getChunksCount() > 0 && store.chunks().citesDiscarded(run.frame())) {
       run.reject(Failures.of(Failure.Reason.NOT_FOUND, "its file was discarded; upload it again"));
     } else {
-      Optional<Failure> noRoom = space.refusalOf(Account.ofRun(run.entries()));
+      Optional<Failure> noRoom = space.refusalOf(Payer.ofRun(run.entries()));
       if (noRoom.isPresent()) {
         run.reject(noRoom.get());
         return;

@@ -13,7 +13,7 @@ import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Traffic;
-import org.chainmail.relay.space.Account;
+import org.chainmail.relay.space.Payer;
 import org.chainmail.relay.space.SpaceRefusals;
 import org.chainmail.relay.space.SpareSpace;
 import org.chainmail.relay.store.ChainStore;
@@ -139,7 +139,7 @@ final class Shard implements ShardMachine {
     spare.onReport(node, disk, scheduler.nanoTime());
   }
 
-  private Optional<Failure> refusalOf(Account account) {
+  private Optional<Failure> refusalOf(Payer account) {
     Optional<Failure> refusal = services.budgets().refusal(account, spare, scheduler.nanoTime());
     refusal.ifPresent(refusals::record);
     return refusal;

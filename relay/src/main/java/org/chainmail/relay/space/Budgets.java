@@ -32,7 +32,7 @@ public final class Budgets {
     }
   }
 
-  private final Map<Account, Use> uses = new ConcurrentHashMap<>();
+  private final Map<Payer, Use> uses = new ConcurrentHashMap<>();
 
   private final AtomicLong heaviestEver = new AtomicLong();
   private final long mostBytes;
@@ -43,7 +43,7 @@ public final class Budgets {
   }
 
   /** Small writes are sampled: counting each would cost a tenth of what storing it does. */
-  public void charge(Account account, long bytes, long nowNanos, RandomGenerator random) {
+  public void charge(Payer account, long bytes, long nowNanos, RandomGenerator random) {
     if (bytes < SAMPLE_BYTES && random.nextInt(SAMPLE_BYTES) >= bytes) {
       return;
     }
@@ -57,7 +57,7 @@ public final class Budgets {
   }
 
   /** Why a write cannot be taken, if it cannot. */
-  public Optional<Failure> refusal(Account account, SpareSpace spare, long nowNanos) {
+  public Optional<Failure> refusal(Payer account, SpareSpace spare, long nowNanos) {
     boolean essential = account.essential();
     if (essential ? spare.isExhausted() : spare.isAtFloor()) {
       return Optional.of(

@@ -6,5 +6,5 @@ import org.chainmail.wire.relay.Failure;
 /** Asked before a leader takes a write. */
 public interface SpaceCheck {
   /** Why there is no room for it, if there is none. */
-  Optional<Failure> refusalOf(Account account);
+  Optional<Failure> refusalOf(Payer account);
 }

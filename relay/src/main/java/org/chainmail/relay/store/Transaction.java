@@ -23,7 +23,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.command.Prepared;
-import org.chainmail.relay.space.Account;
+import org.chainmail.relay.space.Payer;
 import org.chainmail.storage.Changes;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.KeysWanted;
@@ -53,7 +53,7 @@ public final class Transaction {
   /** The index is that of the run's last entry. */
   public record Copied(ConversationId conversation, long index) {}
 
-  public record Written(Account account, long bytes) {}
+  public record Written(Payer account, long bytes) {}
 
   private final ChainStore store;
   private final StoreFiles files;
@@ -111,7 +111,7 @@ public final class Transaction {
         case WISH -> wish(Protos.hash(operation.getDevice()), operation.getWish());
         case CHUNK -> {
           long bytes = write(changes -> store.chunks().put(operation, changes));
-          charge(operation, Account::ordinary, bytes);
+          charge(operation, Payer::ordinary, bytes);
         }
         case DISCARD -> discard(operation.getDiscard());
         case MARK ->
@@ -143,7 +143,7 @@ public final class Transaction {
       }
       long bytes = addEntries(chain, run, true);
       chains.publish();
-      outcome.written.add(new Written(Account.ordinary(run.sender()), bytes));
+      outcome.written.add(new Written(Payer.ordinary(run.sender()), bytes));
       if (judged.isEmpty()) {
         outcome.copied.add(new Copied(store.conversation(run.founding()), chain.length() - 1));
       } else {
@@ -184,7 +184,7 @@ public final class Transaction {
     if (fitting == null || bytes == 0) {
       outcome.missed.add(conversation);
     } else if (push) {
-      outcome.written.add(new Written(Account.ofRun(fitting.entries()), bytes));
+      outcome.written.add(new Written(Payer.ofRun(fitting.entries()), bytes));
     }
   }
 
@@ -299,7 +299,7 @@ public final class Transaction {
     }
     files.facts().write(changes);
     setFlags(chain, chain.isFrozen(), chain.wantsKeys() && store.keys().hasWish(conversation));
-    charge(operation, Account::ofGrant, changes.bytes());
+    charge(operation, Payer::ofGrant, changes.bytes());
   }
 
   private List<Wrap> withoutRevoked(List<Wrap> wraps) {
@@ -342,7 +342,7 @@ public final class Transaction {
     return changes.bytes();
   }
 
-  private void charge(Operation operation, Function<UserId, Account> account, long bytes) {
+  private void charge(Operation operation, Function<UserId, Payer> account, long bytes) {
     if (!operation.getUser().isEmpty()) { // The first release logged no granter.
       outcome.written.add(new Written(account.apply(new UserId(operation.getUser())), bytes));
     }

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 class BudgetsTest {
   private static final long GIB = 1 << 30;
   private static final long FLOOR = 4 * GIB;
-  private static final Account NURSE = Account.ordinary(new UserId("nurse"));
-  private static final Account FLOOD = Account.ordinary(new UserId("flood"));
-  private static final Account FLOOD_CANCELLING = new Account(FLOOD.user(), true);
+  private static final Payer NURSE = Payer.ordinary(new UserId("nurse"));
+  private static final Payer FLOOD = Payer.ordinary(new UserId("flood"));
+  private static final Payer FLOOD_CANCELLING = new Payer(FLOOD.user(), true);
 
   private final Budgets budgets = new Budgets(Long.MAX_VALUE);
   private final SpareSpace spare = new SpareSpace();
@@ -54,14 +54,14 @@ class BudgetsTest {
   @Test
   void manyFloodsStopAtTheFloorAndEssentialWritesAtHalfOfIt() {
     for (int i = 0; i < 100; i++) {
-      flood(Account.ordinary(new UserId("flood" + i)));
+      flood(Payer.ordinary(new UserId("flood" + i)));
     }
     assertThat(free[0]).isEqualTo(FLOOR);
     assertThat(answerTo(NURSE)).contains(Failure.Reason.DISK_FULL);
     assertThat(answerTo(FLOOD_CANCELLING)).isEmpty();
 
     for (int i = 0; i < 1000; i++) {
-      flood(new Account(new UserId("flood" + i), true));
+      flood(new Payer(new UserId("flood" + i), true));
     }
     assertThat(free[0]).isEqualTo(FLOOR / 2);
   }
@@ -75,7 +75,7 @@ class BudgetsTest {
   }
 
   /** Writes until it is refused, and gives how much. */
-  private long flood(Account account) {
+  private long flood(Payer account) {
     long step = 16 << 20;
     long written = 0;
     for (; answerTo(account).isEmpty(); written += step) {
@@ -86,7 +86,7 @@ class BudgetsTest {
     return written;
   }
 
-  private Optional<Failure.Reason> answerTo(Account account) {
+  private Optional<Failure.Reason> answerTo(Payer account) {
     for (int i = 0; i < free.length; i++) {
       DiskSpace disk = DiskSpace.newBuilder().setFreeBytes(free[i]).setFloorBytes(FLOOR).build();
       spare.onReport("n" + i, disk, nowNanos);

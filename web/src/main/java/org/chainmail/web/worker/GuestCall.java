@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import org.chainmail.client.content.Legible;
+import org.chainmail.client.text.Legible;
 import org.chainmail.device.host.Callback;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;

@@ -8,7 +8,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.client.store.Outgoing;
-import org.chainmail.client.store.Records;
+import org.chainmail.client.store.StoredLayouts;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class StoredSends {
                 Decoder.whole(
                     row.value(),
                     "stored send",
-                    in -> new Placed(in.u64(), Records.decodeOutgoing(in.blob()))))
+                    in -> new Placed(in.u64(), StoredLayouts.decodeOutgoing(in.blob()))))
         .sorted(Comparator.comparingLong(Placed::place))
         .forEachOrdered(
             each -> {
@@ -53,7 +53,7 @@ final class StoredSends {
       return open.outgoing(id);
     }
     byte[] saved = rows.get(Shelf.SAVED_SEND.key(id.bytes()));
-    return saved == null ? null : Records.decodeOutgoing(saved);
+    return saved == null ? null : StoredLayouts.decodeOutgoing(saved);
   }
 
   void put(Outgoing send) {
@@ -62,10 +62,11 @@ final class StoredSends {
     if (send.isPending() || send.isSetback()) {
       long place = places.computeIfAbsent(send.id(), _ -> ++lastPlace);
       rows.put(
-          Shelf.OPEN_SEND.key(id), new Encoder().u64(place).blob(Records.encode(send)).toBytes());
+          Shelf.OPEN_SEND.key(id),
+          new Encoder().u64(place).blob(StoredLayouts.encode(send)).toBytes());
     } else {
       forget(send.id());
-      rows.put(Shelf.SAVED_SEND.key(id), Records.encode(send));
+      rows.put(Shelf.SAVED_SEND.key(id), StoredLayouts.encode(send));
       rows.put(Shelf.SAVED_AT.key().u64(send.writtenAtMillis()).raw(id).toBytes(), id);
       forgetSavedBefore(send.writtenAtMillis() - SAVED_KEPT.toMillis());
     }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Recent;
-import org.chainmail.client.store.Records;
+import org.chainmail.client.store.StoredLayouts;
 import org.chainmail.client.store.View;
 import org.chainmail.device.roster.RosterLog;
 import org.chainmail.protocol.ChainState;
@@ -67,7 +67,8 @@ final class StoredViews {
 
   private View read(ConversationId id) {
     List<Rows.Row> parts = rows.startingWith(Shelf.VIEW.key(id.encode()));
-    Records.Particulars rest = Records.decodeParticulars(parts.get(PARTICULARS).value());
+    StoredLayouts.Particulars rest =
+        StoredLayouts.decodeParticulars(parts.get(PARTICULARS).value());
     return new View(
         parts.size() > CHAIN ? ChainState.decode(parts.get(CHAIN).value()) : ChainState.empty(id),
         rest.receipt(),
@@ -87,7 +88,7 @@ final class StoredViews {
     rows.put(
         Shelf.LISTING.key(id.encode()),
         new Encoder().u64(line.head + 1).bool(line.unfinished).u64(line.revision).toBytes());
-    rows.put(Shelf.VIEW.key(id, PARTICULARS), Records.encodeParticulars(view));
+    rows.put(Shelf.VIEW.key(id, PARTICULARS), StoredLayouts.encodeParticulars(view));
     if (before == null || before.keyring() != view.keyring()) {
       rows.put(Shelf.VIEW.key(id, KEYRING), view.keyring().write(new Encoder()).toBytes());
     }

@@ -35,7 +35,7 @@ public final class SuiteWriter implements ClassHolderTransformer {
           "org.chainmail.protocol.evidence.HeadExchangeTest",
           "org.chainmail.client.content.AnnotationsTest",
           "org.chainmail.client.content.ContentTest",
-          "org.chainmail.client.content.LegibleTest",
+          "org.chainmail.client.text.LegibleTest",
           "org.chainmail.device.ConnectingTest",
           "org.chainmail.device.ReceivingTest",
           "org.chainmail.device.SendingTest",

@@ -113,9 +113,9 @@ public final class AuthorityClient implements AutoCloseable {
   }
 
   /** Has any number of orders judged, to be carried out together. */
-  public Draft draft(List<Order> orders) throws IOException {
+  public JudgedOrders draft(List<Order> orders) throws IOException {
     int number = drafts.incrementAndGet();
-    return new Draft(orders, part -> send(part, number));
+    return new JudgedOrders(orders, part -> send(part, number));
   }
 
   private List<Ruling> send(Orders.Builder orders, int draft) throws IOException {

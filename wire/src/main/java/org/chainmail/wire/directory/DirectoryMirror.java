@@ -69,7 +69,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private final Path folder;
   private final List<HostAndPort> authority;
   private final Consumer<Revocation> onRevoked;
-  private final DirectoryState roster = new DirectoryState();
+  private final DirectoryState directory = new DirectoryState();
   private final ChangeParts parts = new ChangeParts();
   private final Set<Hash> used = ConcurrentHashMap.newKeySet();
   private final DirectoryLog log;
@@ -97,7 +97,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
             folder,
             identity.anchor(),
             DirectoryLog.OnDamage.TRUNCATE,
-            (change, _) -> parts.add(DirectoryChange.parseFrom(change)).forEach(roster::apply));
+            (change, _) -> parts.add(DirectoryChange.parseFrom(change)).forEach(directory::apply));
     this.group = Transport.newGroup("directory-link", 1);
   }
 
@@ -125,7 +125,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
 
   @Override
   public DirectoryState directory() {
-    return roster;
+    return directory;
   }
 
   @Override
@@ -140,7 +140,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
 
   @Override
   public Optional<String> whyNotReady() {
-    return roster.head().isPresent()
+    return directory.head().isPresent()
         ? Optional.empty()
         : Optional.of(
             "there is no copy of the authority's directory yet: "
@@ -158,7 +158,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   }
 
   public void bindTo(MeterRegistry registry) {
-    roster.bindTo(registry);
+    directory.bindTo(registry);
     Gauge.builder("chainmail.directory.following", () -> trouble == null ? 1 : 0)
         .register(registry);
     if (isServer()) {
@@ -228,7 +228,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     }
     List<DirectoryChange> changes = records.stream().flatMap(it -> parts.add(it).stream()).toList();
     List<Revocation> revoked = new ArrayList<>();
-    changes.forEach(change -> revoked.addAll(roster.apply(change)));
+    changes.forEach(change -> revoked.addAll(directory.apply(change)));
     try {
       if (!feed.getRevocationHead().isEmpty()) {
         byte[] head = feed.getRevocationHead().toByteArray();
@@ -254,7 +254,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
 
   private void adopt(byte[] encoded) throws IOException {
     RevocationHead head = RevocationHead.decode(encoded);
-    if (!head.isAuthentic(identity.trust()) || !roster.adopt(head)) {
+    if (!head.isAuthentic(identity.trust()) || !directory.adopt(head)) {
       throw new IOException("the revocation head does not match the directory");
     }
   }

@@ -21,8 +21,8 @@ public final class UnprovenSockets extends ChannelInboundHandlerAdapter {
 
   private static final int RESERVED_FOR_STRANGERS = 200;
 
-  private static final AttributeKey<UnprovenSockets> LOBBY =
-      AttributeKey.valueOf(UnprovenSockets.class, "lobby");
+  private static final AttributeKey<UnprovenSockets> HOLDER =
+      AttributeKey.valueOf(UnprovenSockets.class, "holder");
 
   private final int mostStrangers;
   private final long mostSockets;
@@ -51,14 +51,14 @@ public final class UnprovenSockets extends ChannelInboundHandlerAdapter {
 
   /** The peer has proved who it is. Gives false if it has had to make way, or was dialled. */
   public static boolean admit(Channel socket) {
-    UnprovenSockets lobby = socket.attr(LOBBY).get();
-    return lobby != null && lobby.onAdmitted(socket);
+    UnprovenSockets holder = socket.attr(HOLDER).get();
+    return holder != null && holder.onAdmitted(socket);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel socket = (Channel) accepted;
-    socket.attr(LOBBY).set(this);
+    socket.attr(HOLDER).set(this);
     Channel ousted = enter(socket);
     context.fireChannelRead(socket); // Gives it the event loop on which it can be closed.
     var _ = socket.closeFuture().addListener(_ -> onClosed(socket));
@@ -73,7 +73,7 @@ public final class UnprovenSockets extends ChannelInboundHandlerAdapter {
       return null;
     }
     Channel oldest = strangers.removeFirst();
-    oldest.attr(LOBBY).set(null);
+    oldest.attr(HOLDER).set(null);
     return oldest;
   }
 
@@ -84,7 +84,7 @@ public final class UnprovenSockets extends ChannelInboundHandlerAdapter {
   }
 
   private synchronized void onClosed(Channel socket) {
-    boolean counted = socket.attr(LOBBY).get() != null;
+    boolean counted = socket.attr(HOLDER).get() != null;
     admitted -= counted && !strangers.remove(socket) ? 1 : 0;
   }
 }

@@ -2,10 +2,10 @@ package org.chainmail.lab.bench.worker;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
 import org.chainmail.client.content.Content;
-import org.chainmail.client.crypto.Letter;
 import org.chainmail.lab.bench.control.RunPlan;
 import org.chainmail.lab.bench.control.Violation;
 import org.chainmail.lab.bench.preload.Cast;

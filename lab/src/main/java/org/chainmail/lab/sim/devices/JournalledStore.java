@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import org.chainmail.client.SendId;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.client.store.Outgoing;
-import org.chainmail.client.store.Records;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.StoredLayouts;
 import org.chainmail.client.store.View;
 import org.chainmail.protocol.ConversationId;
 
@@ -76,7 +76,7 @@ final class JournalledStore extends MemoryStore {
   @Override
   public void put(Outgoing send) {
     super.put(send);
-    journal.add(store -> store.put(Records.decodeOutgoing(Records.encode(send))));
+    journal.add(store -> store.put(StoredLayouts.decodeOutgoing(StoredLayouts.encode(send))));
   }
 
   @Override

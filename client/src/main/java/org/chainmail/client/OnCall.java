@@ -1,0 +1,69 @@
+package org.chainmail.client;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.chainmail.client.host.CoreThread;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.UserId;
+
+/**
+ * The hospital's on-call roles. A role is named by {@link Duty#role}. Thread-safe, and no call
+ * blocks.
+ */
+public final class OnCall {
+  private final Device device;
+  private final CoreThread thread;
+
+  OnCall(Device device) {
+    this.device = device;
+    thread = device.thread();
+  }
+
+  /** The roles whose names hold every word, and who holds each. */
+  public CompletableFuture<List<Duty>> search(String text, int limit) {
+    return thread.ask((core, result) -> core.roles().search(text, limit, result));
+  }
+
+  /**
+   * Those whose rotas list this user. {@code DeviceListener.onRolesChanged} says when to ask again.
+   */
+  public CompletableFuture<List<Duty>> own() {
+    return thread.call(core -> core.roles().own());
+  }
+
+  /**
+   * The user's one conversation with a role, which is started if there is none. All on its rota can
+   * read it, and its messages call whoever holds the role.
+   */
+  public CompletableFuture<Conversation> writeTo(UserId role) {
+    return thread.ask(
+        (core, result) -> core.roles().writeTo(role, result.from(device::conversation)));
+  }
+
+  /**
+   * Anyone on the rota may. It needs the authority, and fails if someone else has handed the role
+   * to a third person or to themselves within the last minute.
+   */
+  public CompletableFuture<Duty> handOver(UserId role, UserId holder, Optional<UserId> backup) {
+    return thread.ask(
+        (core, result) ->
+            core.roles().handOver(role, OptionalLong.empty(), holder, backup, result));
+  }
+
+  /** For a user who has been shown the role. It fails if someone else has handed it over since. */
+  public CompletableFuture<Duty> handOver(Duty seen, UserId holder, Optional<UserId> backup) {
+    OptionalLong number = OptionalLong.of(seen.head().index());
+    return thread.ask(
+        (core, result) -> core.roles().handOver(seen.role(), number, holder, backup, result));
+  }
+
+  /**
+   * Up to 1,000 handovers before a number, newest first. Their signatures and links are checked.
+   */
+  public CompletableFuture<List<Handover>> record(UserId role, long before) {
+    return thread.ask((core, result) -> core.roles().record(role, before, result));
+  }
+}

@@ -1,0 +1,286 @@
+package org.chainmail.consensus.storage;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.chainmail.wire.identity.PrivateFiles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of a log. One thread writes, and any may read.
+ *
+ * <pre>
+ * file   = format u32, salt u64, first index u64, CRC u32, record*, zeros or stale bytes
+ * record = length u32, batch u32, term u64, index u64, is voters u8, payload CRC u32, CRC u32, payload
+ * </pre>
+ *
+ * <p>{@code batch} is the offset at which the record's write began. A write begins only once the
+ * one before is synced, so a bad record that is followed by a later batch is damage, and any other
+ * is a torn write. The salt is part of each header's CRC, so neither a payload nor a stale record
+ * can pose as one of this file's.
+ */
+final class RaftSegment implements AutoCloseable {
+  static final String SUFFIX = ".log";
+
+  private static final int FORMAT = 1;
+  private static final int FILE_HEADER_BYTES = 24;
+  private static final int HEADER_BYTES = 33;
+
+  /** A sync that does not grow the file needs no journal commit, so zeros are written ahead. */
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(1 << 20).asReadOnlyBuffer();
+
+  private static final SecureRandom random = new SecureRandom();
+
+  private final Path file;
+  private final FileChannel channel;
+  private final long firstIndex;
+  private final byte[] salt = new byte[Long.BYTES];
+  private long fileBytes;
+
+  /** Where each record starts, and then where the last one ends. */
+  private int[] offsets = {FILE_HEADER_BYTES};
+
+  private int count;
+  private OptionalLong createdNanos = OptionalLong.empty();
+  private volatile boolean scanned;
+
+  RaftSegment(Path file) throws IOException {
+    this.file = file;
+    this.channel = FileChannel.open(file, READ, WRITE);
+    try {
+      this.fileBytes = channel.size();
+      ByteBuffer header = readBytes(0, FILE_HEADER_BYTES);
+      if (header.getInt(FILE_HEADER_BYTES - 4)
+          != Disk.crc(header.slice(0, FILE_HEADER_BYTES - 4))) {
+        throw new DamageException(file, "its header fails its checksum");
+      }
+      Disk.checkFormat(file, header.getInt(), FORMAT);
+      this.firstIndex = header.get(salt).getLong();
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  static RaftSegment create(Path folder, long firstIndex) throws IOException {
+    Path file = fileFor(folder, firstIndex);
+    PrivateFiles.write(file, newHeader(firstIndex).array());
+    return openEmpty(file);
+  }
+
+  /** As {@link #create}, over the start of a file that no segment uses any more. */
+  static RaftSegment reuse(Path spare, int keptBytes, Path folder, long firstIndex)
+      throws IOException {
+    try (FileChannel channel = FileChannel.open(spare, WRITE)) {
+      ByteBuffer header = newHeader(firstIndex);
+      while (header.hasRemaining()) {
+        channel.write(header);
+      }
+      channel.truncate(keptBytes).force(true);
+    }
+    Path file = fileFor(folder, firstIndex);
+    Disk.rename(spare, file);
+    return openEmpty(file);
+  }
+
+  private static ByteBuffer newHeader(long firstIndex) {
+    ByteBuffer header = ByteBuffer.allocate(FILE_HEADER_BYTES);
+    header.putInt(FORMAT).putLong(random.nextLong()).putLong(firstIndex);
+    return header.putInt(Disk.crc(header.slice(0, header.position()))).flip();
+  }
+
+  private static Path fileFor(Path folder, long firstIndex) {
+    return folder.resolve(String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX));
+  }
+
+  private static RaftSegment openEmpty(Path file) throws IOException {
+    RaftSegment created = new RaftSegment(file);
+    created.scanned = true;
+    created.createdNanos = OptionalLong.of(System.nanoTime());
+    return created;
+  }
+
+  /** Empty if that was before this process. */
+  OptionalLong createdNanos() {
+    return createdNanos;
+  }
+
+  Path file() {
+    return file;
+  }
+
+  long firstIndex() {
+    return firstIndex;
+  }
+
+  synchronized long nextIndex() {
+    return firstIndex + count;
+  }
+
+  synchronized int usedBytes() {
+    return offsets[count];
+  }
+
+  int fileBytes() {
+    return (int) fileBytes;
+  }
+
+  /** Finds the records of a file that a later one follows, unless that is already done. */
+  synchronized void ensureScanned(long nextIndex) throws IOException {
+    if (!scanned) {
+      scanSealed(nextIndex, ByteBuffer.allocate(fileBytes()), _ -> {});
+    }
+  }
+
+  /** Likewise for a file just opened. The records lie in the buffer, which must hold the file. */
+  void scanSealed(long nextIndex, ByteBuffer buffer, Consumer<LogRecord> found) throws IOException {
+    scan(readBytes(0, fileBytes(), buffer), found);
+    if (nextIndex() != nextIndex) {
+      throw new DamageException(file, "entry " + nextIndex() + " is bad or missing");
+    }
+    scanned = true;
+  }
+
+  /** Finds the records of the last file, and cuts off a torn write. */
+  void scanLast(ByteBuffer buffer, Consumer<LogRecord> found) throws IOException {
+    ByteBuffer bytes = readBytes(0, fileBytes(), buffer);
+    scan(bytes, found);
+    int end = usedBytes();
+    for (int at = end + 1; at + HEADER_BYTES <= bytes.limit(); at++) {
+      int batch = bytes.getInt(at + 4);
+      if (batch > end && batch <= at && isHeader(bytes, at)) {
+        throw new DamageException(file, "entry " + nextIndex() + " is bad, and later ones follow");
+      }
+    }
+    // This also syncs what a killed process wrote, before anything relies on it.
+    truncate(nextIndex());
+    scanned = true;
+  }
+
+  LogRecord read(long index) throws IOException {
+    int start;
+    int end;
+    synchronized (this) {
+      start = offsets[(int) (index - firstIndex)];
+      end = offsets[(int) (index - firstIndex) + 1];
+    }
+    LogRecord record = parse(readBytes(start, end - start), 0);
+    if (record == null || record.index() != index) {
+      throw new DamageException(file, "entry " + index + " fails its checksum");
+    }
+    return record;
+  }
+
+  /** Writes and syncs the records as one batch. */
+  void append(List<LogRecord> records) throws IOException {
+    int start = usedBytes();
+    int bytes = 0;
+    for (LogRecord record : records) {
+      bytes += HEADER_BYTES + record.payload().remaining();
+    }
+    ByteBuffer out = ByteBuffer.allocate(bytes);
+    for (LogRecord record : records) {
+      int at = out.position();
+      out.putInt(record.payload().remaining()).putInt(start);
+      out.putLong(record.term()).putLong(record.index()).put((byte) (record.isVoters() ? 1 : 0));
+      out.putInt(Disk.crc(record.payload().duplicate()));
+      out.putInt(headerCrc(out, at)).put(record.payload().duplicate());
+    }
+    writeBytes(out.flip(), start);
+    if (start + bytes > fileBytes) {
+      writeBytes(ZEROS.duplicate(), (long) start + bytes);
+      fileBytes = (long) start + bytes + ZEROS.capacity();
+    }
+    channel.force(false);
+    records.forEach(this::add);
+  }
+
+  /** Removes the records from {@code nextIndex} on. */
+  void truncate(long nextIndex) throws IOException {
+    synchronized (this) {
+      count = (int) (nextIndex - firstIndex);
+    }
+    fileBytes = usedBytes();
+    channel.truncate(fileBytes);
+    channel.force(true);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private void scan(ByteBuffer bytes, Consumer<LogRecord> found) {
+    LogRecord record;
+    while ((record = parse(bytes, usedBytes())) != null && record.index() == nextIndex()) {
+      add(record);
+      found.accept(record);
+    }
+  }
+
+  private synchronized void add(LogRecord record) {
+    if (count + 1 == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+    }
+    offsets[count + 1] = offsets[count] + HEADER_BYTES + record.payload().remaining();
+    count++;
+  }
+
+  private @Nullable LogRecord parse(ByteBuffer bytes, int at) {
+    int room = bytes.limit() - at - HEADER_BYTES;
+    if (room < 0 || !isHeader(bytes, at) || bytes.getInt(at) > room) {
+      return null;
+    }
+    ByteBuffer payload = bytes.slice(at + HEADER_BYTES, bytes.getInt(at));
+    if (bytes.getInt(at + 25) != Disk.crc(payload.duplicate())) {
+      return null;
+    }
+    return new LogRecord(
+        bytes.getLong(at + 8), bytes.getLong(at + 16), bytes.get(at + 24) != 0, payload);
+  }
+
+  private boolean isHeader(ByteBuffer bytes, int at) {
+    return bytes.getLong(at + 16) >= firstIndex
+        && bytes.getInt(at + HEADER_BYTES - 4) == headerCrc(bytes, at);
+  }
+
+  private int headerCrc(ByteBuffer bytes, int at) {
+    CRC32C crc = new CRC32C();
+    crc.update(salt);
+    crc.update(bytes.slice(at, HEADER_BYTES - 4));
+    return (int) crc.getValue();
+  }
+
+  private ByteBuffer readBytes(int offset, int length) throws IOException {
+    return readBytes(offset, length, ByteBuffer.allocate(length));
+  }
+
+  private ByteBuffer readBytes(int offset, int length, ByteBuffer bytes) throws IOException {
+    bytes.clear();
+    while (bytes.position() < length) {
+      // In steps, because the JDK keeps a native buffer as large as each thread's largest read.
+      bytes.limit(Math.min(length, bytes.position() + ZEROS.capacity()));
+      if (channel.read(bytes, (long) offset + bytes.position()) < 0) {
+        throw new DamageException(file, "it ends too soon");
+      }
+    }
+    return bytes.flip();
+  }
+
+  private void writeBytes(ByteBuffer bytes, long offset) throws IOException {
+    while (bytes.hasRemaining()) {
+      channel.write(bytes, offset + bytes.position());
+    }
+  }
+}

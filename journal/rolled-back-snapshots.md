@@ -24,10 +24,24 @@ the round of probes, and Raft keeps a committed entry in the best log, so an hon
 
 The witnesses are dialled as the process starts, beside the opening of the store. If none answers in 5 s the shard goes on, because chat must not depend on a witness.
 
+## Whose word counts
+
+At first any node's did. So a gateway, which holds no replica, could lodge a far position, and close every shard at its next full restart, even years after that gateway was drained.
+`RolledBackTest` showed it.
+
+| Option | |
+|---|---|
+| Only nodes that store | A store could still close the shards of others |
+| A majority of the replicas must say so | Followers would have to lodge too. It gains nothing, since one lying replica can already stop its shard |
+| **Only the shard's hosts, by the placement on the disks that are starting** | Chosen. Whatever followed a snapshot was first committed under a leader of that snapshot's placement, so a later move hides nothing |
+
+A shard that is made again has no such placement, and its earlier hosts may have been any nodes. So against an empty log every node's word counts. Closing an empty shard loses nothing,
+and the log names the node. Raft itself trusts every node that is in the cluster, so this removes a lasting trap, and does not make a hostile node harmless.
+
 ## What remains
 
 - A snapshot taken within about a fifth of a second of the crash is not behind the lodged position, yet may lack an entry.
-- The witnesses may be down, or rolled back too.
+- The witnesses may be down, or rolled back too. A replica that cannot reach them may also be the first to serve, and the others then look no further.
 - A snapshot that includes memory resumes a process that never restarted.
 
 In those cases a member's receipt still freezes the conversation, and a reused index is still exposed as a fork.

@@ -41,6 +41,7 @@ final class TestNode implements Cluster.Listener {
   final Set<Hash> revoked = ConcurrentHashMap.newKeySet();
   final Map<Integer, ListMachine> machines = new ConcurrentHashMap<>();
   private final long snapshotEveryBytes;
+  volatile OutsideRecord outside = OutsideRecord.NONE;
   volatile MeterRegistry meters;
   volatile RaftCluster cluster;
 
@@ -65,13 +66,7 @@ final class TestNode implements Cluster.Listener {
     RaftCluster starting =
         new RaftCluster(
             new RaftCluster.Options(
-                identity,
-                data,
-                bind,
-                routes,
-                revoked::contains,
-                OutsideRecord.NONE,
-                snapshotEveryBytes),
+                identity, data, bind, routes, revoked::contains, outside, snapshotEveryBytes),
             meters);
     starting.start(
         (shard, folder, replica) -> {

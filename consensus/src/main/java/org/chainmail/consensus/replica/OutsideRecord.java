@@ -1,10 +1,10 @@
 package org.chainmail.consensus.replica;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.chainmail.consensus.peer.Position;
-import org.chainmail.consensus.storage.Positions;
 
 /** What is known of the shards outside the cluster, and so outlasts its disks. Never blocks. */
 public interface OutsideRecord {
@@ -15,8 +15,8 @@ public interface OutsideRecord {
         public void lodge(ByteString cluster, int shard, Position committed) {}
 
         @Override
-        public Optional<Position> lodged(ByteString cluster, int shard) {
-          return Optional.of(Positions.START);
+        public Optional<Map<String, Position>> lodged(ByteString cluster, int shard) {
+          return Optional.of(Map.of());
         }
 
         @Override
@@ -28,8 +28,8 @@ public interface OutsideRecord {
   /** Called often by each leader. {@code cluster} tells one cluster from another. */
   void lodge(ByteString cluster, int shard, Position committed);
 
-  /** The furthest that the shard is known to have come. Empty while an answer is worth a wait. */
-  Optional<Position> lodged(ByteString cluster, int shard);
+  /** How far each node says that the shard has come. Empty while an answer is worth a wait. */
+  Optional<Map<String, Position>> lodged(ByteString cluster, int shard);
 
   /** The shard in which the operator has said that a closed one goes on. */
   OptionalInt successorOf(int shard);

@@ -134,7 +134,7 @@ final class Readmission {
     PeerRequest request =
         context.newRequest().setPlacementVersion(placement.getVersion()).setProbe(probe).build();
     // Read before the probes go, so that an honest log has reached it by the time that it answers.
-    Optional<Position> lodged =
+    Optional<Map<String, Position>> lodged =
         context
             .services()
             .outside()
@@ -154,7 +154,7 @@ final class Readmission {
   private void endRound(
       Placement placement,
       Probe probe,
-      Optional<Position> lodged,
+      Optional<Map<String, Position>> lodged,
       Map<String, ProbeReply> replies,
       ReplicaContext.Task afterRound)
       throws IOException {
@@ -175,7 +175,7 @@ final class Readmission {
       if (lodged.isEmpty()) {
         return;
       }
-      lost = !Positions.reaches(found.get().position(), lodged.get());
+      lost = isBehind(found.get().position(), lodged.get(), placement);
     }
     if (lost && !probe.getMayHaveLostData()) {
       // The next round tells the others, before this replica helps any of them lead.
@@ -195,6 +195,24 @@ final class Readmission {
         && context.group() != Groups.META
         && placement.getVotersList().contains(context.self())
         && replies.values().stream().noneMatch(ProbeReply::getServing);
+  }
+
+  /**
+   * Whatever follows a log is first committed by one of its hosts, so no other node's word is
+   * needed. A shard that is made again may have had any hosts, and loses nothing by closing.
+   */
+  private boolean isBehind(Position best, Map<String, Position> lodged, Placement placement) {
+    Map<String, Position> further =
+        Maps.filterEntries(
+            lodged,
+            word ->
+                !Positions.reaches(best, word.getValue())
+                    && (best.equals(Positions.START)
+                        || Groups.hosts(placement).contains(word.getKey())));
+    if (!further.isEmpty()) {
+      log.error("{} is behind what {} told the witnesses", context, further.keySet());
+    }
+    return !further.isEmpty();
   }
 
   private Map<String, ProbeReply> withAbandoned(

@@ -11,10 +11,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Positions;
@@ -48,6 +48,8 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_BETWEEN_LATER_DIALS = 10;
 
+  private record Source(ByteString cluster, String node) {}
+
   private final Identity identity;
   private final DirectoryMirror mirror;
   private final EventLoopGroup loop = Transport.newGroup("witness-links", 1);
@@ -55,8 +57,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
 
   // Guarded by this.
   private final Map<HostAndPort, WitnessLink> links = new HashMap<>();
-  private final Table<ByteString, Integer, Position> furthest = HashBasedTable.create();
-  private final Table<ByteString, Integer, Position> own = HashBasedTable.create();
+  private final Table<Source, Integer, Position> furthest = HashBasedTable.create();
   private ByteString cluster = ByteString.EMPTY;
   private long revision;
   private long ticks;
@@ -74,14 +75,17 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   @Override
   public synchronized void lodge(ByteString founding, int shard, Position committed) {
     cluster = founding;
-    revision += raise(own, founding, shard, committed) ? 1 : 0;
+    revision += raise(self(), shard, committed) ? 1 : 0;
   }
 
   @Override
-  public synchronized Optional<Position> lodged(ByteString founding, int shard) {
+  public synchronized Optional<Map<String, Position>> lodged(ByteString founding, int shard) {
     return waiting
         ? Optional.empty()
-        : Optional.of(Objects.requireNonNullElse(furthest.get(founding, shard), Positions.START));
+        : Optional.of(
+            furthest.column(shard).entrySet().stream()
+                .filter(word -> word.getKey().cluster.equals(founding))
+                .collect(Collectors.toMap(word -> word.getKey().node, Map.Entry::getValue)));
   }
 
   @Override
@@ -103,8 +107,9 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
     List<WitnessLink> behind =
         links.values().stream().filter(link -> link.heard && link.sent < revision).toList();
     if (!behind.isEmpty()) {
+      // It takes the place of the last, so it repeats what this node lodged before it restarted.
       byte[] frame =
-          new Lodgement(identity.certificate().subject(), cluster, own.row(cluster))
+          new Lodgement(identity.certificate().subject(), cluster, furthest.row(self()))
               .signedBy(identity.signer());
       behind.forEach(link -> link.send(frame));
     }
@@ -144,12 +149,8 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
 
   private synchronized void onHeard(WitnessLink link, List<Lodgement> held) {
     for (Lodgement each : held) {
-      each.positions()
-          .forEach((shard, position) -> raise(furthest, each.cluster(), shard, position));
-      // The next frame takes the place of this one, so it must say no less.
-      if (each.node().equals(identity.certificate().subject())) {
-        each.positions().forEach((shard, position) -> raise(own, each.cluster(), shard, position));
-      }
+      Source source = new Source(each.cluster(), each.node().name());
+      each.positions().forEach((shard, position) -> raise(source, shard, position));
     }
     link.heard = true;
     long soon = System.nanoTime() + STRAGGLERS.toNanos();
@@ -157,15 +158,15 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
     endWaitIfDue();
   }
 
-  private static boolean raise(
-      Table<ByteString, Integer, Position> known,
-      ByteString founding,
-      int shard,
-      Position position) {
-    Position before = known.get(founding, shard);
+  private Source self() {
+    return new Source(cluster, identity.certificate().subject().name());
+  }
+
+  private boolean raise(Source source, int shard, Position position) {
+    Position before = furthest.get(source, shard);
     boolean further = before == null || !Positions.reaches(before, position);
     if (further) {
-      known.put(founding, shard, position);
+      furthest.put(source, shard, position);
     }
     return further;
   }

@@ -1,0 +1,138 @@
+package org.chainmail.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.chainmail.consensus.TestCluster.await;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.chainmail.consensus.admin.ClusterCommand;
+import org.chainmail.consensus.admin.ReplicaStatus;
+import org.chainmail.consensus.admin.ShardStatus;
+import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.storage.Positions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What replicas that have all restarted make of the positions that were lodged outside. */
+class RolledBackTest {
+  private static final Position FAR = Positions.of(1_000, 1_000_000);
+
+  private final Table<Integer, String, Position> lodged = HashBasedTable.create();
+  private volatile boolean answers = true;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void create(@TempDir Path folder) throws IOException {
+    cluster = new TestCluster(folder, 0).create(3, 1);
+    cluster.commit(0, "admit");
+    cluster.nodes.forEach(node -> node.outside = new SharedRecord(node.name()));
+    cluster.nodes.forEach(TestNode::crash);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void oldCopiesOfEveryDiskWaitForTheRecordAndThenClose() throws IOException {
+    Map<TestNode, Path> images = new HashMap<>();
+    for (TestNode node : cluster.nodes) {
+      images.put(node, node.copyDisk());
+    }
+    cluster.nodes.forEach(TestNode::start);
+    cluster.commit(0, "stop dose");
+    await().until(() -> !lodgedFor(0).isEmpty());
+    cluster.nodes.forEach(TestNode::crash);
+    assertThat(closedAfterStart()).containsExactly(false);
+
+    cluster.nodes.forEach(TestNode::crash);
+    for (TestNode node : cluster.nodes) {
+      node.restoreDisk(images.get(node));
+    }
+    answers = false;
+    cluster.nodes.forEach(TestNode::start);
+    await()
+        .during(Duration.ofSeconds(1))
+        .until(
+            () ->
+                cluster.nodes.stream()
+                    .allMatch(node -> node.state(0) == ReplicaStatus.State.UNCONFIRMED));
+    answers = true;
+    assertThat(closed()).containsExactly(true);
+  }
+
+  @Test
+  void oneReplicaThatRestartsBesideOthersWaitsForNoRecord() {
+    assertThat(closedAfterStart()).containsExactly(false);
+    answers = false;
+    cluster.nodes.getFirst().crash();
+    cluster.nodes.getFirst().start();
+    assertThat(closed()).containsExactly(false);
+  }
+
+  @Test
+  void aNodeThatHoldsNoReplicaCanCloseOnlyAShardThatIsMadeAgain() {
+    lodge(0, "gateway", FAR);
+    lodge(1, "gateway", FAR);
+    assertThat(closedAfterStart()).containsExactly(false);
+
+    cluster.run(ClusterCommand.newBuilder().setGrowToShards(3));
+    await().until(() -> cluster.anyUp().status().getShardsCount() == 3);
+    assertThat(closed()).containsExactly(false, true, false);
+  }
+
+  private List<Boolean> closedAfterStart() {
+    cluster.nodes.forEach(TestNode::start);
+    return closed();
+  }
+
+  private List<Boolean> closed() {
+    return cluster.awaitSettled().getShardsList().stream()
+        .map(ShardStatus::getMayHaveLostData)
+        .toList();
+  }
+
+  private synchronized void lodge(int shard, String node, Position position) {
+    lodged.put(shard, node, position);
+  }
+
+  private synchronized Map<String, Position> lodgedFor(int shard) {
+    return Map.copyOf(lodged.row(shard));
+  }
+
+  private final class SharedRecord implements OutsideRecord {
+    private final String node;
+
+    SharedRecord(String node) {
+      this.node = node;
+    }
+
+    @Override
+    public void lodge(ByteString founding, int shard, Position committed) {
+      RolledBackTest.this.lodge(shard, node, committed);
+    }
+
+    @Override
+    public Optional<Map<String, Position>> lodged(ByteString founding, int shard) {
+      return Optional.of(lodgedFor(shard)).filter(_ -> answers);
+    }
+
+    @Override
+    public OptionalInt successorOf(int shard) {
+      return OptionalInt.empty();
+    }
+  }
+}

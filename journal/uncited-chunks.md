@@ -30,3 +30,16 @@ What was chosen:
 
 `DraftsTest` runs each order of events. Left open: a member can still fill a disk in plain sight, with messages
 and cited files, or with wrapped keys. A conversation that never pauses may put off its discards.
+
+## After a restore
+
+An entry is handed back without its citations, since no receipt covers those. So its file counted as uncited, in a shard that discards nothing, and no order erased it. `RestoreTest` showed that.
+A program that kept the old conversation's id also went on uploading there for good, while its messages landed in the successor.
+
+| Option | |
+|---|---|
+| The device that hands an entry back reads it, and cites its chunks | It may lack the key, a program's own format hides them, and what was handed back already would stay |
+| **An order that covers all of the old part also takes its uncited chunks** | Chosen. Retention is then late by the age of the backup at most, and an order that covers less still erases the file's key with its message |
+
+That would also have taken the file of a message that waited through the restore. So uploads now go to the newest part, and a sender copies there any chunk that its saved message took from an earlier one.
+If the sender stops before that copy is done, the file stays readable in the old part until all of that is erased. A part that is wholly erased takes no more chunks, so a late device cannot bring a file back.

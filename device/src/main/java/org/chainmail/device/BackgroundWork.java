@@ -6,7 +6,9 @@ import java.util.Set;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
 import org.chainmail.device.content.KeptChunks;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.Sweep;
@@ -73,7 +75,14 @@ final class BackgroundWork implements ActiveConversation.Features {
     escalations().watch(message);
   }
 
-  void wakeWhoIsCalled(Access access, Hash entry, Payload saved) {
+  void onPosted(View view, Hash entry, Outgoing.Post post) {
+    wakeWhoIsCalled(view.access(), entry, post.payload());
+    if (view.access().charter().restored().isPresent()) {
+      new ConversationCore(view.id(), parts).chunks().copyToNewest(post.chunks());
+    }
+  }
+
+  private void wakeWhoIsCalled(Access access, Hash entry, Payload saved) {
     UserId self = parts.user();
     List<Wake.Call> calls = Wakes.callsIn(saved, entry, self, access);
     if (!calls.isEmpty()) {

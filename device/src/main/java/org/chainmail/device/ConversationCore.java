@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Item;
 import org.chainmail.client.Letter;
@@ -70,11 +71,19 @@ public final class ConversationCore {
   }
 
   public Chunks chunks() {
+    // The founding names its predecessor before the device has judged that claim.
     Optional<ConversationId> predecessor =
         Optional.ofNullable(parts.conversations.view(id))
             .flatMap(view -> view.access().charter().restored())
             .map(Charter.Restored::predecessor);
-    return new Chunks(id, predecessor, steps, parts.callerRequests, new KeptChunks(parts.store));
+    List<ConversationId> others =
+        Stream.of(predecessor.stream().toList(), parts.successors.before(id), line())
+            .flatMap(List::stream)
+            .filter(part -> !part.equals(id))
+            .distinct()
+            .toList();
+    return new Chunks(
+        id, line().getLast(), others, steps, parts.callerRequests, new KeptChunks(parts.store));
   }
 
   /** The messages of some dates and their files, in a form that {@code Audit} checks. */

@@ -138,7 +138,7 @@ final class DeviceParts {
             revocationWatch,
             clock,
             new KeyWrapper(steps, revocations, clock),
-            background::wakeWhoIsCalled,
+            background::onPosted,
             warrants);
     spareKeys =
         new SpareKeys(

@@ -2,6 +2,7 @@ package org.chainmail.device.content;
 
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -26,10 +27,14 @@ import org.chainmail.wire.relay.RelayFrame;
 /**
  * The pieces of one conversation's files, which the relay keeps under their SHA-256. They move one
  * at a time: chat shares the connection, and waits behind one chunk at most.
+ *
+ * @param newest the part in which a message lands now, which differs after a restore
+ * @param others every other part, since a message may name a file that was uploaded to any
  */
 public record Chunks(
     ConversationId id,
-    Optional<ConversationId> predecessor,
+    ConversationId newest,
+    List<ConversationId> others,
     Steps steps,
     CallerRequests requests,
     KeptChunks kept) {
@@ -65,25 +70,48 @@ public record Chunks(
   public void put(byte[] data, boolean draft, Callback<Hash> result) {
     Hash digest = Hash.digest(data);
     requests.ask(
-        id.shard(),
-        putting(id, data, draft),
+        newest.shard(),
+        putting(newest, data, draft),
         RelayFrame.KindCase.DONE,
         _ -> Optional.of(digest),
         result.after(
             _ -> {
-              kept.onSent(id, digest, data);
+              kept.onSent(newest, digest, data);
               result.accept(digest);
             }));
   }
 
-  /** A message that waited through a restore left its file in the conversation's predecessor. */
+  /**
+   * For a message that was saved in a successor. Its file may be in an earlier part, as when it
+   * waited through the restore, and must not be erased with that.
+   */
+  public void copyToNewest(List<Hash> digests) {
+    List<Hash> here = kept.of(newest).stream().map(KeptChunks.Kept::digest).toList();
+    copy(digests.stream().filter(digest -> !here.contains(digest)).iterator());
+  }
+
+  private void copy(Iterator<Hash> left) {
+    if (left.hasNext()) {
+      Hash digest = left.next();
+      Callback<Hash> next = Callback.of(_ -> copy(left), _ -> copy(left));
+      // As a draft, so that the relay finds in time that it is cited.
+      Callback<byte[]> upload = next.after(data -> put(data, /* draft= */ true, next));
+      kept.data(digest).ifPresentOrElse(upload::accept, () -> get(digest, upload));
+    }
+  }
+
   public void get(Hash digest, Callback<byte[]> result) {
+    get(id, others.iterator(), digest, result);
+  }
+
+  private void get(
+      ConversationId part, Iterator<ConversationId> rest, Hash digest, Callback<byte[]> result) {
     get(
-        id,
+        part,
         digest,
-        predecessor
-            .map(old -> Callback.<byte[]>of(result::accept, _ -> get(old, digest, result)))
-            .orElse(result));
+        rest.hasNext()
+            ? Callback.of(result::accept, _ -> get(rest.next(), rest, digest, result))
+            : result);
   }
 
   private void get(ConversationId id, Hash digest, Callback<byte[]> result) {

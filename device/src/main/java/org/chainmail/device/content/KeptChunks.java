@@ -62,6 +62,10 @@ public record KeptChunks(DeviceStore store) {
         .filter(data -> Hash.digest(data).equals(kept.digest));
   }
 
+  Optional<byte[]> data(Hash digest) {
+    return all().stream().filter(kept -> kept.digest.equals(digest)).findAny().flatMap(this::data);
+  }
+
   private void keep(Shelf shelf, ConversationId id, Hash digest, long earliest, byte[] data) {
     if (all().stream()
         .anyMatch(kept -> kept.conversation.equals(id) && kept.digest.equals(digest))) {

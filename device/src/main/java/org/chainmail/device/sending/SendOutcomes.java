@@ -223,8 +223,8 @@ final class SendOutcomes {
   private void onSaved(Outgoing send, StoredEntry stored, Receipt receipt) {
     settle(send, new Outcome.Saved(stored.index(), stored.hash(), receipt));
     if (send.intent() instanceof Outgoing.Post post
-        && !post.payload().type().equals(Payload.TEXT)) {
-      onPosted.onPosted(state.view().access(), stored.hash(), post.payload());
+        && !(post.payload().type().equals(Payload.TEXT) && post.chunks().isEmpty())) {
+      onPosted.onPosted(state.view(), stored.hash(), post);
     }
   }
 

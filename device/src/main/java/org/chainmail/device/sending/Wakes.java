@@ -12,6 +12,8 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.View;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.AuthorityAsker;
 import org.chainmail.device.step.Backoff;
@@ -38,9 +40,9 @@ public final class Wakes {
       Set.of(Citation.Kind.ACKNOWLEDGEMENT, Citation.Kind.CORRECTION, Citation.Kind.ESCALATED);
   private static final long WORTH_WAKING_MILLIS = 3_600_000;
 
-  /** Told of each of this device's messages that is saved, unless it is plain text. */
+  /** Told of each of this device's messages that is saved, unless it is only plain text. */
   public interface Posted {
-    void onPosted(Access access, Hash entry, Payload payload);
+    void onPosted(View view, Hash entry, Outgoing.Post post);
   }
 
   private record Due(long sinceMillis, Set<UserId> users, Set<Wake.Call> calls) {

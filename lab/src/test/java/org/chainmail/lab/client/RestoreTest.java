@@ -376,7 +376,10 @@ class RestoreTest {
     }
   }
 
-  /** One file's sender is still there. The other's is gone, and a colleague has opened it. */
+  /**
+   * One file's sender is still there. The other's is gone, and a colleague has opened it. Erasing
+   * the old part takes both, and spares the files of messages that landed in the successor.
+   */
   private final class LostFiles implements Story {
     private final Device ann = hospital.device("file-ann");
     private final Device gone = hospital.device("file-gone");
@@ -384,6 +387,8 @@ class RestoreTest {
     private final Conversation ward = get(ann.create("Ward 12", List.of(gone.user(), ben.user())));
     private final byte[] scan = Entropy.bytes(600_000);
     private final List<Attachment> files = new ArrayList<>();
+    private Attachment waited;
+    private Send moved;
 
     @Override
     public void afterTheBackup() {
@@ -398,14 +403,31 @@ class RestoreTest {
     }
 
     @Override
+    public void beforeTheNotice() {
+      waited = get(Attachment.upload(ward, "waited", "application/dicom", scan));
+      eventually(() -> summary(ann, ward).status().waitingFor().contains(Status.Wait.SUCCESSOR));
+      moved = Content.of("").with(waited).sendTo(ward, PATIENT);
+    }
+
+    @Override
     public void afterTheNotice() {
-      for (Attachment file : files) {
-        eventually(
-            () ->
-                Arrays.equals(
-                    scan,
-                    get(file.download(ben.conversation(ward.id())).exceptionally(_ -> null))));
+      files.forEach(file -> eventually(() -> opens(file, ben.conversation(ward.id()))));
+      saved(moved);
+      Attachment later = get(Attachment.upload(ward, "later", "application/dicom", scan));
+      saved(Content.of("").with(later).sendTo(ward, PATIENT));
+      Conversation next = successor(ben, ward);
+
+      saved(ward.eraseBefore(summary(ann, ward).head().index() + 1));
+      get(ward.erasure());
+
+      for (Conversation part : List.of(next, ben.conversation(ward.id()))) {
+        assertThat(files).noneMatch(file -> opens(file, part));
+        eventually(() -> opens(waited, part) && opens(later, part));
       }
+    }
+
+    private boolean opens(Attachment file, Conversation part) {
+      return Arrays.equals(scan, get(file.download(part).exceptionally(_ -> null)));
     }
   }
 

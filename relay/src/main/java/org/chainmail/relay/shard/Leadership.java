@@ -38,6 +38,7 @@ import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Payer;
 import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
+import org.chainmail.relay.store.LateOrders;
 import org.chainmail.relay.timing.Timings;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.relay.Append;
@@ -211,17 +212,20 @@ final class Leadership {
         op().setUser(caller.user().name())
             .setAtMillis(services.scheduler().wallMillis())
             .setChunk(chunk);
-    return stored(() -> store.chunks().hasRoomFor(caller.user()))
-        .thenCompose(
-            hasRoom -> {
-              if (!hasRoom) {
-                throw new RequestRefused(
-                    Failure.Reason.FORBIDDEN,
-                    "you already have %d chunks here that no message cites"
-                        .formatted(Limits.UNCITED_CHUNKS));
-              }
-              return save(caller, chunk.getConversation(), put);
-            });
+    return stored(() -> requirePlaceFor(caller.user(), chunk))
+        .thenCompose(_ -> save(caller, chunk.getConversation(), put));
+  }
+
+  private RelayFrame requirePlaceFor(UserId user, PutChunk chunk) {
+    if (LateOrders.coverAllOf(store, Protos.conversation(chunk.getConversation()))) {
+      throw new RequestRefused(Failure.Reason.NOT_FOUND, "this part has been erased");
+    }
+    if (!store.chunks().hasRoomFor(user)) {
+      throw new RequestRefused(
+          Failure.Reason.FORBIDDEN,
+          "you already have %d chunks here that no message cites".formatted(Limits.UNCITED_CHUNKS));
+    }
+    return DONE;
   }
 
   private void requireRoom(Payer account) {

@@ -23,6 +23,14 @@ public final class LateOrders {
       changes.put(Table.LATE_ORDER, key(old), encoded);
     }
     Eraser.order(old, from, Math.min(order.before(), store.summary(old).length()), changes);
+    if (from < order.before() && order.before() >= store.summary(old).length()) {
+      store.chunks().eraseUncited(old, changes);
+    }
+  }
+
+  /** Whether no body is left there that could name a file. */
+  public static boolean coverAllOf(ChainStore store, ConversationId old) {
+    return of(store, old).filter(it -> it.before() >= store.summary(old).length()).isPresent();
   }
 
   /** An order could not erase what the relay lacked. These entries have since been handed back. */

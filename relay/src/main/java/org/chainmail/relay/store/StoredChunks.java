@@ -108,6 +108,25 @@ public final class StoredChunks {
     return uncited;
   }
 
+  /**
+   * For a restored conversation whose bodies are all erased. Entries are handed back without their
+   * citations, so until then any uncited chunk there may be part of a saved message's file.
+   */
+  void eraseUncited(ConversationId conversation, Changes changes) {
+    facts.scan(
+        Table.UPLOAD,
+        Table.UPLOAD.key().toBytes(),
+        (key, value) -> {
+          Upload upload = Upload.decode(key, value);
+          if (upload.founding.equals(conversation.founding())) {
+            changes.delete(Table.UPLOAD, key);
+            changes.delete(Table.CHUNK, chunkKey(conversation, upload.digest));
+            Garbage.PAYLOADS.mark(changes);
+          }
+          return true;
+        });
+  }
+
   void discard(Discard discard, Changes changes) {
     ConversationId conversation = Protos.conversation(discard.getConversation());
     long total = discardedBytes();

@@ -73,7 +73,6 @@ final class Coordinator {
     Workload workload = run.workload();
     try (ServerUsage relays = new ServerUsage(cluster.nodes(), workload);
         ServerUsage witnesses = new ServerUsage(cluster.witnesses(), workload)) {
-      double diskBefore = relays.diskBytes();
       zeroNanos = System.nanoTime() + HEAD_START.toNanos();
       crew.tell(_ -> Order.newBuilder().setStartNanos(zeroNanos));
       relays.start(this::nowMicros);
@@ -100,7 +99,6 @@ final class Coordinator {
               cluster.witnesses().size(),
               relays,
               witnesses,
-              relays.diskBytes() - diskBefore,
               relays.largestResidentBytes());
       return gather(servers, setUp);
     }

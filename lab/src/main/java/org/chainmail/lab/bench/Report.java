@@ -195,8 +195,6 @@ final class Report {
         number(
             results.tallies().stream().mapToDouble(Tally::getBusiestThread).max().orElseThrow()));
     json.set("largest_node_resident_mib", number(servers.largestResidentBytes() / (1 << 20)));
-    json.set(
-        "disk_bytes_per_message", ratio(servers.diskGrowthBytes(), results.book().savedCount()));
     long uncertainty =
         results.tallies().stream().mapToLong(Tally::getClockUncertaintyMicros).max().orElse(0);
     json.set("clock_uncertainty_ms", number(uncertainty / 1e3));

@@ -192,9 +192,7 @@ final class ReportText {
             + " busiest thread {generator_busiest_thread})");
     line(
         "generator: {generator_us_per_delivery} µs a delivery, {generator_heap_kb_per_device} KB of heap a device, {set_up_s} s to enrol, load and connect");
-    line(
-        "largest node: {largest_node_resident_mib} MiB resident; disk: {disk_bytes_per_message}"
-            + " bytes a message over all replicas");
+    line("largest node: {largest_node_resident_mib} MiB resident");
     line(
         "longest stall of a shard: {longest_stall_ms} ms; clocks within {clock_uncertainty_ms} ms");
     if (report.get("hostile_members").asInt() > 0) {

@@ -26,7 +26,6 @@ record Results(
       int witnesses,
       ServerUsage relayUsage,
       ServerUsage witnessUsage,
-      double diskGrowthBytes,
       double largestResidentBytes) {}
 
   List<HostFigures> hosts() {

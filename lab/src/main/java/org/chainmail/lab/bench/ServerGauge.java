@@ -26,7 +26,6 @@ import org.chainmail.wire.transport.Transport;
 final class ServerGauge {
   private static final String CPU = "process_cpu_time_ns";
   private static final String RESIDENT = "process_resident_memory_bytes";
-  private static final String DISK = "chainmail_disk_bytes";
   private static final String STOLEN = "system_cpu_stolen_seconds";
   private static final Duration LIMIT = Duration.ofSeconds(10);
 
@@ -99,10 +98,6 @@ final class ServerGauge {
   /** NaN if it is not known, as for the other readings. */
   double residentBytes() {
     return scrape(List.of(RESIDENT)).value(RESIDENT);
-  }
-
-  double diskBytes() {
-    return scrape(List.of(DISK)).value(DISK);
   }
 
   private Scrape scrape(List<String> metrics) {

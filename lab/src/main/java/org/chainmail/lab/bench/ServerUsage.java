@@ -88,10 +88,6 @@ final class ServerUsage implements AutoCloseable {
     return sum(gauge -> gauge.cpu().coresInSecond(second));
   }
 
-  double diskBytes() {
-    return sum(ServerGauge::diskBytes);
-  }
-
   double largestResidentBytes() {
     return gauges.parallelStream()
         .mapToDouble(ServerGauge::residentBytes)

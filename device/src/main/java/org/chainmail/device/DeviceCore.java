@@ -131,10 +131,15 @@ public final class DeviceCore {
     return parts.conversations.size() == 0 && parts.sync.isComplete() && !parts.relay.isWaiting();
   }
 
+  /** The same for one conversation, whatever is under way in others. */
+  public boolean isAtRest(ConversationId id) {
+    return !parts.conversations.isActive(id) && parts.sync.isComplete();
+  }
+
   /**
-   * While the device was {@linkplain #isAtRest at rest}, its host took a push of plain messages
-   * that another device had verified and read, and moved the stored view on. No real device does
-   * that. A load generator must, to afford its devices: see journal/delivery-cost.md.
+   * While a conversation was at rest, the host took a push of plain messages that another device
+   * had verified and read, and moved the stored view on. No real device does that. A load generator
+   * must, to afford its devices: see journal/delivery-cost.md.
    */
   public void onPushStored(ConversationId id, long previousIndex, long atMillis) {
     parts.relay.onEarlierPush(atMillis);

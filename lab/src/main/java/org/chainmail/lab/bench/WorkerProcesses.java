@@ -73,10 +73,15 @@ final class WorkerProcesses implements AutoCloseable {
                 "-XX:+UnlockExperimentalVMOptions",
                 // Servers do without it, but here gigabytes of devices would be traced each cycle.
                 "-XX:ShenandoahGCMode=generational",
-                "-XX:ShenandoahGuaranteedYoungGCInterval=15000",
                 "-XX:ShenandoahGuaranteedGCInterval=300000",
                 "-XX:-ShenandoahUncommit",
-                "-XX:ConcGCThreads=" + Math.max(2, threads / 4),
+                "-XX:ConcGCThreads=" + Math.max(2, threads / 2),
+                // It would put the loops to sleep, 10 ms at a time, with much of the heap free.
+                "-XX:-ShenandoahPacing",
+                // Every used conversation adds to the old objects, so tracing them frees little.
+                "-XX:ShenandoahIgnoreOldGrowthBelowPercentage=50",
+                "-Xlog:gc:file=gc.log:utctime:filecount=0",
+                "-Xlog:async",
                 // A race may begin during a collection, and would wait for it if memory ran out.
                 "-XX:ShenandoahMinFreeThreshold=25",
                 // What outlives one collection is a device's state, and need not be traced again.

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spares one device's core the pushes that another in this process has been through. Waking a core
- * whose memory is cold costs ten times the work itself. So while it is at rest, a push with the
- * very same bytes, at the same head and under a key that the device holds, moves its stored view on
- * and counts as shown. The core hears of that before its next step, and gets every other frame
- * itself. Confined to the device's loop.
+ * whose memory is cold costs ten times the work itself. So while a conversation is at rest, a push
+ * with the very same bytes, at the same head and under a key that the device holds, moves its
+ * stored view on and counts as shown. The core hears of that before its next step, and gets every
+ * other frame itself. Confined to the device's loop.
  */
 final class PushShortcut implements SeededStore.StepWatcher {
   /** A list, newest first, since adding to an array would touch more cold memory. */
@@ -42,6 +42,7 @@ final class PushShortcut implements SeededStore.StepWatcher {
   private @Nullable Untold untold;
   private int untoldCount;
   private boolean atRest;
+  private boolean coreHasFrames;
   private @Nullable List<Shown> showing;
 
   PushShortcut(
@@ -59,8 +60,8 @@ final class PushShortcut implements SeededStore.StepWatcher {
     Push push = known.find(frame);
     if (atRest && push == null) {
       passAndLearn(frame, passToCore);
-    } else if (atRest
-        && push != null
+    } else if (push != null
+        && isAtRest(push.advance().conversation())
         && untoldCount < MOST_UNTOLD
         && store.follow(push.advance())) {
       Advance advance = push.advance();
@@ -79,9 +80,15 @@ final class PushShortcut implements SeededStore.StepWatcher {
     return List.of();
   }
 
+  /** Or a loop that fell behind would keep its devices busy, and each push would cost it more. */
+  private boolean isAtRest(ConversationId conversation) {
+    return atRest || (!coreHasFrames && thread.core().isAtRest(conversation));
+  }
+
   /** No later push may overtake it. */
   void onFrameForCore() {
     atRest = false;
+    coreHasFrames = true;
   }
 
   /** The core has shown a message, and it was as sent. */
@@ -162,5 +169,6 @@ final class PushShortcut implements SeededStore.StepWatcher {
   @Override
   public void onStepEnded() {
     atRest = thread.core().isAtRest();
+    coreHasFrames = false;
   }
 }

@@ -54,6 +54,10 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   private final Task timer;
 
   private boolean suspecting;
+
+  /** A node that is slow or has lied still speaks, and that must not end the search for another. */
+  private boolean leaving;
+
   private boolean seamless;
   private long seamlessUntilMillis;
 
@@ -102,6 +106,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   }
 
   public void tryAnotherNode() {
+    leaving = true;
     connector.seekAnother();
   }
 
@@ -123,7 +128,9 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     if (suspecting && !liveness.isPingUnanswered()) {
       suspecting = false;
       liveness.onFalseAlarm(now);
-      connector.stopSeeking();
+      if (!leaving) {
+        connector.stopSeeking();
+      }
     }
     long deadline = liveness.deadlineMillis(now);
     if (now < deadline) {
@@ -174,6 +181,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   public void onConnected(long handshakeMillis) {
     long now = steps.nowMillis();
     suspecting = false;
+    leaving = false;
     seamless = now < seamlessUntilMillis;
     liveness.onConnected(handshakeMillis, now);
     ping(now);

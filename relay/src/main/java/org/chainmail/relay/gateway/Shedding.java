@@ -56,7 +56,14 @@ final class Shedding {
   /** The device keeps this connection until it has another, so it misses nothing meanwhile. */
   private void sendOnSoon(Session session) {
     if (session.peer().role() == Role.DEVICE) {
-      session.loop().after(random.get().nextLong(SPREAD_NANOS), () -> session.send(MOVE_ON));
+      session.loop().after(random.get().nextLong(SPREAD_NANOS), () -> sendOn(session));
+    }
+  }
+
+  /** The node may have recovered, perhaps because the others have left. */
+  private void sendOn(Session session) {
+    if (slow) {
+      session.send(MOVE_ON);
     }
   }
 }

@@ -103,7 +103,7 @@ final class Publisher {
 
   private void push(List<Landed> landed, long afterPosition) {
     List<Receipt> receipts =
-        Receipt.signAll(Lists.transform(landed, l -> l.state().statement()), services.signer());
+        Receipts.sign(Lists.transform(landed, Landed::state), services.signer());
     Dispatch dispatch = new Dispatch(whereabouts);
     for (int i = 0; i < landed.size(); i++) {
       Landed each = landed.get(i);

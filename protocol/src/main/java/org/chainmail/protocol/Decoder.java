@@ -22,7 +22,12 @@ public final class Decoder {
 
   /** Reads one value that must fill the bytes exactly. {@code what} names it in errors. */
   public static <T> T whole(byte[] bytes, String what, Function<Decoder, T> read) {
-    Decoder in = new Decoder(ByteBuffer.wrap(bytes), what);
+    return whole(ByteBuffer.wrap(bytes), what, read);
+  }
+
+  /** Consumes the buffer. The value shares nothing with it. */
+  public static <T> T whole(ByteBuffer bytes, String what, Function<Decoder, T> read) {
+    Decoder in = new Decoder(bytes, what);
     T value = read.apply(in);
     if (in.buffer.hasRemaining()) {
       throw in.malformed("has " + in.buffer.remaining() + " bytes too many");

@@ -101,6 +101,13 @@ public final class Encoder {
     return list(hashes, (hash, out) -> out.hash(hash));
   }
 
+  /** Gives what was written without copying it, valid until the next write, and starts again. */
+  public ByteBuffer drain() {
+    ByteBuffer written = buffer.duplicate().flip();
+    buffer.clear();
+    return written;
+  }
+
   /** Ends the encoding. */
   @SuppressWarnings("ByteBufferBackingArray") // Allocated here, so its offset is 0.
   public byte[] toBytes() {

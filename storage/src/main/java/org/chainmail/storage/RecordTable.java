@@ -65,15 +65,11 @@ public final class RecordTable {
     }
   }
 
-  /** Gives a record's length, or 0 if there is none, and copies it if it fits. For the writer. */
-  public int copy(Hash key, byte[] into) {
+  /** A record in its place, valid until the next put, or null. For the writer. */
+  public @Nullable ByteBuffer view(Hash key) {
     Part part = partOf(key);
     long cell = part.index[placeOf(part, key)] & CELL;
-    int length = cell == 0 ? 0 : intAt(cell, LENGTH_AT);
-    if (cell != 0 && length <= into.length) {
-      cells.pageOf(cell).get(Cells.offsetOf(cell) + RECORD_AT, into, 0, length);
-    }
-    return length;
+    return cell == 0 ? null : recordIn(cell);
   }
 
   /** Leaves the buffer as it is. Gives whether the key had a record. */
@@ -107,8 +103,7 @@ public final class RecordTable {
     for (long word : parts[part].index) {
       long cell = word & CELL;
       if (cell != 0) {
-        int at = Cells.offsetOf(cell) + RECORD_AT;
-        visitor.accept(keyOf(cell), cells.pageOf(cell).slice(at, intAt(cell, LENGTH_AT)));
+        visitor.accept(keyOf(cell), recordIn(cell));
       }
     }
   }
@@ -185,6 +180,10 @@ public final class RecordTable {
     int at = Cells.offsetOf(cell);
     return new Hash(
         page.getLong(at), page.getLong(at + 8), page.getLong(at + 16), page.getLong(at + 24));
+  }
+
+  private ByteBuffer recordIn(long cell) {
+    return cells.pageOf(cell).slice(Cells.offsetOf(cell) + RECORD_AT, intAt(cell, LENGTH_AT));
   }
 
   private int intAt(long cell, int offset) {

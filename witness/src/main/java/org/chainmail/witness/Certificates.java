@@ -8,6 +8,6 @@ interface Certificates {
   /** Gives its id. */
   Hash keep(Certificate certificate);
 
-  /** It must have been kept. */
+  /** Throws {@link org.chainmail.protocol.MalformedException} if it was not kept. */
   Certificate get(Hash id);
 }

@@ -4,19 +4,15 @@ import static org.chainmail.witness.WitnessTuning.RECORDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.chainmail.frames.heads.PostLimits;
@@ -27,118 +23,107 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
 import org.chainmail.storage.Database;
-import org.chainmail.storage.RecordCache;
+import org.chainmail.storage.Folder;
+import org.chainmail.storage.Records;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.witness.RosterProof;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's conversations in RocksDB, and as many as fit in memory. Changes gather until
- * {@link #commit}. For one thread. A failure of the disk is a {@link StorageException}.
+ * One partition's conversations in a table, and their rosters, removals and followers among the
+ * facts. Changes can be read at once, and are saved by {@link #commit}. For one thread. A failure
+ * of the disk is a {@link StorageException}.
  */
 final class ConversationStore implements AutoCloseable {
-  private static final int CONVERSATION = 'd'; // conversation -> all that is held of it
   private static final int ROSTER_PROOF = 'r'; // conversation, index -> proof
   private static final int REMOVAL = 'x'; // conversation, index counted down, digest -> proof
   private static final int DOUBTED_REMOVAL = 'y'; // The same, if its sender seems to lack the right
-  private static final int CHANGES = 't'; // shard -> page of the change log
   private static final int FOLLOWER = 'f'; // user's digest, conversation -> nothing
 
   /** A smaller one soon costs less to decode again than for the collector to carry. */
   private static final int LEAST_CACHED_WEIGHT = 96;
 
-  /** Members who post before they have heard of each other's posts come within this many others. */
-  private static final int RECENT = 2048;
-
   /** In the units of {@link HeldConversation#weight}: about 60 MB. */
   private static final long CACHED_WEIGHT = 1_000_000;
 
-  private final Database database;
-  private final Map<ConversationId, HeldConversation> changed = new HashMap<>();
+  private final WitnessFiles files;
+  private final Records facts;
   private final Cache<ConversationId, HeldConversation> large =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_WEIGHT)
           .weigher((ConversationId _, HeldConversation held) -> held.weight())
           .executor(Runnable::run)
           .build();
-  private final SequencedMap<ConversationId, HeldConversation> recent = new LinkedHashMap<>();
-
-  /**
-   * Most messages go to a conversation that has been quiet for minutes, so only a cache of nearly
-   * all of them spares the reads. A record's owner there is its shard.
-   */
-  private final RecordCache encoded = new RecordCache(Runtime.getRuntime().maxMemory() / 3);
-
   private final Certificates certificates;
-  private final ChangeLog changeLog;
-  private final Table<ConversationId, Long, RosterProof> newProofs = HashBasedTable.create();
-  private Changes pending = new Changes();
   private boolean mustSync;
 
-  ConversationStore(Database database, RandomGenerator random) {
-    this.database = database;
-    certificates = new StoredCertificates(database);
-    List<byte[]> pages = new ArrayList<>();
-    database.scan(RECORDS, new byte[] {CHANGES}, (_, page) -> pages.add(page));
-    changeLog = new ChangeLog(pages, random);
+  ConversationStore(Database database, Folder folder, RandomGenerator random) {
+    files = new WitnessFiles(database, folder, random);
+    facts = files.facts();
+    certificates = new StoredCertificates(facts);
   }
 
-  /** What has been committed. */
-  ChangeLog changeLog() {
-    return changeLog;
+  Bookmarks bookmarks() {
+    return files.bookmarks();
   }
 
   Certificates certificates() {
     return certificates;
   }
 
+  /** Waits for the memory of several conversations at once. Their ids need not be valid. */
+  void prefetch(List<ByteString> conversations) {
+    files.prefetch(conversations.stream().map(id -> Hash.digest(id.toByteArray())).toList());
+  }
+
   /** Empty if the conversation is unknown. */
   HeldConversation get(ConversationId conversation) {
-    HeldConversation held = changed.get(conversation);
-    held = held != null ? held : recent.get(conversation);
-    held = held != null ? held : large.getIfPresent(conversation);
+    HeldConversation held = large.getIfPresent(conversation);
     if (held != null) {
       return held;
     }
-    byte[] stored = encoded.get(conversation.shard(), conversation.founding(), Integer.MAX_VALUE);
-    stored = stored != null ? stored : readFromDisk(conversation);
+    ByteBuffer stored = files.get(keyOf(conversation));
     return stored == null
         ? new HeldConversation(conversation)
         : HeldConversation.decode(conversation, stored, certificates);
   }
 
-  private byte @Nullable [] readFromDisk(ConversationId conversation) {
-    byte[] stored = database.get(RECORDS, conversationKey(conversation));
-    if (stored != null) {
-      encoded.put(conversation.shard(), conversation.founding(), stored);
-    }
-    return stored;
-  }
-
   void put(HeldConversation held) {
-    changed.put(held.conversation(), held);
+    ConversationId conversation = held.conversation();
+    files.put(keyOf(conversation), out -> held.write(certificates, out));
+    for (UserId removed : held.seating().untold()) {
+      files.put(keyOfRemoval(conversation, removed), out -> out);
+    }
+    if (held.weight() >= LEAST_CACHED_WEIGHT) {
+      large.put(conversation, held);
+    } else {
+      large.invalidate(conversation);
+    }
     mustSync |= held.isForked();
   }
 
+  /** Since a {@linkplain Bookmarks#timeOf bookmark's time}. */
+  boolean hasChangedSince(long time, ConversationId conversation) {
+    return files.wasPutSince(time, keyOf(conversation));
+  }
+
+  boolean wasRemovedSince(long time, ConversationId conversation, UserId user) {
+    return files.wasPutSince(time, keyOfRemoval(conversation, user));
+  }
+
   void putRosterProof(ConversationId conversation, long index, RosterProof proof) {
-    pending.put(RECORDS, proofKey(conversation, index), proof.toByteArray());
-    newProofs.put(conversation, index, proof);
+    putFact(proofKey(conversation, index), proof.toByteArray());
   }
 
   Optional<RosterProof> rosterProof(ConversationId conversation, long index) {
-    return Optional.ofNullable(newProofs.get(conversation, index))
-        .or(
-            () ->
-                Optional.ofNullable(database.get(RECORDS, proofKey(conversation, index)))
-                    .map(ConversationStore::parse));
+    return Optional.ofNullable(facts.get(RECORDS, proofKey(conversation, index)))
+        .map(ConversationStore::parse);
   }
 
   /** Kept apart from the roster, which holds one entry for an index and so one branch. */
   void putRemoval(ConversationId conversation, RosterProof proof, boolean allowed) {
     Hash digest = Hash.digest(proof.getEntry().getEntry().toByteArray());
     long countdown = Long.MAX_VALUE - proof.getEntry().getIndex();
-    pending.put(
-        RECORDS,
+    putFact(
         removalPrefix(allowed ? REMOVAL : DOUBTED_REMOVAL, conversation)
             .u64(countdown)
             .hash(digest)
@@ -150,7 +135,7 @@ final class ConversationStore implements AutoCloseable {
   List<RosterProof> removals(ConversationId conversation) {
     List<RosterProof> found = new ArrayList<>();
     for (int kind : new int[] {REMOVAL, DOUBTED_REMOVAL}) {
-      database.scan(
+      facts.scan(
           RECORDS,
           removalPrefix(kind, conversation).toBytes(),
           (_, value) -> hasRoom(found) && found.add(parse(value)));
@@ -164,13 +149,13 @@ final class ConversationStore implements AutoCloseable {
   }
 
   void putFollower(UserId user, ConversationId conversation) {
-    pending.put(RECORDS, followerKey(user, conversation), new byte[0]);
+    putFact(followerKey(user, conversation), Changes.NOTHING);
   }
 
-  /** The first committed conversations in which the user has a seat, of those wanted. */
+  /** The first conversations in which the user has a seat, of those wanted. */
   List<ConversationId> conversationsOf(UserId user, int limit, Predicate<ConversationId> wanted) {
     List<ConversationId> found = new ArrayList<>();
-    database.scan(
+    facts.scan(
         RECORDS,
         followerPrefix(user),
         (key, _) -> {
@@ -186,46 +171,21 @@ final class ConversationStore implements AutoCloseable {
 
   /** Survives a crash of the process. Evidence also survives a loss of power. */
   void commit() {
-    for (HeldConversation held : changed.values()) {
-      byte[] bytes = held.encode(certificates);
-      pending.put(RECORDS, conversationKey(held.conversation()), bytes);
-      encoded.put(held.conversation().shard(), held.conversation().founding(), bytes);
-      remember(held);
-      changeLog.noteChange(held.conversation());
-      held.seating().untold().forEach(user -> changeLog.noteRemoval(held.conversation(), user));
-    }
-    if (!changed.isEmpty()) {
-      ChangeLog.Page page = changeLog.commit();
-      pending.put(RECORDS, new Encoder(5).u8(CHANGES).u32(page.shard()).toBytes(), page.bytes());
-    }
-    if (pending.count() > 0) {
-      database.write(pending);
-      pending = new Changes();
-    }
+    files.commit();
     if (mustSync) {
-      database.sync();
-    }
-    changed.clear();
-    newProofs.clear();
-    mustSync = false;
-  }
-
-  private void remember(HeldConversation held) {
-    if (held.weight() >= LEAST_CACHED_WEIGHT) {
-      recent.remove(held.conversation());
-      large.put(held.conversation(), held);
-      return;
-    }
-    large.invalidate(held.conversation());
-    recent.putLast(held.conversation(), held);
-    if (recent.size() > RECENT) {
-      recent.pollFirstEntry();
+      files.sync();
+      mustSync = false;
     }
   }
 
+  /** Leaves the database open. */
   @Override
   public void close() {
-    database.close();
+    files.close();
+  }
+
+  private void putFact(byte[] key, byte[] value) {
+    facts.write(Changes.of(RECORDS, key, value));
   }
 
   private static RosterProof parse(byte[] stored) {
@@ -236,8 +196,13 @@ final class ConversationStore implements AutoCloseable {
     }
   }
 
-  private static byte[] conversationKey(ConversationId conversation) {
-    return conversation.write(new Encoder(1 + ConversationId.BYTES).u8(CONVERSATION)).toBytes();
+  /** A lying relay can give two shards' conversations one founding hash. */
+  private static Hash keyOf(ConversationId conversation) {
+    return Hash.digest(conversation.encode());
+  }
+
+  private static Hash keyOfRemoval(ConversationId conversation, UserId user) {
+    return Hash.digest(conversation.write(new Encoder()).name(user.name()).toBytes());
   }
 
   private static byte[] proofKey(ConversationId conversation, long index) {

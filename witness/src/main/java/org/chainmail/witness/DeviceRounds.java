@@ -171,7 +171,7 @@ final class DeviceRounds {
     }
     hurried.remove(session);
     sessionCount.decrementAndGet();
-    Errand farewell = Errand.newBuilder().setSession(session.id()).setUnsubscribe(true).build();
+    Errand farewell = session.farewell();
     ownerLinks.forEach(ownerLink -> ownerLink.send(farewell));
   }
 

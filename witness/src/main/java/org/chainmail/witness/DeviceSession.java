@@ -87,7 +87,11 @@ final class DeviceSession implements FrameHandler {
 
   Errand subscription(int partition) {
     introduced.clear(partition);
-    return errand().setSubscribe(device.subject().name()).setBookmark(bookmarks[partition]).build();
+    return errand().setSubscribe(bookmarks[partition]).build();
+  }
+
+  Errand farewell() {
+    return errand().setUnsubscribe(true).build();
   }
 
   @Override
@@ -152,27 +156,29 @@ final class DeviceSession implements FrameHandler {
     if (signature.length != Ed25519.SIGNATURE_BYTES) {
       throw new MalformedException("the post is not signed");
     }
+    ByteString deviceId = Protos.bytes(device.id());
     for (int i = 0; i < post.getReportsCount(); i++) {
       Report report = post.getReports(i);
-      byte[] endorsement = batch.endorsement(i, device, signature).encodeWithoutMember();
+      byte[] endorsement = MemberSignature.keptFormOf(batch.endorsement(i, device, signature));
       ConversationId conversation = Protos.conversation(report.getConversation());
-      Errand.Builder errand = errand().setBusy(rounds.isBusy()).setReport(report);
+      Errand.Builder errand =
+          errand().setBusy(rounds.isBusy()).setReport(report).setDevice(deviceId);
       if (!introduced.get(rounds.partitionOf(conversation))) {
         introduced.set(rounds.partitionOf(conversation));
-        errand.setDevice(Protos.bytes(device.encode()));
+        errand.setCertificate(Protos.bytes(device.device().encode()));
       }
       rounds.forward(conversation, errand.setEndorsement(Protos.bytes(endorsement)).build());
     }
   }
 
   private Errand.Builder errand() {
-    return Errand.newBuilder().setSession(id);
+    return Errand.newBuilder().setSession(id).setUser(device.subject().name());
   }
 
   /** Keeps it for the next bulletin. */
   void take(EncodedNotice notice) {
     notices.add(notice);
-    owe(notice.bytes());
+    owe(notice.size());
   }
 
   /** Keeps it for the next bulletin, and returns whether that should go at once. */
@@ -184,7 +190,7 @@ final class DeviceSession implements FrameHandler {
         ByteString dossier = digest.equals(lastDossier) ? REPEAT : dispatch.getDossier();
         lastDossier = digest;
         dossiers.add(dossier);
-        owe(dossier);
+        owe(dossier.size());
       }
       case LISTED, RESUMED -> {
         listed.set(partition);
@@ -197,8 +203,8 @@ final class DeviceSession implements FrameHandler {
     return dispatch.getUrgent();
   }
 
-  private void owe(ByteString item) {
-    owedBytes += item.size();
+  private void owe(int bytes) {
+    owedBytes += bytes;
     if (owedBytes > OWED_BYTES) {
       send(heading()); // More may lie in the tray, so it has no bookmarks.
     }
@@ -238,7 +244,7 @@ final class DeviceSession implements FrameHandler {
   }
 
   private void send(Bulletin.Builder heading) {
-    if (connection.channel().bytesBeforeWritable() > UNSENT_BYTES) {
+    if (!connection.isClear() && connection.channel().bytesBeforeWritable() > UNSENT_BYTES) {
       close(Disconnect.Reason.BUSY, "the device reads too slowly");
     } else {
       connection.send(List.of(Protos.bytes(encode(heading.build()))));
@@ -301,7 +307,7 @@ final class DeviceSession implements FrameHandler {
     notices.removeIf(EncodedNotice::isSuperseded);
     int size = heading.getSerializedSize();
     for (EncodedNotice notice : notices) {
-      size += CodedOutputStream.computeBytesSize(Bulletin.NOTICES_FIELD_NUMBER, notice.bytes());
+      size += notice.size();
     }
     for (ByteString dossier : dossiers) {
       size += CodedOutputStream.computeBytesSize(Bulletin.DOSSIERS_FIELD_NUMBER, dossier);
@@ -311,7 +317,7 @@ final class DeviceSession implements FrameHandler {
     try {
       heading.writeTo(out);
       for (EncodedNotice notice : notices) {
-        out.writeBytes(Bulletin.NOTICES_FIELD_NUMBER, notice.bytes());
+        out.writeRawBytes(notice.field());
       }
       for (ByteString dossier : dossiers) {
         out.writeBytes(Bulletin.DOSSIERS_FIELD_NUMBER, dossier);

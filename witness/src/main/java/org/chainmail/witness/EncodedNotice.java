@@ -1,24 +1,39 @@
 package org.chainmail.witness;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import org.chainmail.wire.witness.Bulletin;
 
 /** A notice that is shared by all who are owed it. */
 final class EncodedNotice {
   private final int partition;
-  private final ByteString bytes;
+  private final int size;
+  private final byte[] field;
   private boolean superseded;
 
-  EncodedNotice(int partition, ByteString bytes) {
+  EncodedNotice(int partition, ByteString notice) {
     this.partition = partition;
-    this.bytes = bytes;
+    size = CodedOutputStream.computeBytesSize(Bulletin.NOTICES_FIELD_NUMBER, notice);
+    field = new byte[size];
+    try {
+      CodedOutputStream.newInstance(field).writeBytes(Bulletin.NOTICES_FIELD_NUMBER, notice);
+    } catch (IOException e) {
+      throw new IllegalStateException("the notice's size was miscounted", e);
+    }
   }
 
   int partition() {
     return partition;
   }
 
-  ByteString bytes() {
-    return bytes;
+  int size() {
+    return size;
+  }
+
+  /** As a field of a bulletin. */
+  byte[] field() {
+    return field;
   }
 
   /** Whoever has yet to be sent it is owed a newer one, or is no longer a member. */

@@ -1,52 +1,76 @@
 package org.chainmail.witness;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.wire.transport.Connection;
 
-/** Items on their way to another witness process, cut into frames of a bounded size. */
-final class FrameBatch<T extends MessageLite> {
+/**
+ * Items on their way to another witness process, cut into frames of a bounded size. Each is encoded
+ * at once, while it lies in the processor's cache, and none leaves before a {@link #flush}.
+ */
+final class FrameBatch {
   private static final int FRAME_BYTES = 256 * 1024;
 
   /** Past this the link is dropped. Its sessions are listed afresh, so nothing stays lost. */
   private static final long UNSENT_BYTES = 64L * 1024 * 1024;
 
   private final Connection connection;
-  private final Function<List<T>, MessageLite> frame;
-  private final List<T> items = new ArrayList<>();
-  private int bytes;
+  private final int headerBytes;
+  private final int field;
+  private final List<ByteString> frames = new ArrayList<>();
+  private byte[] open;
+  private int size;
 
-  FrameBatch(Connection connection, Function<List<T>, MessageLite> frame) {
+  /** Each frame is the header, with items added to one of its repeated fields. */
+  FrameBatch(Connection connection, MessageLite header, int field) {
     this.connection = connection;
-    this.frame = frame;
+    this.field = field;
+    open = header.toByteArray();
+    headerBytes = open.length;
+    size = headerBytes;
   }
 
-  void add(T item) {
-    if (bytes + item.getSerializedSize() > FRAME_BYTES) {
-      flush();
+  void add(MessageLite item) {
+    int bytes = CodedOutputStream.computeMessageSize(field, item);
+    if (size + bytes > FRAME_BYTES) {
+      endFrame();
     }
-    items.add(item);
-    bytes += item.getSerializedSize();
+    if (size + bytes > open.length) {
+      open = Arrays.copyOf(open, 2 * (size + bytes));
+    }
+    try {
+      CodedOutputStream.newInstance(open, size, bytes).writeMessage(field, item);
+    } catch (IOException e) {
+      throw new IllegalStateException("an item's size was miscounted", e);
+    }
+    size += bytes;
   }
 
   boolean isEmpty() {
-    return items.isEmpty();
+    return size == headerBytes && frames.isEmpty();
+  }
+
+  private void endFrame() {
+    if (size > headerBytes) {
+      frames.add(ByteString.copyFrom(open, 0, size));
+      size = headerBytes;
+    }
   }
 
   void flush() {
-    if (items.isEmpty()) {
-      return;
-    }
+    endFrame();
     if (connection.channel().bytesBeforeWritable() > UNSENT_BYTES) {
       connection.close(
           new Disconnect(Disconnect.Reason.BUSY, "the other witness reads too slowly"));
-    } else {
-      connection.send(frame.apply(items));
+    } else if (!frames.isEmpty()) {
+      connection.send(frames);
     }
-    items.clear();
-    bytes = 0;
+    frames.clear();
   }
 }

@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,9 +33,6 @@ final class HeldConversation {
   static final int HEADS_PER_USER = 4;
 
   private static final int REMEMBERED_PREFIXES = 8;
-
-  /** Enough for one head and two signatures, of which one is of an older head. */
-  private static final int USUAL_BYTES = 1536;
 
   private record Held(Receipt receipt, UserId poster) {
     long index() {
@@ -248,12 +246,12 @@ final class HeldConversation {
     return 16 * (1 + heads.size() + signed.size()) + 2 * seating.seats().size() + seating.size();
   }
 
-  byte[] encode(Certificates certificates) {
-    Encoder out = new Encoder(USUAL_BYTES + seating.encode().length).version(true);
+  Encoder write(Certificates certificates, Encoder out) {
+    out.version(true);
     out.list(heads, (held, o) -> held.poster.write(writeReceipt(held.receipt, certificates, o)));
     out.list(signed, (signature, o) -> writeSigned(signature, certificates, o));
     out.bool(sawBadSignature).raw(seating.encode());
-    return out.blob(evidence == null ? new byte[0] : evidence.encode()).toBytes();
+    return out.blob(evidence == null ? new byte[0] : evidence.encode());
   }
 
   private static Encoder writeReceipt(Receipt receipt, Certificates certificates, Encoder out) {
@@ -274,7 +272,7 @@ final class HeldConversation {
     out.name(signature.user().name()).hash(signature.device()).blob(signature.endorsement());
   }
 
-  static HeldConversation decode(ConversationId id, byte[] bytes, Certificates certificates) {
+  static HeldConversation decode(ConversationId id, ByteBuffer bytes, Certificates certificates) {
     return Decoder.whole(
         bytes, "stored conversation", in -> new HeldConversation(id).read(in, certificates));
   }

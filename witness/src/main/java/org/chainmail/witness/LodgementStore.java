@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.Arrays;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
@@ -20,10 +19,9 @@ import org.chainmail.wire.witness.Lodgements;
 
 /**
  * Keeps each relay node's last word on how far its shards have come, so that nodes which return
- * from old copies of their disks can find that out.
+ * from old copies of their disks can find that out. For the owner's thread.
  */
-record LodgementStore(
-    Database database, Executor disk, Counter stored, Consumer<RuntimeException> onFailure) {
+record LodgementStore(Database database, Counter stored, Consumer<RuntimeException> onFailure) {
   /** Enough for a node that has led every shard of the largest cluster. */
   private static final int MOST_BYTES = 128 * 1024;
 
@@ -37,14 +35,10 @@ record LodgementStore(
       public void onFrame(ByteBuf frame) {
         MalformedException.requireAtMost(
             frame.readableBytes(), MOST_BYTES, "a lodgement's size in bytes");
-        Changes changes = new Changes();
-        changes.put(WitnessTuning.RECORDS, key, ByteBufUtil.getBytes(frame));
-        connection.channel().config().setAutoRead(false); // A node must not outrun the disk.
         onDisk(
             () -> {
-              database.write(changes);
+              database.write(Changes.of(WitnessTuning.RECORDS, key, ByteBufUtil.getBytes(frame)));
               stored.increment();
-              connection.channel().config().setAutoRead(true);
             });
       }
 
@@ -66,13 +60,10 @@ record LodgementStore(
   }
 
   private void onDisk(Runnable work) {
-    disk.execute(
-        () -> {
-          try {
-            work.run();
-          } catch (StorageException e) {
-            onFailure.accept(e);
-          }
-        });
+    try {
+      work.run();
+    } catch (StorageException e) {
+      onFailure.accept(e);
+    }
   }
 }

@@ -17,27 +17,16 @@ import org.chainmail.protocol.evidence.SignedHead;
  */
 record MemberSignature(Receipt receipt, UserId user, Hash device, byte[] endorsement) {
   /** Sign-ins are too many to keep, so one's certificate stays only as long as its signatures. */
-  record Author(Hash device, byte[] signIn) {
-    private static final byte[] NONE = {};
-
-    static Author of(Certificate member, Certificates certificates) {
-      return new Author(
-          certificates.keep(member.device()), member.signIn().isPresent() ? member.encode() : NONE);
-    }
-
-    MemberSignature signed(Receipt receipt, UserId user, byte[] endorsement) {
-      return new MemberSignature(
-          receipt,
-          user,
-          device,
-          signIn.length == 0 ? endorsement : Bytes.concat(signIn, endorsement));
-    }
+  static byte[] keptFormOf(Endorsement endorsement) {
+    Certificate member = endorsement.member();
+    byte[] rest = endorsement.encodeWithoutMember();
+    return member.signIn().isPresent() ? Bytes.concat(member.encode(), rest) : rest;
   }
 
   static MemberSignature of(SignedHead head, Certificates certificates) {
-    Author author = Author.of(head.member(), certificates);
-    return author.signed(
-        head.receipt(), head.member().subject(), head.endorsement().encodeWithoutMember());
+    Hash device = certificates.keep(head.member().device());
+    return new MemberSignature(
+        head.receipt(), head.member().subject(), device, keptFormOf(head.endorsement()));
   }
 
   long index() {

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** This process's link to the owner of one partition, redialled for as long as it runs. */
 final class OwnerLink implements FrameHandler {
   /** How long a busy link gathers items before it writes. */
-  static final Duration BATCHING = Duration.ofMillis(80);
+  private static final Duration BATCHING = Duration.ofMillis(40);
 
   private static final Logger LOG = LoggerFactory.getLogger(OwnerLink.class);
   private static final WriteBufferWaterMark CONGESTION = new WriteBufferWaterMark(1 << 20, 4 << 20);
@@ -34,7 +34,7 @@ final class OwnerLink implements FrameHandler {
   private final Function<Function<Connection, FrameHandler>, CompletableFuture<Connection>> dialler;
   private final Throttle flusher;
   private @Nullable Connection connection;
-  private @Nullable FrameBatch<Errand> outgoing;
+  private @Nullable FrameBatch outgoing;
   private volatile boolean connected;
   private boolean dialling;
   private long bookmark;
@@ -97,7 +97,7 @@ final class OwnerLink implements FrameHandler {
   private FrameHandler open(Connection opened) {
     opened.channel().config().setWriteBufferWaterMark(CONGESTION);
     connection = opened;
-    outgoing = new FrameBatch<>(opened, items -> header.toBuilder().addAllErrands(items).build());
+    outgoing = new FrameBatch(opened, header, Errands.ERRANDS_FIELD_NUMBER);
     connected = true;
     rounds.onLinked(this);
     return this;

@@ -1,5 +1,7 @@
 package org.chainmail.witness;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
@@ -38,8 +41,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The owner of one partition's conversations: it checks what devices post, stores it, and then
- * tells those who follow. For one thread.
+ * The owner of one partition's conversations: it checks what devices post, stores it, and tells
+ * those who follow. Nothing leaves before the commit, so no device hears of what a crash could take
+ * back. For one thread.
  */
 final class PartitionOwner {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionOwner.class);
@@ -51,15 +55,15 @@ final class PartitionOwner {
   private static final int LISTED_AT_A_TIME = 256;
 
   /**
-   * So many conversations still lie in the processor's cache when they are stored and announced.
+   * The conversations of so many still lie in the processor's cache when they are stored and
+   * announced.
    */
-  private static final int CHANGES_AT_A_TIME = 32;
+  private static final int ERRANDS_AT_A_TIME = 32;
 
   private final ConversationStore store;
   private final Trust trust;
   private final DirectoryState directory;
   private final Subscribers subscribers = new Subscribers();
-  private final ChangeLog changeLog;
   private final Counter refused;
   private final Counter forks;
 
@@ -68,55 +72,57 @@ final class PartitionOwner {
 
   private final Set<ConversationId> urgent = new HashSet<>();
 
-  /** Answers wait for the commit too, so no device hears of what a crash could take back. */
-  private final List<Runnable> answers = new ArrayList<>();
-
   PartitionOwner(
       ConversationStore store, Trust trust, DirectoryState directory, MeterRegistry meters) {
     this.store = store;
-    this.changeLog = store.changeLog();
     this.trust = trust;
     this.directory = directory;
     this.refused = meters.counter("chainmail.witness.refused");
     this.forks = meters.counter("chainmail.witness.forks");
   }
 
-  void handle(SubscriberLink link, Errand errand) {
-    Subscribers.Subscriber from = link.subscribers().get(errand.getSession());
+  void handle(SubscriberLink link, List<Errand> errands) {
+    for (List<Errand> some : Lists.partition(errands, ERRANDS_AT_A_TIME)) {
+      store.prefetch(reportedIn(some));
+      some.forEach(errand -> handle(link, errand));
+      storeChanged();
+    }
+  }
+
+  private static List<ByteString> reportedIn(List<Errand> errands) {
+    return Lists.transform(errands, errand -> errand.getReport().getConversation());
+  }
+
+  private void handle(SubscriberLink link, Errand errand) {
     try {
-      if (errand.hasSubscribe()) {
-        from =
-            subscribers.add(
-                link, errand.getSession(), new UserId(errand.getSubscribe()), errand.getBookmark());
-      }
-      if (from != null) {
-        handle(from, errand);
-      }
+      UserId user = new UserId(errand.getUser());
+      handle(new Subscribers.Subscriber(link, errand.getSession(), user), errand);
     } catch (MalformedException e) {
       refused.increment();
-      LOG.debug("Refused a post by {}: {}", from == null ? "nobody" : from.user(), e.getMessage());
-    }
-    if (changed.size() >= CHANGES_AT_A_TIME) {
-      commit();
+      LOG.debug("Refused a post by {}: {}", errand.getUser(), e.getMessage());
     }
   }
 
   private void handle(Subscribers.Subscriber from, Errand errand) {
     switch (errand.getKindCase()) {
-      case SUBSCRIBE -> from.link().oweListing(from);
+      case SUBSCRIBE -> {
+        subscribers.add(from);
+        from.link().oweListing(from, errand.getSubscribe());
+      }
       case UNSUBSCRIBE -> subscribers.remove(from);
       case REPORT -> onReport(from, errand);
       case EVIDENCE -> onEvidence(from, Evidence.decode(errand.getEvidence().toByteArray()));
-      case ASK -> {
-        ConversationId conversation = Protos.conversation(errand.getAsk());
-        answers.add(() -> answer(from, conversation, errand));
-      }
+      case ASK -> answer(from, Protos.conversation(errand.getAsk()), errand);
       case KIND_NOT_SET -> {}
     }
   }
 
+  void onOpen(SubscriberLink link) {
+    subscribers.open(link);
+  }
+
   void onClose(SubscriberLink link) {
-    subscribers.removeAll(link);
+    subscribers.close(link);
   }
 
   /** Whether some device waits for its listing on a link that passes the test. */
@@ -124,27 +130,30 @@ final class PartitionOwner {
     return subscribers.links().stream().filter(SubscriberLink::owesListing).anyMatch(on);
   }
 
-  /** Stores all that was handled, and only then tells devices of it. */
+  /** Commits all that was handled, and only then tells devices of it. */
   void publish() {
-    commit();
-    answers.forEach(Runnable::run);
-    answers.clear();
+    store.commit();
     for (SubscriberLink link : subscribers.links()) {
       listSome(link);
-      link.flush(changeLog.bookmark());
+      link.flush(store.bookmarks().current());
     }
   }
 
-  private void commit() {
-    store.commit();
+  private void storeChanged() {
     changed.forEach(
-        (conversation, held) -> announce(held, held.notice(), urgent.contains(conversation)));
+        (conversation, held) -> {
+          store.put(held);
+          announce(held, held.notice(), urgent.contains(conversation));
+        });
     changed.clear();
     urgent.clear();
   }
 
   private void onReport(Subscribers.Subscriber from, Errand errand) {
-    MemberSignature.Author device = deviceOf(from, errand);
+    if (!errand.getCertificate().isEmpty()) {
+      store.certificates().keep(Certificate.decode(errand.getCertificate().toByteArray()));
+    }
+    Hash device = Protos.hash(errand.getDevice());
     Report report = errand.getReport();
     HeldConversation held = load(Protos.conversation(report.getConversation()));
     Optional<Receipt> known = held.receiptFor(Protos.hash(report.getDigest()));
@@ -168,22 +177,14 @@ final class PartitionOwner {
     }
     news |=
         held.endorse(
-            device.signed(receipt, from.user(), errand.getEndorsement().toByteArray()),
+            new MemberSignature(
+                receipt, from.user(), device, errand.getEndorsement().toByteArray()),
             this::isGood);
     if (news) {
       save(held, wasForked);
     } else if (!report.getReceipt().isEmpty()) {
-      answers.add(
-          () -> tell(List.of(from), load(held.conversation()))); // The device was out of date.
+      tell(from, held); // The device was out of date.
     }
-  }
-
-  private MemberSignature.Author deviceOf(Subscribers.Subscriber from, Errand errand) {
-    if (!errand.getDevice().isEmpty()) {
-      Certificate device = Certificate.decode(errand.getDevice().toByteArray());
-      from.setDevice(MemberSignature.Author.of(device, store.certificates()));
-    }
-    return from.device().orElseThrow(() -> new MalformedException("its device is not known"));
   }
 
   private boolean isGood(MemberSignature signature) {
@@ -271,7 +272,6 @@ final class PartitionOwner {
   }
 
   private void save(HeldConversation held, boolean wasForked) {
-    store.put(held);
     changed.put(held.conversation(), held);
     if (held.isForked() && !wasForked) {
       urgent.add(held.conversation());
@@ -281,7 +281,8 @@ final class PartitionOwner {
   }
 
   private HeldConversation load(ConversationId conversation) {
-    HeldConversation held = store.get(conversation);
+    HeldConversation held = changed.get(conversation);
+    held = held != null ? held : store.get(conversation);
     held.dropDiscredited(directory::isRevoked);
     return held;
   }
@@ -314,24 +315,25 @@ final class PartitionOwner {
   }
 
   /** Lists one user's conversations to some of their devices, and returns how many there were. */
-  private int list(SubscriberLink link, List<Subscribers.Subscriber> to) {
-    UserId user = to.getFirst().user();
+  private int list(SubscriberLink link, SubscriberLink.Listing listing) {
+    UserId user = listing.user();
+    Set<Integer> to = listing.bookmarks().keySet();
     long since =
-        to.stream()
-            .mapToLong(each -> changeLog.timeOf(each.bookmark()).orElse(-1))
+        listing.bookmarks().values().stream()
+            .mapToLong(bookmark -> store.bookmarks().timeOf(bookmark).orElse(-1))
             .min()
             .orElse(-1);
     boolean resumes = since >= 0;
     List<ConversationId> known =
-        store.conversationsOf(user, LISTED, id -> !resumes || changeLog.hasChangedSince(since, id));
+        store.conversationsOf(user, LISTED, id -> !resumes || store.hasChangedSince(since, id));
     for (ConversationId conversation : known) {
       HeldConversation held = load(conversation);
       // A former member must not learn of its pace by coming back.
       if (!resumes
           || held.isForked()
           || !held.seating().isRemoved(user)
-          || changeLog.wasRemovedSince(since, conversation, user)) {
-        tell(to, held);
+          || store.wasRemovedSince(since, conversation, user)) {
+        noticeFor(user, held).ifPresent(notice -> link.send(to, notice));
       }
     }
     link.send(
@@ -340,18 +342,18 @@ final class PartitionOwner {
     return known.size();
   }
 
-  private static void tell(List<Subscribers.Subscriber> devices, HeldConversation held) {
-    Seating.Seat seat = held.seating().seats().get(devices.getFirst().user());
-    if (seat != null) {
-      Notice notice = seat.removed() ? held.partingNotice(seat) : held.notice();
-      devices
-          .getFirst()
-          .link()
-          .send(devices, Dispatch.newBuilder().setNotice(notice.toByteString()));
-    }
+  private static void tell(Subscribers.Subscriber to, HeldConversation held) {
+    noticeFor(to.user(), held).ifPresent(to::send);
+  }
+
+  private static Optional<Dispatch.Builder> noticeFor(UserId user, HeldConversation held) {
+    return Optional.ofNullable(held.seating().seats().get(user))
+        .map(seat -> seat.removed() ? held.partingNotice(seat) : held.notice())
+        .map(notice -> Dispatch.newBuilder().setNotice(notice.toByteString()));
   }
 
   private void answer(Subscribers.Subscriber to, ConversationId conversation, Errand ask) {
+    storeChanged(); // Announced later, a change would replace the notice that solicits.
     HeldConversation held = load(conversation);
     Seating.Seat seat = held.seating().seats().get(to.user());
     Dossier.Builder dossier = Dossier.newBuilder().setConversation(Protos.bytes(conversation));
@@ -376,10 +378,7 @@ final class PartitionOwner {
       }
       solicitFor(to.user(), held);
     }
-    tell(List.of(to), held);
-    to.link()
-        .send(
-            List.of(to),
-            Dispatch.newBuilder().setDossier(dossier.build().toByteString()).setUrgent(true));
+    tell(to, held);
+    to.send(Dispatch.newBuilder().setDossier(dossier.build().toByteString()).setUrgent(true));
   }
 }

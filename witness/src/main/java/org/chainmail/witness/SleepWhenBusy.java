@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  * of posts and not for each, which costs less than the posts' own handling on cold caches.
  */
 record SleepWhenBusy(BooleanSupplier isBusy) implements SelectStrategy {
-  private static final Duration NAP = Duration.ofMillis(10);
+  private static final Duration NAP = Duration.ofMillis(25);
 
   @Override
   public int calculateStrategy(IntSupplier poll, boolean hasTasks) throws Exception {

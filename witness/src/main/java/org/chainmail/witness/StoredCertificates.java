@@ -5,34 +5,32 @@ import static org.chainmail.witness.WitnessTuning.RECORDS;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.storage.Changes;
-import org.chainmail.storage.Database;
+import org.chainmail.storage.Records;
 
-/** Each is written at once, and so before any record that names it. For one thread. */
+/** Each is committed with the first record that names it, or before. For one thread. */
 final class StoredCertificates implements Certificates {
   private static final int CERTIFICATE = 'c'; // id -> certificate
   private static final int CACHED = 20_000;
 
-  private final Database database;
+  private final Records facts;
   private final Set<Hash> written = new HashSet<>();
   private final LoadingCache<Hash, Certificate> cached =
       Caffeine.newBuilder().maximumSize(CACHED).executor(Runnable::run).build(this::read);
 
-  StoredCertificates(Database database) {
-    this.database = database;
+  StoredCertificates(Records facts) {
+    this.facts = facts;
   }
 
   @Override
   public Hash keep(Certificate certificate) {
     if (written.add(certificate.id())) {
-      Changes change = new Changes();
-      change.put(RECORDS, key(certificate.id()), certificate.encode());
-      database.write(change);
+      facts.write(Changes.of(RECORDS, key(certificate.id()), certificate.encode()));
     }
     return certificate.id();
   }
@@ -43,7 +41,11 @@ final class StoredCertificates implements Certificates {
   }
 
   private Certificate read(Hash id) {
-    return Certificate.decode(Objects.requireNonNull(database.get(RECORDS, key(id))));
+    byte[] stored = facts.get(RECORDS, key(id));
+    if (stored == null) {
+      throw new MalformedException("another witness never sent the certificate " + id);
+    }
+    return Certificate.decode(stored);
   }
 
   private static byte[] key(Hash id) {

@@ -1,9 +1,8 @@
 package org.chainmail.witness;
 
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -15,17 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The way back to a witness process and its devices. For the owner's thread. */
 final class SubscriberLink {
+  /** One user's sessions that wait to be listed, with the bookmark that each connected with. */
+  record Listing(UserId user, Map<Integer, Long> bookmarks) {}
+
   /** Listings wait while more than this is unsent. */
   private static final long ROOM_BYTES = 2L * 1024 * 1024;
 
   private final int number;
   private final Connection connection;
-  private final FrameBatch<Dispatch> outgoing;
+  private final FrameBatch outgoing;
 
   /** Devices that wait for their listing, oldest first. Those of one user share it. */
-  private final SequencedMap<UserId, List<Subscribers.Subscriber>> unlisted = new LinkedHashMap<>();
+  private final SequencedMap<UserId, Listing> unlisted = new LinkedHashMap<>();
 
-  private final Map<Integer, Subscribers.Subscriber> subscribers = new HashMap<>();
   private Dispatch.@Nullable Builder addressed;
 
   /** No other link of this owner has had the number. */
@@ -33,17 +34,12 @@ final class SubscriberLink {
     this.number = number;
     this.connection = connection;
     outgoing =
-        new FrameBatch<>(
-            connection, items -> Dispatches.newBuilder().addAllDispatches(items).build());
+        new FrameBatch(
+            connection, Dispatches.getDefaultInstance(), Dispatches.DISPATCHES_FIELD_NUMBER);
   }
 
   int number() {
     return number;
-  }
-
-  /** By session. */
-  Map<Integer, Subscribers.Subscriber> subscribers() {
-    return subscribers;
   }
 
   /** Adds a session to the next {@link #sendToAddressed}. Gives true for the first. */
@@ -57,33 +53,36 @@ final class SubscriberLink {
     addressed = null;
   }
 
-  /** They must be this link's. */
-  void send(List<Subscribers.Subscriber> to, Dispatch.Builder dispatch) {
-    to.forEach(device -> dispatch.addSessions(device.session()));
-    outgoing.add(dispatch.build());
+  void send(Collection<Integer> sessions, Dispatch.Builder dispatch) {
+    outgoing.add(dispatch.addAllSessions(sessions).build());
   }
 
   boolean hasRoom() {
     return connection.isOpen() && connection.channel().bytesBeforeWritable() < ROOM_BYTES;
   }
 
-  void oweListing(Subscribers.Subscriber device) {
-    unlisted.computeIfAbsent(device.user(), _ -> new ArrayList<>(2)).add(device);
+  void oweListing(Subscribers.Subscriber device, long bookmark) {
+    unlisted
+        .computeIfAbsent(device.user(), user -> new Listing(user, new HashMap<>()))
+        .bookmarks
+        .put(device.session(), bookmark);
   }
 
   void cancelListing(Subscribers.Subscriber device) {
-    List<Subscribers.Subscriber> waiting = unlisted.get(device.user());
-    if (waiting != null && waiting.remove(device) && waiting.isEmpty()) {
-      unlisted.remove(device.user());
-    }
+    unlisted.computeIfPresent(
+        device.user(),
+        (_, waiting) -> {
+          waiting.bookmarks.remove(device.session());
+          return waiting.bookmarks.isEmpty() ? null : waiting;
+        });
   }
 
   boolean owesListing() {
     return !unlisted.isEmpty();
   }
 
-  /** The devices of the user who has waited longest. There must be one. */
-  List<Subscribers.Subscriber> takeUnlisted() {
+  /** That of the user who has waited longest. There must be one. */
+  Listing takeUnlisted() {
     return Objects.requireNonNull(unlisted.pollFirstEntry()).getValue();
   }
 

@@ -14,56 +14,21 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.witness.Dispatch;
 import org.chainmail.wire.witness.Notice;
-import org.jspecify.annotations.Nullable;
 
 /** The devices that are connected to any witness process, as one partition's owner sees them. */
 final class Subscribers {
-  static final class Subscriber {
-    private final SubscriberLink link;
-    private final int session;
-    private final UserId user;
-    private final long bookmark;
-    private MemberSignature.@Nullable Author device;
-
-    private Subscriber(SubscriberLink link, int session, UserId user, long bookmark) {
-      this.link = link;
-      this.session = session;
-      this.user = user;
-      this.bookmark = bookmark;
-    }
-
-    SubscriberLink link() {
-      return link;
-    }
-
-    int session() {
-      return session;
-    }
-
-    UserId user() {
-      return user;
+  /** Each errand says all of this, so handling one looks nothing up about its device. */
+  record Subscriber(SubscriberLink link, int session, UserId user) {
+    void send(Dispatch.Builder dispatch) {
+      link.send(List.of(session), dispatch);
     }
 
     private long address() {
       return (long) link.number() << Integer.SIZE | Integer.toUnsignedLong(session);
-    }
-
-    /** The one that it connected with. */
-    long bookmark() {
-      return bookmark;
-    }
-
-    /** Known from its first report on. */
-    Optional<MemberSignature.Author> device() {
-      return Optional.ofNullable(device);
-    }
-
-    void setDevice(MemberSignature.Author author) {
-      device = author;
     }
   }
 
@@ -90,16 +55,13 @@ final class Subscribers {
     return KEYS.hashBytes(user.name().getBytes(StandardCharsets.US_ASCII)).asLong();
   }
 
-  Subscriber add(SubscriberLink link, int session, UserId user, long bookmark) {
+  void open(SubscriberLink link) {
     links.put(link.number(), link);
-    Subscriber added = new Subscriber(link, session, user, bookmark);
-    Subscriber replaced = link.subscribers().put(session, added);
-    if (replaced != null) {
-      forget(replaced);
-    }
-    long key = keyOf(user);
-    addresses.put(key, Longs.concat(addressesOf(key), new long[] {added.address()}));
-    return added;
+  }
+
+  void add(Subscriber device) {
+    long key = keyOf(device.user);
+    addresses.put(key, Longs.concat(addressesOf(key), new long[] {device.address()}));
   }
 
   /**
@@ -118,7 +80,7 @@ final class Subscribers {
     List<SubscriberLink> used = new ArrayList<>();
     for (long[] ofUser : found) {
       for (long address : ofUser) {
-        SubscriberLink link = links.get((int) (address >>> Integer.SIZE));
+        SubscriberLink link = links.get(linkOf(address));
         if (link.address((int) address)) {
           used.add(link);
         }
@@ -137,29 +99,32 @@ final class Subscribers {
     return links.values();
   }
 
-  void remove(Subscriber subscriber) {
-    subscriber.link.subscribers().remove(subscriber.session);
-    forget(subscriber);
+  void remove(Subscriber device) {
+    device.link.cancelListing(device);
+    forget(keyOf(device.user), address -> address == device.address());
   }
 
-  void removeAll(SubscriberLink link) {
+  void close(SubscriberLink link) {
     links.remove(link.number());
-    link.subscribers().values().forEach(this::forget);
-    link.subscribers().clear();
+    for (long user : Longs.toArray(addresses.keySet())) {
+      forget(user, address -> linkOf(address) == link.number());
+    }
+  }
+
+  private static int linkOf(long address) {
+    return (int) (address >>> Integer.SIZE);
   }
 
   private long[] addressesOf(long user) {
     return Objects.requireNonNullElse(addresses.get(user), NONE);
   }
 
-  private void forget(Subscriber gone) {
-    gone.link.cancelListing(gone);
-    long key = keyOf(gone.user);
-    long[] left = Arrays.stream(addressesOf(key)).filter(each -> each != gone.address()).toArray();
+  private void forget(long user, LongPredicate gone) {
+    long[] left = Arrays.stream(addressesOf(user)).filter(gone.negate()).toArray();
     if (left.length == 0) {
-      addresses.remove(key);
+      addresses.remove(user);
     } else {
-      addresses.put(key, left);
+      addresses.put(user, left);
     }
   }
 }

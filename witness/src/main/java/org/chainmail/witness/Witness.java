@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
 import org.chainmail.storage.Database;
+import org.chainmail.storage.DiskFolder;
 import org.chainmail.storage.RocksDatabase;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.identity.Identity;
@@ -29,11 +31,15 @@ import org.chainmail.wire.transport.WebSocketServer;
  * but not forge. It serves its own devices, and owns one partition of the conversations.
  */
 public final class Witness implements AutoCloseable {
+  private static final int HANDSHAKE_THREADS = 2;
+
   private final Database database;
   private final AtomicBoolean busy = new AtomicBoolean();
   private final EventLoopGroup sockets =
       Transport.newGroup("witness-sockets", 1, () -> new SleepWhenBusy(busy::get));
   private final EventLoopGroup disk = Transport.newGroup("witness-owner", 1);
+  private final EventLoopGroup handshakes =
+      Transport.newGroup("witness-handshakes", HANDSHAKE_THREADS);
   private final WitnessService service;
   private final WebSocketServer server;
 
@@ -44,15 +50,24 @@ public final class Witness implements AutoCloseable {
     if (identity.certificate().role() != Role.WITNESS) {
       throw new IOException("the identity is " + identity.certificate() + ", not a witness's");
     }
-    database = new RocksDatabase(config.data().resolve("heads"), WitnessTuning.LAYOUT);
+    Path heads = config.data().resolve("heads");
+    database = new RocksDatabase(heads, WitnessTuning.LAYOUT);
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
     WitnessService.Threads threads = new WitnessService.Threads(sockets.next(), disk.next(), busy);
     service =
         new WitnessService(
-            config, receipts, directory, database, threads, new SecureRandom(), meters);
+            config,
+            receipts,
+            directory,
+            database,
+            new DiskFolder(heads),
+            threads,
+            new SecureRandom(),
+            meters);
     try {
       server =
-          WebSocketServer.start(identity, config.forBrowsers(), config.listen(), sockets, service);
+          WebSocketServer.start(
+              identity, config.forBrowsers(), config.listen(), handshakes, service);
     } catch (IOException e) {
       release();
       throw e;
@@ -84,8 +99,8 @@ public final class Witness implements AutoCloseable {
   }
 
   private void release() {
-    Transport.shutDown(sockets);
-    Transport.shutDown(disk);
+    List.of(handshakes, sockets, disk).forEach(Transport::shutDown);
+    service.close();
     database.close();
   }
 

@@ -3,6 +3,7 @@ package org.chainmail.witness;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,13 +15,14 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
 import org.chainmail.storage.Database;
+import org.chainmail.storage.Folder;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Gate;
 
-/** What a witness does, on the threads, connections and database that it is given. */
-public final class WitnessService implements Gate {
+/** What a witness does, on the threads, connections and disk that it is given. */
+public final class WitnessService implements Gate, AutoCloseable {
   private static final String NO_DIRECTORY = "there is no copy of the authority's directory yet";
 
   /** Connects to a witness process, as {@code WebSocketClient.connect} does. */
@@ -32,14 +34,16 @@ public final class WitnessService implements Gate {
   /**
    * The two threads of a witness.
    *
-   * @param sockets serves every connection
-   * @param owner may block on the database
+   * @param sockets serves devices, and sends their errands to the owners
+   * @param owner serves other witnesses and relay nodes, and may block on the disk
    * @param busy set while so many posts arrive that the sockets' thread should gather them
    */
   public record Threads(EventLoop sockets, EventLoop owner, AtomicBoolean busy) {}
 
   private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private final DirectoryState directory;
+  private final Threads threads;
+  private final ConversationStore store;
   private final DeviceRounds rounds;
   private final OwnerThread partition;
   private final LodgementStore lodgements;
@@ -49,19 +53,18 @@ public final class WitnessService implements Gate {
       Trust trust,
       DirectoryState directory,
       Database database,
+      Folder folder,
       Threads threads,
       RandomGenerator random,
       MeterRegistry meters) {
     this.directory = directory;
-    PartitionOwner owner =
-        new PartitionOwner(new ConversationStore(database, random), trust, directory, meters);
-    partition = new OwnerThread(config, owner, threads.sockets, threads.owner, failure::complete);
+    this.threads = threads;
+    store = new ConversationStore(database, folder, random);
+    PartitionOwner owner = new PartitionOwner(store, trust, directory, meters);
+    partition = new OwnerThread(config, owner, threads.owner, failure);
     lodgements =
         new LodgementStore(
-            database,
-            threads.owner,
-            meters.counter("chainmail.witness.lodgements"),
-            failure::complete);
+            database, meters.counter("chainmail.witness.lodgements"), failure::complete);
     rounds = new DeviceRounds(config, directory, threads.sockets, threads.busy, meters);
   }
 
@@ -82,6 +85,17 @@ public final class WitnessService implements Gate {
   /** Completes if the store fails. The witness must then be stopped. */
   public CompletableFuture<RuntimeException> failure() {
     return failure;
+  }
+
+  /** Once its threads have stopped. Leaves the database open. */
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  @Override
+  public Optional<EventLoopGroup> loopsFor(Certificate peer) {
+    return Optional.of(peer.role() == Role.DEVICE ? threads.sockets : threads.owner);
   }
 
   @Override

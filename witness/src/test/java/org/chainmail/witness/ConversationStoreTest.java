@@ -9,11 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
+import org.chainmail.storage.Database;
+import org.chainmail.storage.DiskFolder;
 import org.chainmail.storage.RocksDatabase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,71 +29,119 @@ class ConversationStoreTest {
   /** The fixture has one conversation in a table file and one in the log. */
   @Test
   void whatTheFirstReleaseStoredIsStillListed() throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/fixtures/0.1.0.zip"));
-        Stream<Path> files = Files.list(zip.getPath("/"))) {
-      for (Path file : files.toList()) {
-        Files.copy(file, folder.resolve(file.getFileName().toString()));
-      }
-    }
+    unpackFirstRelease();
     for (int start = 0; start < 2; start++) {
-      try (ConversationStore store =
-          new ConversationStore(
-              new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
-        assertThat(store.conversationsOf(ALICE, 10, _ -> true)).containsExactly(ward(1), ward(2));
-        assertThat(store.conversationsOf(new UserId("al"), 10, _ -> true)).containsExactly(ward(1));
-        assertThat(
-                store.conversationsOf(
-                    new UserId("someone.with.a.long.name@larkspur"), 10, _ -> true))
-            .containsExactly(ward(2));
-        assertThat(store.get(ward(1)).notice().getIndex()).isEqualTo(10);
-        assertThat(store.get(ward(2)).notice().getIndex()).isEqualTo(20);
-      }
+      run(
+          store -> {
+            assertThat(store.conversationsOf(ALICE, 10, _ -> true))
+                .containsExactly(ward(1), ward(2));
+            assertThat(store.conversationsOf(new UserId("al"), 10, _ -> true))
+                .containsExactly(ward(1));
+            assertThat(
+                    store.conversationsOf(
+                        new UserId("someone.with.a.long.name@larkspur"), 10, _ -> true))
+                .containsExactly(ward(2));
+            assertThat(store.get(ward(1)).notice().getIndex()).isEqualTo(10);
+            assertThat(store.get(ward(2)).notice().getIndex()).isEqualTo(20);
+          });
     }
+  }
+
+  @Test
+  void whatTheFirstReleaseStoredDoesNotReplaceALaterChange() throws IOException {
+    unpackFirstRelease();
+    run(store -> seat(store, ward(1), new Seating.Seat(15, true)));
+
+    run(store -> assertThat(store.get(ward(1)).seating().isRemoved(ALICE)).isTrue());
   }
 
   @Test
   void aListingJoinsWhatIsOnDiskAndInMemoryUpToItsLimit() throws IOException {
     List<ConversationId> all =
         IntStream.range(0, 1000).mapToObj(ConversationStoreTest::ward).toList();
-    try (ConversationStore store =
-        new ConversationStore(
-            new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
-      IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i)));
-      store.commit();
-    }
-    try (ConversationStore store =
-        new ConversationStore(
-            new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
-      IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i + 1)));
-      store.putFollower(new UserId("bob"), ward(1000));
-      store.commit();
+    run(
+        store -> {
+          IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i)));
+          store.commit();
+        });
+    run(
+        store -> {
+          IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i + 1)));
+          store.putFollower(new UserId("bob"), ward(1000));
+          store.commit();
 
-      assertThat(store.conversationsOf(ALICE, 2000, _ -> true)).isEqualTo(all);
-      assertThat(store.conversationsOf(ALICE, 7, _ -> true)).isEqualTo(all.subList(0, 7));
-      assertThat(store.conversationsOf(new UserId("carol"), 7, _ -> true)).isEmpty();
-    }
+          assertThat(store.conversationsOf(ALICE, 2000, _ -> true)).isEqualTo(all);
+          assertThat(store.conversationsOf(ALICE, 7, _ -> true)).isEqualTo(all.subList(0, 7));
+          assertThat(store.conversationsOf(new UserId("carol"), 7, _ -> true)).isEmpty();
+        });
   }
 
   @Test
   void aSeatThatChangesAfterItWasStoredIsStoredAndToldAnew() throws IOException {
-    try (ConversationStore store =
-        new ConversationStore(
-            new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
-      HeldConversation held = store.get(ward(1));
-      held.seating().seat(ALICE, new Seating.Seat(0, false), _ -> {});
-      store.put(held);
-      store.commit();
-      assertThat(held.seating().audience()).containsExactly(Subscribers.keyOf(ALICE));
+    run(
+        store -> {
+          HeldConversation held = seat(store, ward(1), new Seating.Seat(0, false));
+          assertThat(held.seating().audience()).containsExactly(Subscribers.keyOf(ALICE));
 
-      held.seating().seat(ALICE, new Seating.Seat(5, true), _ -> {});
-      store.put(held);
-      store.commit();
-      assertThat(held.seating().audience()).isEmpty();
+          held.seating().seat(ALICE, new Seating.Seat(5, true), _ -> {});
+          store.put(held);
+          store.commit();
+          assertThat(held.seating().audience()).isEmpty();
+        });
+    run(store -> assertThat(store.get(ward(1)).seating().isRemoved(ALICE)).isTrue());
+  }
+
+  @Test
+  void aRestartKeepsWhatHasChangedSinceABookmark() throws IOException {
+    long[] bookmark = {0};
+    run(
+        store -> {
+          seat(store, ward(1), new Seating.Seat(0, false));
+          bookmark[0] = store.bookmarks().current();
+          seat(store, ward(2), new Seating.Seat(0, false));
+        });
+    run(
+        store -> {
+          long time = store.bookmarks().timeOf(bookmark[0]).orElseThrow();
+          assertThat(store.hasChangedSince(time, ward(1))).isFalse();
+          assertThat(store.hasChangedSince(time, ward(2))).isTrue();
+        });
+  }
+
+  @Test
+  void oneFoundingHashOnTwoShardsMakesTwoConversations() throws IOException {
+    run(
+        store -> {
+          seat(store, ward(1), new Seating.Seat(0, false));
+          assertThat(store.get(new ConversationId(1, ward(1).founding())).seating().seats())
+              .isEmpty();
+        });
+  }
+
+  private static HeldConversation seat(
+      ConversationStore store, ConversationId conversation, Seating.Seat seat) {
+    HeldConversation held = store.get(conversation);
+    held.seating().seat(ALICE, seat, _ -> {});
+    store.put(held);
+    store.commit();
+    return held;
+  }
+
+  /** From one start to the next. */
+  private void run(Consumer<ConversationStore> process) throws IOException {
+    try (Database database = new RocksDatabase(folder, WitnessTuning.LAYOUT);
+        ConversationStore store =
+            new ConversationStore(database, new DiskFolder(folder), new SecureRandom())) {
+      process.accept(store);
     }
-    try (ConversationStore store =
-        new ConversationStore(
-            new RocksDatabase(folder, WitnessTuning.LAYOUT), new SecureRandom())) {
-      assertThat(store.get(ward(1)).seating().isRemoved(ALICE)).isTrue();
+  }
+
+  private void unpackFirstRelease() throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/fixtures/0.1.0.zip"));
+        Stream<Path> files = Files.list(zip.getPath("/"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, folder.resolve(file.getFileName().toString()));
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
@@ -237,7 +238,8 @@ class HeldConversationTest {
   }
 
   private HeldConversation stored() {
-    return HeldConversation.decode(WARD, held.encode(certificates), certificates);
+    return HeldConversation.decode(
+        WARD, held.write(certificates, new Encoder()).drain(), certificates);
   }
 
   private boolean isGood(MemberSignature signature) {

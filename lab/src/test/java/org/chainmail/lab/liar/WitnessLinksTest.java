@@ -103,7 +103,8 @@ class WitnessLinksTest extends Story {
   @Test
   void nonsenseFromAnotherWitnessHarmsOnlyItsOwnLink() throws IOException {
     Peer other = new Peer(hospital.authority().newIdentity(Role.WITNESS, "w9").signer());
-    Errand badName = Errand.newBuilder().setSession(1).setSubscribe("No Such Name").build();
+    Errand badName =
+        Errand.newBuilder().setSession(1).setUser("No Such Name").setSubscribe(0).build();
     other.connection.send(Errands.newBuilder().setPartitions(1).addErrands(badName).build());
     other.connection.send(Errands.newBuilder().setPartitions(7).build());
 

@@ -62,15 +62,16 @@ final class ChainRecord {
 
   /** Becomes a copy of a stored record, or empty if there is none. Gives whether there is. */
   boolean load(RecordTable table, Hash key) {
-    int stored = table.copy(key, bytes);
-    if (stored > bytes.length) {
-      reserve(stored);
-      table.copy(key, bytes);
-    } else if (stored == 0) {
-      Arrays.fill(bytes, 0, EMPTY_BYTES, (byte) 0);
+    ByteBuffer stored = table.view(key);
+    if (stored == null) {
+      size = EMPTY_BYTES;
+      Arrays.fill(bytes, 0, size, (byte) 0);
+      return false;
     }
-    size = stored == 0 ? EMPTY_BYTES : stored;
-    return stored > 0;
+    size = stored.remaining();
+    reserve(size);
+    stored.get(bytes, 0, size);
+    return true;
   }
 
   /** Valid until the next change. */

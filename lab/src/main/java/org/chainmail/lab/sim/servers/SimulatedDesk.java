@@ -30,7 +30,7 @@ final class SimulatedDesk implements Gate {
   static void open(SimulatedAuthority authority, Network network) {
     SimulatedProcess process = authority.machine().start();
     SimulatedThread thread = process.newThread();
-    network.listen(process, () -> thread, new SimulatedDesk(authority));
+    network.listen(process, _ -> thread, new SimulatedDesk(authority));
   }
 
   @Override

@@ -83,7 +83,7 @@ public final class SimulatedNode implements Program {
             meters);
     mirror.follow(process, gateway::onRevocation);
     cluster.start(shards, new Switchboard(gateway, shards, cluster::fail));
-    relay.network().listen(process, loops::next, gateway);
+    relay.network().listen(process, _ -> loops.next(), gateway);
   }
 
   /** Gives away the shards that it leads. */

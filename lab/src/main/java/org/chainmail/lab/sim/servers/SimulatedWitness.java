@@ -19,6 +19,7 @@ import org.chainmail.lab.sim.world.SimulatedThread;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.storage.Database;
+import org.chainmail.storage.Databases;
 import org.chainmail.witness.WitnessConfig;
 import org.chainmail.witness.WitnessService;
 
@@ -64,12 +65,14 @@ public final class SimulatedWitness implements Program {
   public void start() {
     SimulatedProcess process = machine.start();
     SimulatedThread sockets = process.newThread();
+    Databases disk = machine.disk().databases(true);
     WitnessService service =
         new WitnessService(
             config,
             authority.trust(),
             mirror.directory(),
-            openDatabase(),
+            openDatabase(disk),
+            disk.files(config.data()),
             new WitnessService.Threads(sockets, process.newThread(), new AtomicBoolean()),
             process.world().dice(),
             new CompositeMeterRegistry());
@@ -78,7 +81,8 @@ public final class SimulatedWitness implements Program {
             .failure()
             .thenAccept(e -> process.world().halt(name(), Throwables.getStackTraceAsString(e)));
     mirror.follow(process, () -> {});
-    network.listen(process, () -> sockets, service);
+    network.listen(
+        process, peer -> (SimulatedThread) service.loopsFor(peer).orElseThrow(), service);
     sockets.execute(
         () ->
             service.start(
@@ -86,9 +90,9 @@ public final class SimulatedWitness implements Program {
                 (owner, open) -> network.dial(sockets, owner, certificate, open)));
   }
 
-  private Database openDatabase() {
+  private Database openDatabase(Databases disk) {
     try {
-      return machine.disk().databases(true).open(config.data());
+      return disk.open(config.data());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.wire.transport.Connection;
@@ -23,7 +22,8 @@ public final class Network {
 
   private static final long NO_SUCH_HOST_NANOS = 20_000_000;
 
-  private record Listener(SimulatedProcess process, Supplier<SimulatedThread> threads, Gate gate) {}
+  private record Listener(
+      SimulatedProcess process, Function<Certificate, SimulatedThread> threads, Gate gate) {}
 
   private final Map<String, Listener> listeners = new HashMap<>();
 
@@ -31,8 +31,9 @@ public final class Network {
     return HostAndPort.fromParts(machine, PORT);
   }
 
-  /** Until the process ends. */
-  public void listen(SimulatedProcess process, Supplier<SimulatedThread> threads, Gate gate) {
+  /** Until the process ends. Each caller is served on the thread that is given for it. */
+  public void listen(
+      SimulatedProcess process, Function<Certificate, SimulatedThread> threads, Gate gate) {
     listeners.put(process.machine().name(), new Listener(process, threads, gate));
   }
 
@@ -94,7 +95,7 @@ public final class Network {
     private void onServer(int roundTripsLeft) {
       Listener listener = listenerOn(server.name());
       if (serving == null && listener.process.isAlive()) {
-        serving = listener.threads.get();
+        serving = listener.threads.apply(caller);
       }
       SimulatedThread own = serving;
       if (own == null || own.isShutdown()) {

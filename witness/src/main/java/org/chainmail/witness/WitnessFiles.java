@@ -1,0 +1,163 @@
+package org.chainmail.witness;
+
+import static org.chainmail.witness.WitnessTuning.RECORDS;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.storage.Changes;
+import org.chainmail.storage.Database;
+import org.chainmail.storage.DeferredRecords;
+import org.chainmail.storage.Folder;
+import org.chainmail.storage.RecordLog;
+import org.chainmail.storage.Records;
+import org.chainmail.storage.SavedTable;
+import org.chainmail.storage.StorageException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table of records, each with the time of its last change, and the facts that seldom change.
+ * Writes gather in memory. A {@link #commit} makes the table's log durable, and only then writes
+ * the facts to the database, in one batch with the log's end. For one thread.
+ */
+final class WitnessFiles implements AutoCloseable {
+  private static final byte[] MARK = {'m'}; // -> the table's progress, and the bookmarks
+
+  /** Earlier releases kept each conversation in the database, and a log of changes beside them. */
+  private static final byte[] OLD_CONVERSATIONS = {'d'};
+
+  private static final byte[] OLD_CHANGES = {'t'};
+  private static final int CONVERTED_BYTES_AT_A_TIME = 16 << 20;
+
+  /** Each change logs a whole record, so copying as much as the relay does would be dear. */
+  private static final int COPIED_FOR_EACH_CHANGED_BYTE = 1;
+
+  private record Mark(SavedTable.Progress table, Bookmarks bookmarks) {}
+
+  private final Database database;
+  private final DeferredRecords facts;
+  private final SavedTable table;
+  private final Bookmarks bookmarks;
+  private final Encoder scratch = new Encoder();
+  private long droppedBefore;
+
+  /** The table takes half of the heap, and what does not fit there is paged to the folder. */
+  WitnessFiles(Database database, Folder folder, RandomGenerator random) {
+    this.database = database;
+    facts = new DeferredRecords(database);
+    Mark mark = readMark(random);
+    bookmarks = mark.bookmarks;
+    table =
+        new SavedTable(
+            folder,
+            new AtomicLong(Runtime.getRuntime().maxMemory() / 2),
+            mark.table,
+            COPIED_FOR_EACH_CHANGED_BYTE,
+            (_, _, _) -> {
+              throw new StorageException(StorageException.Cause.DAMAGE, "a record is not whole");
+            });
+    dropBefore(mark.table.start());
+    convert();
+  }
+
+  private Mark readMark(RandomGenerator random) {
+    byte[] stored = database.get(RECORDS, MARK);
+    return stored == null
+        ? new Mark(SavedTable.Progress.NONE, new Bookmarks(random))
+        : Decoder.whole(
+            stored,
+            "witness's store",
+            in -> {
+              in.version();
+              return new Mark(SavedTable.Progress.read(in), Bookmarks.read(in, random));
+            });
+  }
+
+  /** Nothing is served until the old records are gone, so a crash only starts this again. */
+  private void convert() {
+    long before = table.log().end();
+    database.scan(
+        RECORDS,
+        OLD_CONVERSATIONS,
+        (key, record) -> {
+          put(Hash.digest(Arrays.copyOfRange(key, 1, key.length)), out -> out.raw(record));
+          if (table.log().unflushedBytes() > CONVERTED_BYTES_AT_A_TIME) {
+            commit();
+          }
+          return true;
+        });
+    if (table.log().end() > before) {
+      commit();
+      database.sync();
+      database.deleteAll(RECORDS, OLD_CHANGES);
+      database.deleteAll(RECORDS, OLD_CONVERSATIONS);
+      database.rewrite(RECORDS, OLD_CONVERSATIONS);
+    }
+  }
+
+  Records facts() {
+    return facts;
+  }
+
+  Bookmarks bookmarks() {
+    return bookmarks;
+  }
+
+  void prefetch(List<Hash> keys) {
+    table.records().prefetch(keys);
+  }
+
+  /** Valid until the next put. */
+  @Nullable ByteBuffer get(Hash key) {
+    ByteBuffer stored = table.records().view(key);
+    return stored == null ? null : stored.position(Long.BYTES);
+  }
+
+  void put(Hash key, UnaryOperator<Encoder> record) {
+    table.put(key, record.apply(scratch.u64(bookmarks.nextTime())).drain());
+  }
+
+  boolean wasPutSince(long time, Hash key) {
+    ByteBuffer stored = table.records().view(key);
+    return stored != null && stored.getLong() > time;
+  }
+
+  /** Survives a crash of the process, and after a {@link #sync} a loss of power too. */
+  void commit() {
+    if (table.log().unflushedBytes() + facts.openBytes() == 0) {
+      return;
+    }
+    while (table.copyNextPart()) {}
+    SavedTable.Progress progress = table.cut();
+    table.log().flush();
+    byte[] mark = bookmarks.commit(progress.write(new Encoder().version())).toBytes();
+    facts.cut();
+    facts.commit(Changes.of(RECORDS, MARK, mark));
+    if (progress.start() - droppedBefore >= RecordLog.FILE_BYTES) {
+      dropBefore(progress.start());
+    }
+  }
+
+  void sync() {
+    database.sync();
+  }
+
+  /** An older mark would still need those files, so it must not be able to come back. */
+  private void dropBefore(long address) {
+    sync();
+    table.log().dropBefore(address);
+    droppedBefore = address;
+  }
+
+  /** Drops what is not committed, and leaves the database open. */
+  @Override
+  public void close() {
+    table.close();
+  }
+}

@@ -30,7 +30,7 @@ import org.chainmail.wire.witness.RosterProof;
 
 /**
  * One partition's conversations in a table, and their rosters, removals and followers among the
- * facts. Changes can be read at once, and are saved by {@link #commit}. For one thread. A failure
+ * facts. Changes can be read at once, and are saved after a {@link #cut}. For one thread. A failure
  * of the disk is a {@link StorageException}.
  */
 final class ConversationStore implements AutoCloseable {
@@ -169,13 +169,14 @@ final class ConversationStore implements AutoCloseable {
     return found;
   }
 
-  /** Survives a crash of the process. Evidence also survives a loss of power. */
-  void commit() {
-    files.commit();
-    if (mustSync) {
-      files.sync();
-      mustSync = false;
-    }
+  /**
+   * Gives the commit of the changes so far. Any thread may run it, before the next cut. They then
+   * survive a crash of the process, and evidence also a loss of power.
+   */
+  Runnable cut() {
+    boolean sync = mustSync;
+    mustSync = false;
+    return files.cut(sync);
   }
 
   /** Leaves the database open. */

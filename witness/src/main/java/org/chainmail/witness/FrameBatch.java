@@ -12,7 +12,7 @@ import org.chainmail.wire.transport.Connection;
 
 /**
  * Items on their way to another witness process, cut into frames of a bounded size. Each is encoded
- * at once, while it lies in the processor's cache, and none leaves before a {@link #flush}.
+ * at once, while it lies in the processor's cache, and none leaves before a {@link #cut}.
  */
 final class FrameBatch {
   private static final int FRAME_BYTES = 256 * 1024;
@@ -23,7 +23,7 @@ final class FrameBatch {
   private final Connection connection;
   private final int headerBytes;
   private final int field;
-  private final List<ByteString> frames = new ArrayList<>();
+  private List<ByteString> frames = new ArrayList<>();
   private byte[] open;
   private int size;
 
@@ -63,14 +63,20 @@ final class FrameBatch {
     }
   }
 
-  void flush() {
+  /** Gives the sending of the items so far. */
+  Runnable cut() {
     endFrame();
+    List<ByteString> due = frames;
+    frames = new ArrayList<>();
+    return () -> send(due);
+  }
+
+  private void send(List<ByteString> due) {
     if (connection.channel().bytesBeforeWritable() > UNSENT_BYTES) {
       connection.close(
           new Disconnect(Disconnect.Reason.BUSY, "the other witness reads too slowly"));
-    } else if (!frames.isEmpty()) {
-      connection.send(frames);
+    } else if (!due.isEmpty()) {
+      connection.send(due);
     }
-    frames.clear();
   }
 }

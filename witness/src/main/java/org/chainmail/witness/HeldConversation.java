@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import com.google.common.collect.Iterables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -186,7 +187,7 @@ final class HeldConversation {
   /** Drops what revoked keys and former members signed, so that they can block nothing. */
   void dropDiscredited(Predicate<Hash> revoked) {
     Predicate<Receipt> discredited = receipt -> revoked.test(receipt.node().id());
-    if (heads.stream().map(Held::receipt).anyMatch(discredited)) {
+    if (Iterables.any(heads, held -> discredited.test(held.receipt))) {
       heads = heads.stream().filter(held -> !discredited.test(held.receipt)).toList();
       prefixes.clear();
       seating.distrustEntries();

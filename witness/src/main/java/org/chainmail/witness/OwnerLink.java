@@ -105,7 +105,7 @@ final class OwnerLink implements FrameHandler {
 
   private void flush() {
     if (outgoing != null) {
-      outgoing.flush();
+      outgoing.cut().run();
     }
   }
 

@@ -5,8 +5,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.wire.heads.Throttle;
@@ -15,19 +18,24 @@ import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.witness.Errands;
 
 /**
- * Runs the owner on a thread of its own, so that the disk never holds up a device's socket. That
- * thread reads the other processes' links itself, so an owner that is behind slows them down.
+ * Runs the owner on a thread of its own, which reads the other processes' links itself. It goes on
+ * with the next batch while another thread commits the last.
  */
 final class OwnerThread {
-  /** While busy. Each commit costs a sync, and a write to every link. */
-  private static final Duration COMMIT_PERIOD = Duration.ofMillis(80);
+  /** While busy. Each batch costs a sync, and a write to every link. */
+  private static final Duration BATCHING = Duration.ofMillis(80);
+
+  /** Then a link is not read until the disk has caught up, which in turn slows its devices. */
+  private static final int LINK_BYTES_PER_BATCH = 2 << 20;
 
   private final WitnessConfig config;
   private final PartitionOwner owner;
   private final EventLoop loop;
+  private final Executor disk;
   private final CompletableFuture<RuntimeException> failure;
-  private final Throttle publisher;
-  private final Throttle lister;
+  private final Throttle batches;
+  private final Map<Connection, Integer> bytesInBatch = new LinkedHashMap<>();
+  private boolean committing;
   private int links;
 
   /** A failure of the store, or a bug, completes {@code failure}, and then nothing more is done. */
@@ -35,13 +43,14 @@ final class OwnerThread {
       WitnessConfig config,
       PartitionOwner owner,
       EventLoop loop,
+      Executor disk,
       CompletableFuture<RuntimeException> failure) {
     this.config = config;
     this.owner = owner;
     this.loop = loop;
+    this.disk = disk;
     this.failure = failure;
-    this.publisher = new Throttle(loop, COMMIT_PERIOD, () -> guarded(this::publish));
-    this.lister = new Throttle(loop, COMMIT_PERIOD, () -> guarded(this::publish));
+    this.batches = new Throttle(loop, BATCHING, guarded(this::endBatch));
   }
 
   /** On that thread. Serves another witness process, or this one's own devices. */
@@ -52,15 +61,13 @@ final class OwnerThread {
       @Override
       public void onFrame(ByteBuf frame) throws IOException {
         Errands errands = Errands.parseFrom(Protos.inPlace(ByteBufUtil.getBytes(frame)));
-        if (errands.getPartition() != config.partition()
-            || errands.getPartitions() != config.partitions()) {
-          throw new Disconnect(
-              Disconnect.Reason.MALFORMED,
-              "this is partition %d of %d: list the witnesses in the same order everywhere"
-                  .formatted(config.partition(), config.partitions()));
+        requireOwnPartition(errands);
+        if (errands.getErrandsCount() > 0) {
+          int bytes = bytesInBatch.merge(connection, frame.readableBytes(), Integer::sum);
+          connection.channel().config().setAutoRead(bytes < LINK_BYTES_PER_BATCH);
+          guarded(() -> owner.handle(link, errands.getErrandsList())).run();
+          batches.request();
         }
-        guarded(() -> owner.handle(link, errands.getErrandsList()));
-        publisher.request();
       }
 
       @Override
@@ -70,24 +77,55 @@ final class OwnerThread {
     };
   }
 
-  // A timer lets the links be read between listings, so a crowd of devices that connect does not
-  // hold up the heads of those who are there.
-  private void publish() {
-    owner.publish();
-    if (owner.owesListing(SubscriberLink::hasRoom)) {
-      var _ = loop.schedule(lister::requestAtOnce, 0, TimeUnit.NANOSECONDS);
-    } else if (owner.owesListing(_ -> true)) {
-      lister.request();
+  private void requireOwnPartition(Errands errands) throws Disconnect {
+    if (errands.getPartition() != config.partition()
+        || errands.getPartitions() != config.partitions()) {
+      throw new Disconnect(
+          Disconnect.Reason.MALFORMED,
+          "this is partition %d of %d: list the witnesses in the same order everywhere"
+              .formatted(config.partition(), config.partitions()));
     }
   }
 
-  private void guarded(Runnable task) {
-    try {
-      if (!failure.isDone()) {
-        task.run();
-      }
-    } catch (RuntimeException e) {
-      failure.complete(e);
+  private void endBatch() {
+    if (committing) {
+      return;
     }
+    bytesInBatch.keySet().forEach(link -> link.channel().config().setAutoRead(true));
+    bytesInBatch.clear();
+    PartitionOwner.Batch batch = owner.cut();
+    committing = true;
+    disk.execute(
+        guarded(
+            () -> {
+              batch.commit().run();
+              loop.execute(guarded(() -> announce(batch)));
+            }));
+  }
+
+  // The links are read during each commit, so the listings of a crowd of devices that connect do
+  // not hold up the heads of those who are there.
+  private void announce(PartitionOwner.Batch batch) {
+    committing = false;
+    batch.announcements().forEach(Runnable::run);
+    if (owner.owesListing(SubscriberLink::hasRoom)) {
+      endBatch();
+    } else if (!bytesInBatch.isEmpty() || owner.owesListing(_ -> true)) {
+      batches.request();
+    }
+  }
+
+  private Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        if (!failure.isDone()) {
+          task.run();
+        }
+      } catch (RejectedExecutionException e) {
+        // The other thread has stopped, so the witness is already closing.
+      } catch (RuntimeException e) {
+        failure.complete(e);
+      }
+    };
   }
 }

@@ -52,13 +52,16 @@ final class PartitionOwner {
   private static final int LISTED = 20_000;
 
   /** About this many are listed on each link before new heads get their turn again. */
-  private static final int LISTED_AT_A_TIME = 256;
+  private static final int LISTED_AT_A_TIME = 512;
 
   /**
    * The conversations of so many still lie in the processor's cache when they are stored and
    * announced.
    */
   private static final int ERRANDS_AT_A_TIME = 32;
+
+  /** The commit may block on the disk, and any thread may run it. The announcements must follow. */
+  record Batch(Runnable commit, List<Runnable> announcements) {}
 
   private final ConversationStore store;
   private final Trust trust;
@@ -130,13 +133,12 @@ final class PartitionOwner {
     return subscribers.links().stream().filter(SubscriberLink::owesListing).anyMatch(on);
   }
 
-  /** Commits all that was handled, and only then tells devices of it. */
-  void publish() {
-    store.commit();
-    for (SubscriberLink link : subscribers.links()) {
-      listSome(link);
-      link.flush(store.bookmarks().current());
-    }
+  /** Takes all that was handled. The last batch must have been committed and announced. */
+  Batch cut() {
+    subscribers.links().forEach(this::listSome);
+    Runnable commit = store.cut();
+    long bookmark = store.bookmarks().current();
+    return new Batch(commit, subscribers.links().stream().map(link -> link.cut(bookmark)).toList());
   }
 
   private void storeChanged() {

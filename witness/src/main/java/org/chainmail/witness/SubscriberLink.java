@@ -87,10 +87,10 @@ final class SubscriberLink {
   }
 
   /** A link that was sent nothing needs no newer bookmark, since its old one skips as much. */
-  void flush(long bookmark) {
+  Runnable cut(long bookmark) {
     if (!outgoing.isEmpty()) {
       outgoing.add(Dispatch.newBuilder().setBookmark(bookmark).build());
     }
-    outgoing.flush();
+    return outgoing.cut();
   }
 }

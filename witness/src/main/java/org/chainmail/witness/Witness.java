@@ -37,7 +37,8 @@ public final class Witness implements AutoCloseable {
   private final AtomicBoolean busy = new AtomicBoolean();
   private final EventLoopGroup sockets =
       Transport.newGroup("witness-sockets", 1, () -> new SleepWhenBusy(busy::get));
-  private final EventLoopGroup disk = Transport.newGroup("witness-owner", 1);
+  private final EventLoopGroup owner = Transport.newGroup("witness-owner", 1);
+  private final EventLoopGroup disk = Transport.newGroup("witness-disk", 1);
   private final EventLoopGroup handshakes =
       Transport.newGroup("witness-handshakes", HANDSHAKE_THREADS);
   private final WitnessService service;
@@ -53,7 +54,8 @@ public final class Witness implements AutoCloseable {
     Path heads = config.data().resolve("heads");
     database = new RocksDatabase(heads, WitnessTuning.LAYOUT);
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
-    WitnessService.Threads threads = new WitnessService.Threads(sockets.next(), disk.next(), busy);
+    WitnessService.Threads threads =
+        new WitnessService.Threads(sockets.next(), owner.next(), disk, busy);
     service =
         new WitnessService(
             config,
@@ -74,7 +76,7 @@ public final class Witness implements AutoCloseable {
     }
     WebSocketClient client = new WebSocketClient(sockets, identity.anchor(), ServerRole.WITNESS);
     WitnessService.Dialler dialler =
-        (owner, open) -> client.connect(owner, identity.signer(), Route.DIRECT, open);
+        (address, open) -> client.connect(address, identity.signer(), Route.DIRECT, open);
     sockets.submit(() -> service.start(owners(config), dialler)).syncUninterruptibly();
   }
 
@@ -99,7 +101,7 @@ public final class Witness implements AutoCloseable {
   }
 
   private void release() {
-    List.of(handshakes, sockets, disk).forEach(Transport::shutDown);
+    List.of(handshakes, sockets, owner, disk).forEach(Transport::shutDown);
     service.close();
     database.close();
   }

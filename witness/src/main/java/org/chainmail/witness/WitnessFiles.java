@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table of records, each with the time of its last change, and the facts that seldom change.
- * Writes gather in memory. A {@link #commit} makes the table's log durable, and only then writes
- * the facts to the database, in one batch with the log's end. For one thread.
+ * Writes gather in memory until a {@link #cut}. Its commit makes the table's log durable, and only
+ * then writes the facts to the database, in one batch with the log's end. For one thread, and
+ * another that commits.
  */
 final class WitnessFiles implements AutoCloseable {
   private static final byte[] MARK = {'m'}; // -> the table's progress, and the bookmarks
@@ -88,13 +89,12 @@ final class WitnessFiles implements AutoCloseable {
         (key, record) -> {
           put(Hash.digest(Arrays.copyOfRange(key, 1, key.length)), out -> out.raw(record));
           if (table.log().unflushedBytes() > CONVERTED_BYTES_AT_A_TIME) {
-            commit();
+            cut(false).run();
           }
           return true;
         });
     if (table.log().end() > before) {
-      commit();
-      database.sync();
+      cut(true).run();
       database.deleteAll(RECORDS, OLD_CHANGES);
       database.deleteAll(RECORDS, OLD_CONVERSATIONS);
       database.rewrite(RECORDS, OLD_CONVERSATIONS);
@@ -128,29 +128,32 @@ final class WitnessFiles implements AutoCloseable {
     return stored != null && stored.getLong() > time;
   }
 
-  /** Survives a crash of the process, and after a {@link #sync} a loss of power too. */
-  void commit() {
-    if (table.log().unflushedBytes() + facts.openBytes() == 0) {
-      return;
+  /**
+   * Gives the commit of all writes so far, which must have run before the next cut. They then
+   * survive a crash of the process, and with {@code sync} a loss of power too.
+   */
+  Runnable cut(boolean sync) {
+    if (table.log().unflushedBytes() + facts.openBytes() == 0 && !sync) {
+      return () -> {};
     }
     while (table.copyNextPart()) {}
     SavedTable.Progress progress = table.cut();
-    table.log().flush();
     byte[] mark = bookmarks.commit(progress.write(new Encoder().version())).toBytes();
     facts.cut();
-    facts.commit(Changes.of(RECORDS, MARK, mark));
-    if (progress.start() - droppedBefore >= RecordLog.FILE_BYTES) {
-      dropBefore(progress.start());
-    }
-  }
-
-  void sync() {
-    database.sync();
+    return () -> {
+      table.log().flush();
+      facts.commit(Changes.of(RECORDS, MARK, mark));
+      if (progress.start() - droppedBefore >= RecordLog.FILE_BYTES) {
+        dropBefore(progress.start());
+      } else if (sync) {
+        database.sync();
+      }
+    };
   }
 
   /** An older mark would still need those files, so it must not be able to come back. */
   private void dropBefore(long address) {
-    sync();
+    database.sync();
     table.log().dropBefore(address);
     droppedBefore = address;
   }

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -32,13 +33,14 @@ public final class WitnessService implements Gate, AutoCloseable {
   }
 
   /**
-   * The two threads of a witness.
+   * The threads of a witness.
    *
    * @param sockets serves devices, and sends their errands to the owners
-   * @param owner serves other witnesses and relay nodes, and may block on the disk
+   * @param owner serves other witnesses and relay nodes
+   * @param disk commits
    * @param busy set while so many posts arrive that the sockets' thread should gather them
    */
-  public record Threads(EventLoop sockets, EventLoop owner, AtomicBoolean busy) {}
+  public record Threads(EventLoop sockets, EventLoop owner, Executor disk, AtomicBoolean busy) {}
 
   private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private final DirectoryState directory;
@@ -61,7 +63,7 @@ public final class WitnessService implements Gate, AutoCloseable {
     this.threads = threads;
     store = new ConversationStore(database, folder, random);
     PartitionOwner owner = new PartitionOwner(store, trust, directory, meters);
-    partition = new OwnerThread(config, owner, threads.owner, failure);
+    partition = new OwnerThread(config, owner, threads.owner, threads.disk, failure);
     lodgements =
         new LodgementStore(
             database, meters.counter("chainmail.witness.lodgements"), failure::complete);

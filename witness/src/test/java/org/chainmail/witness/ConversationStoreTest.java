@@ -62,13 +62,13 @@ class ConversationStoreTest {
     run(
         store -> {
           IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i)));
-          store.commit();
+          store.cut().run();
         });
     run(
         store -> {
           IntStream.range(0, 500).forEach(i -> store.putFollower(ALICE, ward(2 * i + 1)));
           store.putFollower(new UserId("bob"), ward(1000));
-          store.commit();
+          store.cut().run();
 
           assertThat(store.conversationsOf(ALICE, 2000, _ -> true)).isEqualTo(all);
           assertThat(store.conversationsOf(ALICE, 7, _ -> true)).isEqualTo(all.subList(0, 7));
@@ -85,7 +85,7 @@ class ConversationStoreTest {
 
           held.seating().seat(ALICE, new Seating.Seat(5, true), _ -> {});
           store.put(held);
-          store.commit();
+          store.cut().run();
           assertThat(held.seating().audience()).isEmpty();
         });
     run(store -> assertThat(store.get(ward(1)).seating().isRemoved(ALICE)).isTrue());
@@ -123,7 +123,7 @@ class ConversationStoreTest {
     HeldConversation held = store.get(conversation);
     held.seating().seat(ALICE, seat, _ -> {});
     store.put(held);
-    store.commit();
+    store.cut().run();
     return held;
   }
 

@@ -73,7 +73,8 @@ public final class SimulatedWitness implements Program {
             mirror.directory(),
             openDatabase(disk),
             disk.files(config.data()),
-            new WitnessService.Threads(sockets, process.newThread(), new AtomicBoolean()),
+            new WitnessService.Threads(
+                sockets, process.newThread(), process.newThread(), new AtomicBoolean()),
             process.world().dice(),
             new CompositeMeterRegistry());
     var _ =

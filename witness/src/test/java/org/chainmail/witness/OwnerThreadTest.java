@@ -1,0 +1,152 @@
+package org.chainmail.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Statement;
+import org.chainmail.storage.Database;
+import org.chainmail.storage.DiskFolder;
+import org.chainmail.storage.RocksDatabase;
+import org.chainmail.storage.StorageException;
+import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.witness.Errand;
+import org.chainmail.wire.witness.Errands;
+import org.chainmail.wire.witness.Report;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An owner whose disk works only when the test lets it. */
+class OwnerThreadTest {
+  private static final ConversationId WARD = new ConversationId(0, Hash.ZERO);
+
+  private final Issuer issuer = Issuer.generate();
+  private final EmbeddedChannel link = new EmbeddedChannel();
+  private final Queue<Runnable> disk = new ArrayDeque<>();
+  private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+  private final Database database;
+  private final ConversationStore store;
+
+  OwnerThreadTest(@TempDir Path folder) throws IOException {
+    database = new RocksDatabase(folder, WitnessTuning.LAYOUT);
+    store = new ConversationStore(database, new DiskFolder(folder), new Random(1));
+    PartitionOwner owner =
+        new PartitionOwner(
+            store,
+            issuer.anchor().newTrust(Ed25519.portable()),
+            new DirectoryState(),
+            new SimpleMeterRegistry());
+    WitnessConfig config =
+        new WitnessConfig(
+            folder, new InetSocketAddress(0), Optional.empty(), List.of(), 0, Duration.ZERO, 1);
+    Connection.over(
+        link, new OwnerThread(config, owner, link.eventLoop(), disk::add, failure)::serve);
+  }
+
+  @AfterEach
+  void close() {
+    link.finishAndReleaseAll();
+    store.close();
+    database.close();
+  }
+
+  @Test
+  void aHeadIsAnnouncedOnlyOnceItIsCommitted() {
+    send(errand().setSubscribe(0), report());
+    assertThat(link.outboundMessages()).isEmpty();
+
+    runDisk();
+    assertThat(link.outboundMessages()).isNotEmpty();
+  }
+
+  @Test
+  void nothingIsAnnouncedAfterTheDiskHasFailed() {
+    send(errand().setSubscribe(0), report());
+    database.close();
+    runDisk();
+    send(errand().setAsk(Protos.bytes(WARD)));
+
+    assertThat(failure.getNow(null)).isInstanceOf(StorageException.class);
+    assertThat(disk).isEmpty();
+    assertThat(link.outboundMessages()).isEmpty();
+  }
+
+  @Test
+  void aLinkIsNotReadWhileTheDiskIsFarBehind() {
+    send(report());
+    send(report().setEndorsement(ByteString.copyFrom(new byte[3 << 20])));
+    assertThat(link.config().isAutoRead()).isFalse();
+
+    runDisk();
+    assertThat(link.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void aSignatureByAnUnknownDeviceIsDroppedAndStopsNothing() {
+    send(report(), errand().setAsk(Protos.bytes(WARD)));
+
+    assertThat(failure).isNotDone();
+    assertThat(store.get(WARD).notice().getIndex()).isEqualTo(1);
+    assertThat(store.get(WARD).notice().getSigner()).isEmpty();
+  }
+
+  private static Errand.Builder errand() {
+    return Errand.newBuilder().setSession(1).setUser("alice");
+  }
+
+  private Errand.Builder report() {
+    Statement head = new Statement(WARD, new Head(1, Hash.ZERO), Hash.ZERO, Hash.ZERO);
+    Receipt receipt = Receipt.sign(head, issuer.newIdentity(Role.RELAY, "n1").signer());
+    return errand()
+        .setDevice(Protos.bytes(Hash.ZERO))
+        .setReport(
+            Report.newBuilder()
+                .setConversation(Protos.bytes(WARD))
+                .setDigest(Protos.bytes(head.digest()))
+                .setReceipt(Protos.bytes(receipt.encode())));
+  }
+
+  private void send(Errand.Builder... errands) {
+    Errands.Builder frame = Errands.newBuilder().setPartitions(1);
+    List.of(errands).forEach(frame::addErrands);
+    link.writeInbound(
+        new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.build().toByteArray())));
+    passTime();
+  }
+
+  private void runDisk() {
+    disk.remove().run();
+    passTime();
+  }
+
+  private void passTime() {
+    link.runPendingTasks();
+    link.advanceTimeBy(1, TimeUnit.SECONDS);
+    link.runScheduledPendingTasks();
+    link.runPendingTasks();
+  }
+}

@@ -38,7 +38,8 @@ class BrowserSpeedTest extends BrowserTest {
   private static final int SLOWDOWN = Integer.getInteger("chainmail.slowdown", 1);
   private static final int VISITS = FULL ? 3 : 1;
   private static final int CONVERSATIONS = FULL ? 500 : 45;
-  private static final int SENDS = FULL ? 300 : 5;
+  private static final int SENDS = Integer.getInteger("chainmail.sends", FULL ? 300 : 5);
+  private static final int SIGN_INS = Integer.getInteger("chainmail.signIns", FULL ? 24 : 2);
   private static final int HISTORY = Integer.getInteger("chainmail.history", 3000);
   private static final Duration IDLE = Duration.ofSeconds(Integer.getInteger("chainmail.idle", 1));
   private static final AtomicInteger LOGINS = new AtomicInteger();
@@ -110,7 +111,7 @@ class BrowserSpeedTest extends BrowserTest {
     Clinician writer = enrol(newUser().name(), "Victor Hale");
     try (Tab phone = open("later", network, link(mina))) {
       assertThat(phone.find(".sidebar")).isVisible();
-      addBays(writer, CONVERSATIONS);
+      addBays(writer, CONVERSATIONS, List.of(mina));
       writer.say(writer.device().create("Handover", List.of(mina)).join().id(), "Starting");
       awaitListed(phone, CONVERSATIONS + 1);
       phone.page().waitForFunction("() => navigator.serviceWorker.controller");
@@ -146,44 +147,91 @@ class BrowserSpeedTest extends BrowserTest {
   @Test
   void aSignInAtAWardPc() throws IOException {
     Clinician phone = enrol(mina.name(), "Mina Haddad");
-    RecoveryPhrase phrase = RecoveryPhrase.generate(new SecureRandom());
-    phone.device().addSpareKey(phrase.key(), "phrase", "").join();
+    RecoveryPhrase phrase = addPhrase(phone);
     Clinician writer = enrol(newUser().name(), "Victor Hale");
     int made = 0;
     for (int conversations : FULL ? List.of(50, CONVERSATIONS) : List.of(3)) {
-      addBays(writer, conversations - made);
+      addBays(writer, conversations - made, List.of(mina));
       made = conversations;
       writer.say(writer.device().create("Handover " + made, List.of(mina)).join().id(), "Starting");
       phone.device().catchUp().join();
 
-      List<Long> millis = new ArrayList<>();
-      List<Long> kilobytes = new ArrayList<>();
-      List<Long> all = new ArrayList<>();
+      List<SignIn> signIns = new ArrayList<>();
       cpu = new SlowCpu(SLOWDOWN);
       for (int i = 0; i < VISITS; i++) {
         try (Tab pc = open("pc-" + made + "-" + i, network, site.address())) {
           pc.press("This is a shared computer");
-          pc.press("Use my recovery phrase");
-          pc.page().getByLabel("Recovery phrase").fill(String.join(" ", phrase.words()));
-          pc.page().evaluate("title => void (window.opens = title)", "Handover " + made);
-          long before = network.bytes();
-          pc.press("Sign in");
-          millis.add(drawnAt(pc, "Starting") - number(pc, "submittedAt"));
-          kilobytes.add((network.bytes() - before) / 1000);
-          assertThat(pc.find("#title")).hasText("Handover " + made);
-          pc.page()
-              .waitForFunction(
-                  "least => parseInt(document.title.slice(1)) >= least",
-                  made,
-                  new Page.WaitForFunctionOptions().setTimeout(120_000));
-          all.add(number(pc, "Date.now() - submittedAt"));
+          signIns.add(signIn(pc, phrase, "Handover " + made, made));
         }
       }
       cpu.close();
-      report(
-          "Sign-in with %d conversations, until the newest is readable: %s ms, %s KB; all listed: %s ms",
-          made, millis, kilobytes, all);
+      report("Sign-in with %d conversations: %s", made, signIns);
     }
+  }
+
+  /** Each nurse has as many chats and care teams as the average user of shift-change.json. */
+  @Test
+  void aShiftOfSignInsAtOnePc() throws IOException {
+    int chats = FULL ? 81 : 1;
+    int teams = FULL ? 57 : 1;
+    List<Clinician> nurses = new ArrayList<>();
+    List<Clinician> doctors = new ArrayList<>();
+    for (int i = 0; i < (FULL ? 3 : 1); i++) {
+      nurses.add(enrol(newUser().name(), "Nurse " + i));
+      doctors.add(enrol(newUser().name(), "Doctor " + i));
+    }
+    List<RecoveryPhrase> phrases = nurses.stream().map(BrowserSpeedTest::addPhrase).toList();
+    List<UserId> ward = nurses.stream().map(nurse -> nurse.device().user()).toList();
+    addBays(doctors.getFirst(), teams, ward);
+    IntStream.range(0, ward.size())
+        .parallel()
+        .forEach(i -> addBays(doctors.get(i), chats, List.of(ward.get(i))));
+
+    List<SignIn> signIns = new ArrayList<>();
+    Clinician writer = doctors.getFirst();
+    Tab pc = open("pc", network, site.address());
+    pc.press("This is a shared computer");
+    cpu = new SlowCpu(SLOWDOWN);
+    for (int i = 0; i < SIGN_INS; i++) {
+      int nurse = i % nurses.size();
+      String title = "Round " + i + ".";
+      writer.say(writer.found(title, nurses.get(nurse)), "Starting");
+      nurses.get(nurse).device().catchUp().join();
+      signIns.add(signIn(pc, phrases.get(nurse), title, chats + teams));
+      pc.page().goBack();
+      pc.press("Sign out");
+      assertThat(pc.find("h1")).hasText("Sign in to Chainmail");
+    }
+    report("A shift's sign-ins, with %d conversations: %s", chats + teams, signIns);
+  }
+
+  /** Until the newest conversation is readable, and until all are listed. */
+  private record SignIn(long readableMillis, long readableBytes, long allMillis, long allBytes) {
+    @Override
+    public String toString() {
+      return "%d ms %d KB, all %d ms %d KB"
+          .formatted(readableMillis, readableBytes / 1000, allMillis, allBytes / 1000);
+    }
+  }
+
+  private SignIn signIn(Tab pc, RecoveryPhrase phrase, String newest, int unread) {
+    pc.press("Use my recovery phrase");
+    pc.page().getByLabel("Recovery phrase").fill(String.join(" ", phrase.words()));
+    pc.page().evaluate("title => void (window.opens = title)", newest);
+    long before = network.bytes();
+    pc.press("Sign in");
+    long readable = drawnAt(pc, "Starting") - number(pc, "submittedAt");
+    long readableBytes = network.bytes() - before;
+    assertThat(pc.find("#title")).hasText(newest);
+    awaitListed(pc, unread);
+    return new SignIn(
+        readable, readableBytes, number(pc, "Date.now() - submittedAt"), network.bytes() - before);
+  }
+
+  private static RecoveryPhrase addPhrase(Clinician phone) {
+    RecoveryPhrase phrase = RecoveryPhrase.generate(new SecureRandom());
+    phone.device().addSpareKey(phrase.key(), "phrase", "").join();
+    return phrase;
   }
 
   @Test
@@ -199,22 +247,27 @@ class BrowserSpeedTest extends BrowserTest {
       assertThat(reader.open("Ward").saved("Good morning")).isVisible();
 
       cpu = new SlowCpu(SLOWDOWN);
-      List<Long> millis = new ArrayList<>();
-      for (int i = 0; i < SENDS; i++) {
-        sender.composer().fill("Observation " + i);
-        sender.page().waitForTimeout(100 + i * 37 % 100);
-        sender.keys("Enter");
-        millis.add(drawnAt(reader, "Observation " + i) - number(sender, "sentAt"));
-      }
-
+      timeSends("among three", SENDS, sender, reader);
       assertThat(reader.texts().last()).hasText("Observation " + (SENDS - 1));
-      report(
-          "Send until drawn, of %d: median %.0f ms, p99 %.0f ms, worst %d ms",
-          SENDS,
-          Quantiles.median().compute(millis),
-          Quantiles.percentiles().index(99).compute(millis),
-          Collections.max(millis));
     }
+  }
+
+  private static void timeSends(String where, int count, Tab sender, Tab reader) {
+    List<Long> millis = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      sender.composer().fill("Observation " + i);
+      sender.page().waitForTimeout(100 + i * 37 % 100);
+      sender.keys("Enter");
+      millis.add(drawnAt(reader, "Observation " + i) - number(sender, "sentAt"));
+    }
+    report(
+        "Send until drawn, of %d %s: median %.0f ms, p90 %.0f ms, p99 %.0f ms, worst %d ms",
+        count,
+        where,
+        Quantiles.median().compute(millis),
+        Quantiles.percentiles().index(90).compute(millis),
+        Quantiles.percentiles().index(99).compute(millis),
+        Collections.max(millis));
   }
 
   @Test
@@ -227,7 +280,7 @@ class BrowserSpeedTest extends BrowserTest {
         .put("history", HISTORY)
         .withArray("members")
         .set(0, workload.arrayNode().add(members).add(members).add(1));
-    ((ObjectNode) workload.at("/phases/1")).put("seconds", FULL ? 40 : 10);
+    ((ObjectNode) workload.at("/phases/1")).put("seconds", FULL ? 30 : 10);
     Path file = Files.writeString(dir.resolve("channel.json"), workload.toString());
     BackgroundBench colleagues =
         new BackgroundBench(hospital, List.of(file.toString(), "--workers", FULL ? "4" : "1"));
@@ -235,7 +288,8 @@ class BrowserSpeedTest extends BrowserTest {
     List<Long> millis = new ArrayList<>();
     List<Long> behind = new ArrayList<>();
     cpu = new SlowCpu(SLOWDOWN);
-    for (PersonRecord member : hospital.peopleNamed("Bench user").subList(0, VISITS)) {
+    List<PersonRecord> joiners = hospital.peopleNamed("Bench user").subList(0, VISITS);
+    for (PersonRecord member : joiners) {
       URI link = site.link(hospital.invitation(new UserId(member.getUser()), member.getName()));
       try (Tab phone = open(member.getUser(), network, link)) {
         phone.page().evaluate("void (window.opens = 'Conversation')");
@@ -254,11 +308,22 @@ class BrowserSpeedTest extends BrowserTest {
                 HISTORY);
       }
     }
-    cpu.close();
     report(
         "A channel of %d, from a new device's first connection until readable: %s ms, %s from its end",
         HISTORY, millis, behind);
     colleagues.finish();
+    if (joiners.size() > 1) {
+      Tab sender = atEndOfChannel(joiners.get(0));
+      timeSends("among " + members, SENDS / 6, sender, atEndOfChannel(joiners.get(1)));
+    }
+  }
+
+  private Tab atEndOfChannel(PersonRecord member) {
+    Tab phone = open(member.getUser(), network, URI.create(site.address() + "#Conversation"));
+    assertThat(phone.composer()).isVisible();
+    phone.send("Back");
+    assertThat(phone.saved("Back").last()).isVisible();
+    return phone;
   }
 
   private Tab open(String profile, Network through, URI address) {
@@ -267,9 +332,9 @@ class BrowserSpeedTest extends BrowserTest {
     return closedAfterwards(new Tab(browser, address, new ArrayList<>()));
   }
 
-  private void addBays(Clinician writer, int count) {
+  private void addBays(Clinician writer, int count, List<UserId> members) {
     IntStream.range(0, count)
-        .mapToObj(i -> writer.device().create("Bay " + i, List.of(mina)))
+        .mapToObj(i -> writer.device().create("Bay " + i, members))
         .toList()
         .forEach(bay -> writer.sayMany(bay.join().id(), "Note ", 10));
   }
@@ -288,7 +353,11 @@ class BrowserSpeedTest extends BrowserTest {
 
   /** The tab's title counts the conversations that have something unread. */
   private static void awaitListed(Tab tab, int count) {
-    tab.page().waitForFunction("count => parseInt(document.title.slice(1)) >= count", count);
+    tab.page()
+        .waitForFunction(
+            "count => parseInt(document.title.slice(1)) >= count",
+            count,
+            new Page.WaitForFunctionOptions().setTimeout(120_000));
   }
 
   private long bytesAMinute(Tab tab) {

@@ -98,3 +98,6 @@ export const ed25519Verify = (publicKey, message, signature) =>
 
 /** @param {number} count at most 65,536 */
 export const randomBytes = (count) => crypto.getRandomValues(new Int8Array(count));
+
+/** @param {Int8Array} bytes */
+export const hex = (bytes) => sodium.to_hex(unsigned(bytes));

@@ -2,7 +2,6 @@ package org.chainmail.client.text;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -26,7 +25,7 @@ public final class Legible {
   /** These come round pasted names and numbers, which read in the same order without them. */
   private static final CharMatcher BRACKETS = between(0x202a, 0x202d).or(between(0x2066, 0x2069));
 
-  private static final Pattern LINE_BREAK = Pattern.compile("\r\n|[\\u2028\\u2029]");
+  private static final CharMatcher LINE_BREAKS = between(0x2028, 0x2029);
   private static final CharMatcher UNSHOWABLE =
       STEERING.and(CharMatcher.isNot('\t')).and(BRACKETS.negate());
   private static final CharMatcher PLAIN = between(' ', '~');
@@ -40,7 +39,7 @@ public final class Legible {
     if (PLAIN.matchesAllOf(text)) {
       return text;
     }
-    String lines = LINE_BREAK.matcher(text).replaceAll("\n");
+    String lines = LINE_BREAKS.replaceFrom(text.replace("\r\n", "\n"), '\n');
     return withHarmlessFormatting(UNSHOWABLE.replaceFrom(lines, MARK));
   }
 

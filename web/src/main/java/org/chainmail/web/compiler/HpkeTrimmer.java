@@ -19,8 +19,7 @@ public final class HpkeTrimmer implements ClassHolderTransformer {
       Map.of(
           "org.bouncycastle.crypto.hpke.HPKE", HPKE.kem_X25519_SHA256,
           "org.bouncycastle.crypto.hpke.DHKEM", HPKE.kem_X25519_SHA256,
-          "org.bouncycastle.crypto.hpke.HKDF", HPKE.kdf_HKDF_SHA256,
-          "org.bouncycastle.crypto.hpke.AEAD", HPKE.aead_AES_GCM256);
+          "org.bouncycastle.crypto.hpke.HKDF", HPKE.kdf_HKDF_SHA256);
 
   @Override
   public void transformClass(ClassHolder type, ClassHolderTransformerContext context) {

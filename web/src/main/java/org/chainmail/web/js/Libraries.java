@@ -80,4 +80,8 @@ public final class Libraries implements JSObject {
   @JSTopLevel
   @JSModule("#libraries")
   public static native Int8Array randomBytes(int count);
+
+  @JSTopLevel
+  @JSModule("#libraries")
+  public static native String hex(Int8Array bytes);
 }

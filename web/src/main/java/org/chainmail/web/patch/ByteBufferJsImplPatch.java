@@ -37,24 +37,56 @@ public final class ByteBufferJsImplPatch {
         : new Int8Array(all.getBuffer(), all.getByteOffset() + start, count);
   }
 
+  public static short getShort(ByteBuffer buffer) {
+    return take(buffer, Short.BYTES).getInt16(0, isLittleEndian(buffer));
+  }
+
+  public static int getInt(ByteBuffer buffer) {
+    return take(buffer, Integer.BYTES).getInt32(0, isLittleEndian(buffer));
+  }
+
   public static long getLong(ByteBuffer buffer) {
-    if (buffer.remaining() < Long.BYTES) {
-      throw new BufferUnderflowException();
-    }
-    ByteCopies.copy(fromJavaBuffer(buffer), buffer.position(), SCRATCH, 0, Long.BYTES);
-    buffer.position(buffer.position() + Long.BYTES);
-    return NUMBER.getBigInt64(0, buffer.order() == ByteOrder.LITTLE_ENDIAN);
+    return take(buffer, Long.BYTES).getBigInt64(0, isLittleEndian(buffer));
+  }
+
+  public static ByteBuffer putShort(ByteBuffer buffer, short value) {
+    NUMBER.setInt16(0, value, isLittleEndian(buffer));
+    return give(buffer, Short.BYTES);
+  }
+
+  public static ByteBuffer putInt(ByteBuffer buffer, int value) {
+    NUMBER.setInt32(0, value, isLittleEndian(buffer));
+    return give(buffer, Integer.BYTES);
   }
 
   public static ByteBuffer putLong(ByteBuffer buffer, long value) {
+    NUMBER.setBigInt64(0, value, isLittleEndian(buffer));
+    return give(buffer, Long.BYTES);
+  }
+
+  private static DataView take(ByteBuffer buffer, int count) {
+    int at = buffer.position();
+    if (buffer.limit() - at < count) {
+      throw new BufferUnderflowException();
+    }
+    ByteCopies.copy(fromJavaBuffer(buffer), at, SCRATCH, 0, count);
+    buffer.position(at + count);
+    return NUMBER;
+  }
+
+  private static ByteBuffer give(ByteBuffer buffer, int count) {
+    int at = buffer.position();
     if (buffer.isReadOnly()) {
       throw new ReadOnlyBufferException();
     }
-    if (buffer.remaining() < Long.BYTES) {
+    if (buffer.limit() - at < count) {
       throw new BufferOverflowException();
     }
-    NUMBER.setBigInt64(0, value, buffer.order() == ByteOrder.LITTLE_ENDIAN);
-    fromJavaBuffer(buffer).set(SCRATCH, buffer.position());
-    return buffer.position(buffer.position() + Long.BYTES);
+    ByteCopies.copy(SCRATCH, 0, fromJavaBuffer(buffer), at, count);
+    return buffer.position(at + count);
+  }
+
+  private static boolean isLittleEndian(ByteBuffer buffer) {
+    return buffer.order() == ByteOrder.LITTLE_ENDIAN;
   }
 }

@@ -22,7 +22,7 @@ public final class CharsetPatch {
       ascii[i] = (char) next;
       bits |= next;
     }
-    if (bits < 0 || !charset.equals(StandardCharsets.UTF_8)) {
+    if (bits < 0 || !keepsAscii(charset)) {
       return charset
           .newDecoder()
           .onMalformedInput(CodingErrorAction.REPLACE)
@@ -31,5 +31,9 @@ public final class CharsetPatch {
     }
     bytes.position(bytes.limit());
     return CharBuffer.wrap(ascii);
+  }
+
+  static boolean keepsAscii(Charset charset) {
+    return charset.equals(StandardCharsets.UTF_8) || charset.equals(StandardCharsets.US_ASCII);
   }
 }

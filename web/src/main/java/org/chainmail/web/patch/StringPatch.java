@@ -3,9 +3,9 @@ package org.chainmail.web.patch;
 import com.google.common.base.Strings;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import org.chainmail.web.compiler.Patch;
+import org.teavm.jso.core.JSString;
 
 /**
  * TeaVM's formatter brings calendars and currencies into the download, so only %s, %d and %n are
@@ -36,6 +36,11 @@ public final class StringPatch {
     return text.isEmpty() ? "" : margin + lines.replace("\n", "\n" + margin) + "\n";
   }
 
+  /** TeaVM's first unpacks a table of all Unicode. No caller has a locale of its own. */
+  public static String toLowerCase(String text, Locale locale) {
+    return JSString.valueOf(text).toLowerCase().stringValue();
+  }
+
   /** As in {@link CharsetPatch}. */
   public static byte[] getBytes(String text, Charset charset) {
     byte[] bytes = new byte[text.length()];
@@ -44,7 +49,7 @@ public final class StringPatch {
       bytes[i] = (byte) text.charAt(i);
       bits |= text.charAt(i);
     }
-    if (bits > Byte.MAX_VALUE || !charset.equals(StandardCharsets.UTF_8)) {
+    if (bits > Byte.MAX_VALUE || !CharsetPatch.keepsAscii(charset)) {
       ByteBuffer encoded = charset.encode(text);
       bytes = new byte[encoded.remaining()];
       encoded.get(bytes);

@@ -1,7 +1,10 @@
 package org.chainmail.web.standin.java.util;
 
+import static org.teavm.jso.typedarrays.Int8Array.fromJavaArray;
+
 import com.google.common.base.Ascii;
 import com.google.common.io.BaseEncoding;
+import org.chainmail.web.js.Libraries;
 
 /** Plain hexadecimal. */
 public final class HexFormat {
@@ -18,7 +21,7 @@ public final class HexFormat {
   }
 
   public String formatHex(byte[] bytes) {
-    return HEX.encode(bytes);
+    return Libraries.hex(fromJavaArray(bytes));
   }
 
   public byte[] parseHex(CharSequence text) {

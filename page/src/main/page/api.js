@@ -48,10 +48,12 @@ export const post = async (path, value = {}) =>
 export async function* updates(first) {
   const { body } = await call(`updates?${query({ first })}`);
   if (!body) return;
-  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+  // Not a pipe, which reads ahead: what the page asks about one line should go before the next.
+  const reader = body.getReader();
+  const decoder = new TextDecoder();
   let unfinished = "";
   for (let next = await reader.read(); !next.done; next = await reader.read()) {
-    const lines = (unfinished + next.value).split("\n");
+    const lines = (unfinished + decoder.decode(next.value, { stream: true })).split("\n");
     unfinished = lines.pop() ?? "";
     for (const line of lines) if (line) yield JSON.parse(line);
   }
@@ -111,9 +113,16 @@ export const device = {
 /** @param {string} id */
 export function conversation(id) {
   const at = `conversations/${id}`;
+  /** @type {Detail | undefined} */
+  let last;
   return {
-    /** @param {number} from @param {number} through @returns {Promise<Page>} */
-    page: (from, through) => get(`${at}/page`, { from, through }),
+    /** The members come only if they have changed. @param {number} from @param {number} through @returns {Promise<Page>} */
+    async page(from, through) {
+      const known = last;
+      const page = await get(`${at}/page`, { from, through, members: known?.membersTag ?? "" });
+      last = page.detail = { members: known?.members, ...page.detail };
+      return page;
+    },
     /** Repeated once if the answer is lost, which the message's id makes safe. @param {NewMessage} message @returns {Promise<DraftChange>} */
     send: (message) =>
       post(`${at}/send`, message).catch((error) => {

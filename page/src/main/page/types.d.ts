@@ -161,6 +161,8 @@ interface DraftChange {
 /** All about an open conversation but its rows. */
 interface Detail {
   members: Member[];
+  /** Names that list, so that it is not sent again. */
+  membersTag: string;
   standing: Standing;
   outgoing: Outgoing[];
   /** What someone about to write should know. */

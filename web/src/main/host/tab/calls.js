@@ -88,7 +88,8 @@ export async function call(path, { method, body = "" } = {}) {
 
 /** Each part is asked for, so a tab that stalls costs the worker nothing. @param {number} id @param {Uint8Array} first */
 function rest(id, first) {
-  return new ReadableStream({
+  /** @type {UnderlyingDefaultSource<Uint8Array>} */
+  const source = {
     start(parts) {
       parts.enqueue(first);
       open.set(id, (next) => {
@@ -103,5 +104,6 @@ function rest(id, first) {
       open.delete(id);
       send({ kind: "enough", tab, id });
     },
-  });
+  };
+  return new ReadableStream(source, { highWaterMark: 0 });
 }

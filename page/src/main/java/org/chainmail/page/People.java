@@ -2,8 +2,6 @@ package org.chainmail.page;
 
 import java.util.Collection;
 import java.util.List;
-import org.chainmail.client.Summary;
-import org.chainmail.client.people.Audience;
 import org.chainmail.client.people.Person;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.DeviceCore;
@@ -60,11 +58,6 @@ record People(DeviceCore device) {
         role.since(),
         role.patience(),
         of(duty.rota().people()));
-  }
-
-  List<String> cautions(UserId self, Summary summary) {
-    return Audience.of(self, summary, device.colleagues().of(Audience.concerned(summary)))
-        .cautions();
   }
 
   static Shown.Person view(Person person) {

@@ -1,6 +1,5 @@
 package org.chainmail.page;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +19,6 @@ import org.chainmail.device.DeviceCore;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /** Describes conversations to the page: a line for the list, or a page of the timeline. */
@@ -36,6 +34,7 @@ final class Presenter {
   private final Readings readings;
   private final MarkTraffic marks;
   private final Outboxes outboxes;
+  private final MemberLists memberLists;
 
   /** In a race of hundreds every message crosses hundreds, and a page is often asked for again. */
   private final Map<Hash, List<Long>> crossings = new Recent<>(CROSSINGS_KEPT);
@@ -54,6 +53,7 @@ final class Presenter {
     this.readings = readings;
     this.marks = marks;
     this.outboxes = outboxes;
+    memberLists = new MemberLists(session, people);
   }
 
   /** Empty until the conversation's founding has been saved. */
@@ -134,13 +134,14 @@ final class Presenter {
     Summary summary = Routes.summaryOf(conversation);
     long through = Math.min(askedThrough, summary.shown());
     long from = through >= summary.oldest() ? Math.max(askedFrom, summary.oldest()) : askedFrom;
+    String knownMembers = call.request().optionalText("members").orElse("");
     Runnable answer =
         () ->
             readings.readBackTo(
                 from,
                 conversation,
                 call,
-                () -> call.answer(page(conversation, from, askedThrough)));
+                () -> call.answer(page(conversation, from, askedThrough, knownMembers)));
     if (from <= through && from < summary.oldest()) {
       session.requireOnline();
       conversation.history().from(from, (int) (through - from + 1), call.then(_ -> answer.run()));
@@ -153,7 +154,8 @@ final class Presenter {
   }
 
   /** In one step, so that a send is either among the rows or in the outbox. */
-  private Shown.Page page(ConversationCore conversation, long from, long askedThrough) {
+  private Shown.Page page(
+      ConversationCore conversation, long from, long askedThrough, String knownMembers) {
     Summary summary = Routes.summaryOf(conversation);
     long through = Math.min(askedThrough, summary.shown());
     Excerpts excerpts = excerpts(summary, Math.min(from, summary.shown() + 1));
@@ -170,7 +172,7 @@ final class Presenter {
     List<Shown.Row> rows = new Rows(source, excerpts, session.user()).of(items);
     long revision = readings.of(conversation.id()).revision() + device.addressBook().revision();
     return new Shown.Page(
-        from, through, rows, detail(summary, outboxes.of(conversation), revision));
+        from, through, rows, detail(summary, outboxes.of(conversation), revision, knownMembers));
   }
 
   private static Shown.@Nullable Succession succession(
@@ -203,24 +205,16 @@ final class Presenter {
                 .crossedBy(message, Rows.CROSSED_REACH));
   }
 
-  private Shown.Detail detail(Summary summary, List<Shown.Outgoing> unsent, long revision) {
-    List<UserId> users = summary.members().keySet().stream().sorted().toList();
-    List<Shown.Person> persons = people.of(users);
-    List<Shown.Member> members = new ArrayList<>();
-    for (UserId user : users) {
-      members.add(
-          new Shown.Member(
-              persons.get(members.size()),
-              summary.isAdmin(user),
-              summary.unconfirmed().contains(user),
-              summary.charter().isKeeper(user)));
-    }
+  private Shown.Detail detail(
+      Summary summary, List<Shown.Outgoing> unsent, long revision, String knownMembers) {
+    MemberLists.Listed listed = memberLists.of(summary);
     return new Shown.Detail(
-        members,
+        listed.tag().equals(knownMembers) ? null : listed.members(),
+        listed.tag(),
         Standings.of(summary.status(), people),
         unsent,
         summary.status().waitingFor().stream().map(Status.Wait::name).sorted().toList(),
-        people.cautions(session.user(), summary),
+        listed.cautions(),
         revision,
         summary.duty().map(people::of).orElse(null),
         summary.charter().held(),

@@ -89,8 +89,10 @@ final class Shown {
 
   record DraftChange(int revision, boolean kept) {}
 
+  /** The members are left out for a page that has shown their tag. */
   record Detail(
-      List<Member> members,
+      @Nullable List<Member> members,
+      String membersTag,
       Standing standing,
       List<Outgoing> outgoing,
       List<String> waitingFor,

@@ -20,6 +20,7 @@ import org.chainmail.client.Trouble;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.MalformedException;
 
 /**
  * Tells each open page which conversations have changed, as lines of JSON. A change only notes an
@@ -60,8 +61,11 @@ final class Updates implements DeviceListener {
     Page page = new Page(call, presenter, draftsRevision);
     pages.add(page);
     List<ConversationId> all = session.hasEnded() ? List.of() : device.conversationIds();
-    String wanted = call.request().optionalText("first").orElse("");
-    all.stream().filter(id -> id.toString().equals(wanted)).forEach(page.unlisted::add);
+    call.request()
+        .optionalText("first")
+        .flatMap(text -> MalformedException.orEmpty(() -> Optional.of(ConversationId.parse(text))))
+        .filter(all::contains)
+        .ifPresent(page.unlisted::add);
     all.stream().filter(id -> !id.equals(page.unlisted.peek())).forEachOrdered(page.unlisted::add);
     page.beat();
   }

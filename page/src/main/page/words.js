@@ -3,30 +3,31 @@
 import { isMe, now } from "./state.js";
 
 const DAY_MS = 86_400_000;
-const conjunction = new Intl.ListFormat("en-GB");
 
-const formatsHere = () => ({
-  clock: new Intl.DateTimeFormat("en-GB", { hour: "2-digit", minute: "2-digit" }),
-  shortDate: new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" }),
-  longDate: new Intl.DateTimeFormat("en-GB", { dateStyle: "full" }),
-});
+/** @satisfies {Record<string, Intl.DateTimeFormatOptions>} */
+const STYLES = {
+  clock: { hour: "2-digit", minute: "2-digit" },
+  shortDate: { day: "numeric", month: "short" },
+  longDate: { dateStyle: "full" },
+};
 
-let made = { zone: "", formats: formatsHere() };
+/** Each is made on first use, since making them all would hold up the page's start. @type {Record<string, Intl.DateTimeFormat>} */
+const formats = {};
+/** @type {Intl.ListFormat | undefined} */
+let conjunction;
 
 /** Its name is slow to ask for, and its offsets now and half a year ago tell as much. */
 const zone = () => [0, 182].map((days) => new Date(now() - days * DAY_MS).getTimezoneOffset()).join();
 
-/** A format keeps the time zone in which it was made. */
-function formats() {
-  if (made.zone !== zone()) made = { zone: zone(), formats: formatsHere() };
-  return made.formats;
-}
+/** A format keeps the time zone in which it was made. @param {keyof STYLES} style @param {number} at */
+const format = (style, at) =>
+  (formats[`${style} ${zone()}`] ??= new Intl.DateTimeFormat("en-GB", STYLES[style])).format(at);
 
 /** Changes whenever a time that has been drawn may have to be worded otherwise. */
 export const calendar = () => `${zone()} ${localDay(now())}`;
 
 /** @param {number} at */
-export const time = (at) => formats().clock.format(at);
+export const time = (at) => format("clock", at);
 
 /** @param {number} a @param {number} b */
 export const sameDay = (a, b) => localDay(a) === localDay(b);
@@ -35,11 +36,11 @@ export const sameDay = (a, b) => localDay(a) === localDay(b);
 const localDay = (at) => new Date(at).setHours(0, 0, 0, 0);
 
 /** @param {number} at */
-export const timeOrDate = (at) => (sameDay(at, now()) ? time(at) : formats().shortDate.format(at));
+export const timeOrDate = (at) => (sameDay(at, now()) ? time(at) : format("shortDate", at));
 
 /** The time, with the date unless it is today. @param {number} at */
 export const moment = (at) =>
-  sameDay(at, now()) ? time(at) : `${formats().shortDate.format(at)} ${time(at)}`;
+  sameDay(at, now()) ? time(at) : `${format("shortDate", at)} ${time(at)}`;
 
 /** @param {number} ms */
 export function duration(ms) {
@@ -54,7 +55,7 @@ export function duration(ms) {
 export function day(at) {
   if (sameDay(at, now())) return "Today";
   // Not 24 hours ago, since a day on which the clocks change is shorter or longer.
-  return sameDay(at, localDay(now()) - 1) ? "Yesterday" : formats().longDate.format(at);
+  return sameDay(at, localDay(now()) - 1) ? "Yesterday" : format("longDate", at);
 }
 
 /** @param {number} count @param {string} noun */
@@ -75,5 +76,6 @@ export const nameOf = (person) => (isMe(person) ? "you" : `\u2068${person.name}\
 export function names(people) {
   const shown = people.length > 3 ? people.slice(0, 2) : people;
   const rest = people.length - shown.length;
+  conjunction ??= new Intl.ListFormat("en-GB");
   return conjunction.format([...shown.map(nameOf), ...(rest > 0 ? [`${rest} others`] : [])]);
 }

@@ -1,29 +1,47 @@
 package org.chainmail.device.content;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
 import org.chainmail.protocol.UserId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who wrote each of the newest messages of a conversation, and when. It decides which of them one
- * user has not seen, and which belong to an earlier shift. Remarks are not on it.
+ * user has not seen, and which belong to an earlier shift. Remarks are not on it. It is asked with
+ * every message that arrives, so no answer goes through all that it holds.
  */
 public final class RecentMessages {
   /** After this long a message no longer calls for attention. */
   public static final Duration SHIFT = Duration.ofHours(12);
 
-  private record Line(UserId author, boolean dated, long writtenAtMillis, long arrivedAtMillis) {}
+  private record Line(long index, UserId author, long writtenAtMillis, long arrivedAtMillis) {
+    long earliestMillis() {
+      return Math.min(writtenAtMillis, arrivedAtMillis);
+    }
+  }
+
+  private static final Comparator<Line> BY_INDEX = Comparator.comparingLong(Line::index);
+  private static final Comparator<Line> BY_AGE =
+      Comparator.comparingLong(Line::earliestMillis).thenComparing(BY_INDEX);
 
   private final UserId me;
   private final NavigableMap<Long, Line> lines = new TreeMap<>();
+
+  /** Those that bear a time, and are not yet known to be old. */
+  private final NavigableSet<Line> oldestFirst = new TreeSet<>(BY_AGE);
+
   private Spans declared = Spans.NONE;
   private long forgottenThrough = -1;
   private long oldThrough = -1;
@@ -33,15 +51,20 @@ public final class RecentMessages {
   }
 
   public void add(Message message) {
-    lines.put(
-        message.index(),
+    Line line =
         new Line(
+            message.index(),
             message.author(),
-            message.letter().isPresent() && !message.disowned(),
             message.writtenAtMillis(),
-            message.arrivedAtMillis()));
+            message.arrivedAtMillis());
+    Optional.ofNullable(lines.put(line.index, line)).ifPresent(oldestFirst::remove);
+    if (message.letter().isPresent() && !message.disowned() && line.index > oldThrough) {
+      oldestFirst.add(line);
+    }
     if (lines.size() > DeviceListener.LOOK_BACK) {
-      forgottenThrough = Math.max(forgottenThrough, lines.pollFirstEntry().getKey());
+      Line forgotten = lines.pollFirstEntry().getValue();
+      oldestFirst.remove(forgotten);
+      forgottenThrough = Math.max(forgottenThrough, forgotten.index);
     }
     if (message.author().equals(me) && !message.disowned() && message.letter().isPresent()) {
       Letter letter = message.letter().get();
@@ -63,27 +86,39 @@ public final class RecentMessages {
   Spans unseen(Spans known) {
     List<Spans.Span> runs = new ArrayList<>();
     boolean running = false;
-    for (Map.Entry<Long, Line> line : lines.entrySet()) {
-      long index = line.getKey();
-      if (known.contains(index)) {
-        running = false;
-      } else if (!line.getValue().author.equals(me)) {
-        runs.add(new Spans.Span(running ? runs.removeLast().from() : index, index));
+    for (Spans.Span gap : Spans.of(0, lines.isEmpty() ? -1 : lines.lastKey()).minus(known).list()) {
+      Line first = firstByOthers(within(gap).values());
+      Line last = firstByOthers(within(gap).descendingMap().values());
+      if (first != null && last != null) {
+        runs.add(new Spans.Span(running ? runs.removeLast().from() : first.index, last.index));
         running = true;
       }
+      // What is known ends a run only if it holds a message.
+      Long next = lines.higherKey(gap.through());
+      running &= next != null && !known.contains(next);
     }
     return Spans.of(runs);
   }
 
   /** How many of others' messages lie in some spans, up to a limit. */
   int count(Spans spans, int most) {
-    return (int)
-        spans.list().stream()
-            .flatMap(
-                span -> lines.subMap(span.from(), true, span.through(), true).values().stream())
-            .filter(line -> !line.author.equals(me))
-            .limit(most)
-            .count();
+    int count = 0;
+    for (Spans.Span span : spans.list()) {
+      for (Line line : within(span).values()) {
+        if (!line.author.equals(me) && ++count == most) {
+          return most;
+        }
+      }
+    }
+    return count;
+  }
+
+  private NavigableMap<Long, Line> within(Spans.Span span) {
+    return lines.subMap(span.from(), true, span.through(), true);
+  }
+
+  private @Nullable Line firstByOthers(Iterable<Line> some) {
+    return Iterables.find(some, line -> !line.author.equals(me), null);
   }
 
   /**
@@ -92,16 +127,21 @@ public final class RecentMessages {
    */
   public long oldThrough(long nowMillis) {
     long cutoff = nowMillis - SHIFT.toMillis();
-    UserId witness = null;
-    for (Map.Entry<Long, Line> entry : lines.tailMap(oldThrough, false).reversed().entrySet()) {
-      Line line = entry.getValue();
-      boolean datedOld = line.dated && line.writtenAtMillis < cutoff;
-      if ((line.dated && line.arrivedAtMillis < cutoff)
-          || (datedOld && witness != null && !witness.equals(line.author))) {
-        oldThrough = entry.getKey();
+    List<Line> mayBeOld = new ArrayList<>();
+    for (Line line : oldestFirst) {
+      if (line.earliestMillis() >= cutoff) {
         break;
       }
-      witness = datedOld ? line.author : witness;
+      mayBeOld.add(line);
+    }
+    mayBeOld.sort(BY_INDEX.reversed());
+    for (Line line : mayBeOld) {
+      if (line.arrivedAtMillis < cutoff || !line.author.equals(mayBeOld.getFirst().author)) {
+        oldThrough = Math.max(oldThrough, line.index);
+      }
+      if (line.index <= oldThrough) {
+        oldestFirst.remove(line);
+      }
     }
     return oldThrough;
   }

@@ -39,6 +39,7 @@ public final class SuiteWriter implements ClassHolderTransformer {
           "org.chainmail.device.ConnectingTest",
           "org.chainmail.device.ReceivingTest",
           "org.chainmail.device.SendingTest",
+          "org.chainmail.device.content.RecentMessagesTest",
           "org.chainmail.device.directory.RevocationsTest",
           "org.chainmail.device.heads.ReconcilerTest",
           "org.chainmail.device.link.DialPatienceTest",

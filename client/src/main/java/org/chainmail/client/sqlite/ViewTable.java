@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Labels;
+import org.chainmail.client.store.LaggingChains;
 import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.Recent;
-import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.StoredLayouts;
 import org.chainmail.client.store.View;
 import org.chainmail.device.roster.RosterLog;
@@ -19,17 +19,11 @@ import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
-import org.chainmail.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** The views in a SQLite file. Recent ones stay decoded until another process writes. */
 final class ViewTable {
   private static final int CACHED = 256;
-
-  /** A ward's state is some 50 KB, so one with more members and senders than this may lag. */
-  private static final int SMALL_CHAIN = 32;
-
-  private static final int LONGEST_LAG = 32;
 
   private static final String CHAIN = "chain";
   private static final String KEYRING = "keyring";
@@ -167,7 +161,8 @@ final class ViewTable {
         view.head().index(),
         view.isUnfinished());
     putPart(id, PARTICULARS, StoredLayouts.encodeParticulars(view));
-    if (!view.chain().isEmpty() && (before == null || !mayStay(before.chain(), view.chain()))) {
+    if (!view.chain().isEmpty()
+        && (before == null || !LaggingChains.mayStay(before.chain(), view.chain()))) {
       putPart(id, CHAIN, view.chain().encode());
     }
     if (before == null || before.keyring() != view.keyring()) {
@@ -185,34 +180,10 @@ final class ViewTable {
     cache.put(view.id(), view);
   }
 
-  /**
-   * Whether the stored state, with the entries after it, will give the new one as it did the old.
-   */
-  @SuppressWarnings("ReferenceEquality") // Each is the same object until it changes.
-  private static boolean mayStay(ChainState before, ChainState after) {
-    return before == after
-        || (isLarge(before)
-            && before.access() == after.access()
-            && before.head().index() / LONGEST_LAG == after.head().index() / LONGEST_LAG);
-  }
-
-  private static boolean isLarge(ChainState chain) {
-    return chain.access().members().size() + chain.seqs().size() > SMALL_CHAIN;
-  }
-
   private ChainState upToDate(ChainState chain) {
-    if (!isLarge(chain)) {
-      return chain;
-    }
     ConversationId id = chain.conversation();
     long head = headIndex(id);
-    for (StoredEntry stored : entries.between(id, chain.head().index() + 1, head)) {
-      chain = chain.afterVerified(stored.entry().header(), stored.link());
-    }
-    if (chain.head().index() != head) {
-      throw new MalformedException("a view lacks some of its newest entries");
-    }
-    return chain;
+    return LaggingChains.upToDate(chain, head, from -> entries.between(id, from, head));
   }
 
   private void putPart(byte[] id, String name, byte[] value) {

@@ -38,7 +38,7 @@ final class BrowserStore implements DeviceStore {
 
   BrowserStore(Table table) {
     rows = new Rows(table);
-    views = new StoredViews(rows);
+    views = new StoredViews(rows, this);
     sends = new StoredSends(rows);
   }
 

@@ -4,7 +4,9 @@ import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.LaggingChains;
 import org.chainmail.client.store.Recent;
 import org.chainmail.client.store.StoredLayouts;
 import org.chainmail.client.store.View;
@@ -26,12 +28,15 @@ final class StoredViews {
   private record Listed(long head, boolean unfinished, long revision) {}
 
   private final Rows rows;
+  private final DeviceStore store;
   private final Map<ConversationId, Listed> listed = new LinkedHashMap<>();
   private final Map<ConversationId, View> cache = new Recent<>(CACHED);
   private long lastRevision;
 
-  StoredViews(Rows rows) {
+  /** {@code store} has the entries. */
+  StoredViews(Rows rows, DeviceStore store) {
     this.rows = rows;
+    this.store = store;
     for (Rows.Row row : rows.startingWith(Shelf.LISTING.key().toBytes())) {
       Listed line =
           Decoder.whole(
@@ -70,13 +75,19 @@ final class StoredViews {
     StoredLayouts.Particulars rest =
         StoredLayouts.decodeParticulars(parts.get(PARTICULARS).value());
     return new View(
-        parts.size() > CHAIN ? ChainState.decode(parts.get(CHAIN).value()) : ChainState.empty(id),
+        parts.size() > CHAIN ? chainOf(id, parts.get(CHAIN).value()) : ChainState.empty(id),
         rest.receipt(),
         rest.shown(),
         Decoder.whole(parts.get(KEYRING).value(), "keyring", Keyring::read),
         rest.standing(),
         rest.origin(),
         RosterLog.decode(parts.get(ROSTER).value()));
+  }
+
+  private ChainState chainOf(ConversationId id, byte[] stored) {
+    long head = headIndex(id);
+    return LaggingChains.upToDate(
+        ChainState.decode(stored), head, from -> store.entries(id, from, head));
   }
 
   @SuppressWarnings("ReferenceEquality") // A shortcut: a large part is written only if replaced.
@@ -95,7 +106,8 @@ final class StoredViews {
     if (before == null || before.roster() != view.roster()) {
       rows.put(Shelf.VIEW.key(id, ROSTER), view.roster().encode());
     }
-    if (!view.chain().isEmpty() && (before == null || before.chain() != view.chain())) {
+    if (!view.chain().isEmpty()
+        && (before == null || !LaggingChains.mayStay(before.chain(), view.chain()))) {
       rows.put(Shelf.VIEW.key(id, CHAIN), view.chain().encode());
     }
   }

@@ -10,11 +10,16 @@ import { Viewport } from "./viewport.js";
 
 const SLOW_MS = 400;
 const STEP = 60;
+/** No row is lower. */
+const ROW_PX = 30;
 const SHED = STEP / 3;
 /** However long the history, the document holds the rows of this many entries at most. */
 const WINDOW = 4 * STEP;
 /** With a first unread message further back, it opens at the newest: all that follows a row is first read for corrections. */
 const CATCH_UP = 10_000;
+
+/** So many entries are drawn first. The viewport then asks for those around them. */
+const screenful = () => Math.min(STEP, Math.ceil(innerHeight / ROW_PX));
 
 /** One chain's rows on screen. @typedef {OpenConversation | EarlierPart} Part */
 
@@ -265,7 +270,7 @@ export class OpenConversation {
   async #showNewest() {
     const { head } = this.summary;
     if (this.earlier.flatMap(({ rows }) => rows).length > WINDOW) this.#dropEarlier();
-    if (!this.following || this.through < 0) await this.#replace(head - STEP + 1, head);
+    if (!this.following || this.through < 0) await this.#replace(head - screenful() + 1, head);
     this.viewport.aimAtBottom();
   }
 
@@ -273,7 +278,7 @@ export class OpenConversation {
   async #show(wanted, highlight) {
     const index = Math.min(wanted, this.summary.head);
     if (index < this.from || index > this.through)
-      await this.#replace(index - STEP / 2, index + STEP);
+      await this.#replace(index - Math.ceil(screenful() / 4), index + screenful());
     this.viewport.aimAt(index, highlight);
   }
 

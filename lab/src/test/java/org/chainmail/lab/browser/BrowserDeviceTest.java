@@ -108,6 +108,27 @@ class BrowserDeviceTest extends BrowserTest {
   }
 
   @Test
+  void aWardWhoseStoredStateLagsOpensAtItsNewestMessage() throws IOException {
+    Tab phone = browse(link()).join();
+    List<UserId> members = new ArrayList<>(List.of(mina));
+    for (int i = 0; i < 32; i++) {
+      members.add(new UserId("bank-" + i));
+      hospital.invitation(members.getLast(), "Bank nurse " + i);
+    }
+    ward = oscar.device().create("Triage", members).join().id();
+    phone.open("Triage").send("Good morning");
+    assertThat(phone.saved("Good morning")).isVisible();
+    oscar.say(ward, "Bed 4 is free");
+    assertThat(phone.saved("Bed 4 is free")).isVisible();
+
+    phone.page().reload();
+    phone.send("Still here");
+
+    assertThat(phone.saved("Still here")).isVisible();
+    assertThat(phone.texts()).hasText(new String[] {"Good morning", "Bed 4 is free", "Still here"});
+  }
+
+  @Test
   void throughTheSampleProxyABrowserFoundsAConversationAndExportsARecordThatAudits()
       throws Exception {
     try (SampleProxy proxy =

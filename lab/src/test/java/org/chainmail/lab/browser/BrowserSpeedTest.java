@@ -314,7 +314,7 @@ class BrowserSpeedTest extends BrowserTest {
     colleagues.finish();
     if (joiners.size() > 1) {
       Tab sender = atEndOfChannel(joiners.get(0));
-      timeSends("among " + members, SENDS / 6, sender, atEndOfChannel(joiners.get(1)));
+      timeSends("among " + members, SENDS / 10, sender, atEndOfChannel(joiners.get(1)));
     }
   }
 

@@ -311,18 +311,26 @@ class BrowserSpeedTest extends BrowserTest {
     report(
         "A channel of %d, from a new device's first connection until readable: %s ms, %s from its end",
         HISTORY, millis, behind);
+    cpu.close();
+    List<Tab> pair = FULL ? joiners.stream().limit(2).map(this::inChannel).toList() : List.of();
     colleagues.finish();
-    if (joiners.size() > 1) {
-      Tab sender = atEndOfChannel(joiners.get(0));
-      timeSends("among " + members, SENDS / 10, sender, atEndOfChannel(joiners.get(1)));
+    if (FULL) {
+      // A new device first looks through this shift's messages for urgent ones.
+      while (bytesAMinute(pair.getFirst()) > 1_000_000) {
+        pair.getFirst().page().waitForTimeout(500);
+      }
+      for (Tab phone : pair) {
+        phone.send("Back");
+        assertThat(phone.saved("Back").last()).isVisible();
+      }
+      cpu = new SlowCpu(SLOWDOWN);
+      timeSends("among " + members, SENDS / 10, pair.getFirst(), pair.getLast());
     }
   }
 
-  private Tab atEndOfChannel(PersonRecord member) {
+  private Tab inChannel(PersonRecord member) {
     Tab phone = open(member.getUser(), network, URI.create(site.address() + "#Conversation"));
     assertThat(phone.composer()).isVisible();
-    phone.send("Back");
-    assertThat(phone.saved("Back").last()).isVisible();
     return phone;
   }
 

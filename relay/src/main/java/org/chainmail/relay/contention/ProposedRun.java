@@ -72,8 +72,9 @@ public record ProposedRun(
     return entries.getFirst().header();
   }
 
+  /** Each sign-in counts as one, or two under one spare key would spoil each other's offers. */
   public Hash device() {
-    return firstHeader().device();
+    return entries.getFirst().sender().digest();
   }
 
   /**

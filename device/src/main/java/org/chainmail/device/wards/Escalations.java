@@ -72,9 +72,14 @@ public final class Escalations {
 
   public void review() {
     List<Watched> all = stored(store);
+    long now = clock.now().hospitalMillis();
     List<Watched> open =
-        all.stream().filter(watched -> !isOld(watched) && !settle(watched)).toList();
-    if (open.size() < all.size()) {
+        all.stream()
+            // The clock may have been ahead when a message came.
+            .map(it -> new Watched(it.conversation, it.index, Math.min(it.atMillis, now)))
+            .filter(watched -> !isOld(watched) && !settle(watched))
+            .toList();
+    if (!open.equals(all)) {
       save(open);
     }
   }

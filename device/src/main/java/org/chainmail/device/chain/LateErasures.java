@@ -41,14 +41,22 @@ public final class LateErasures {
 
   /** Keeps what a reply proves. {@code old} is the chain at the relay's head. */
   public static void learn(Delivery reply, ChainState old, Verifier verifier, DeviceStore store) {
-    if (!reply.getLateErasure().isEmpty()) {
-      MalformedException.orEmpty(
-              () ->
-                  Optional.of(LateErasure.decode(reply.getLateErasure().toByteArray()))
-                      .filter(proof -> proof.before() > before(old.conversation(), store))
-                      .filter(proof -> proof.flaw(old, verifier.trust()).isEmpty()))
-          .ifPresent(proof -> note(proof, store));
-    }
+    proofIn(reply)
+        .filter(proof -> proof.before() > before(old.conversation(), store))
+        .filter(proof -> proof.flaw(old, verifier.trust()).isEmpty())
+        .ifPresent(proof -> note(proof, store));
+  }
+
+  /** How far the order in a reply reaches, whether or not it is sound. */
+  public static long claimedBefore(Delivery reply) {
+    return proofIn(reply).map(LateErasure::before).orElse(0L);
+  }
+
+  private static Optional<LateErasure> proofIn(Delivery reply) {
+    return reply.getLateErasure().isEmpty()
+        ? Optional.empty()
+        : MalformedException.orEmpty(
+            () -> Optional.of(LateErasure.decode(reply.getLateErasure().toByteArray())));
   }
 
   public static void note(LateErasure obeyed, DeviceStore store) {

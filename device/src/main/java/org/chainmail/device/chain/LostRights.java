@@ -3,10 +3,12 @@ package org.chainmail.device.chain;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
+import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
@@ -78,7 +80,17 @@ public final class LostRights {
     intruders.addAll(putOut);
     demoted.addAll(chain.demoted());
     demoted.addAll(earlier.falseAdmins());
+    Cutoffs doubts = chain.doubts();
+    intruders.addAll(doubts.unconfirmed());
+    chain.old().access().members().keySet().stream()
+        .filter(doubts::isUnconfirmedAdmin)
+        .forEach(demoted::add);
+    Optional<UserId> doubtedRole =
+        doubts.unconfirmed().stream()
+            .filter(user -> user.isRole() && chain.wasSeated(user))
+            .findAny();
     for (RosterStep step : successor.roster().steps()) {
+      doubtedRole = doubtedRole.filter(role -> !step.names(role));
       if (step.warrant().orElse(null) instanceof Warrant.Vacancy) {
         // A vacancy that was made on purpose lets its maker choose the heir.
         step.promoted().forEach(seized ? demoted::add : demoted::remove);
@@ -88,6 +100,8 @@ public final class LostRights {
         disallow(step, demoted.contains(step.sender()) ? chain.seats() : List.of());
       } else if (step.needsAdmin() && successor.roster().cutoffs().upholds(step)) {
         allow(step, putOut);
+        // A device that had no doubt of the role seats its rota unasked.
+        doubtedRole.ifPresent(_ -> intruders.addAll(step.admitted()));
       }
     }
   }

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
+import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -123,6 +124,42 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
     return false;
   }
 
+  /** This device's doubts of the old chain's seats, less those that the successor has answered. */
+  Cutoffs doubts() {
+    Cutoffs own = old.roster().cutoffs();
+    return old.roster().steps().stream().noneMatch(own::isLate)
+        ? own
+        : Cutoffs.doubting(old.roster().steps(), step -> own.isLate(step) && !isVouchedFor(step));
+  }
+
+  /**
+   * A device records the revocations of admins' devices before it writes anything else. So an entry
+   * ahead of that record shows that the step reached its author in time.
+   */
+  private boolean isVouchedFor(RosterStep late) {
+    boolean isUnrecorded =
+        founding()
+            .filter(found -> found.members().contains(new Control.Seat(late.sender(), true)))
+            .filter(
+                found ->
+                    found.revoked().stream()
+                        .noneMatch(it -> it.certificate().equals(late.device())))
+            .isPresent();
+    return isUnrecorded
+        && store.entries(successor.id(), 0, SCAN_ENTRIES).stream()
+            .takeWhile(
+                it ->
+                    successor.roster().claimsOn(late.device()).stream()
+                        .allMatch(claim -> claim.index() > it.index()))
+            .filter(
+                it ->
+                    it.entry().header().kind() == Kind.FOUND
+                        || it.entry().header().kind() == Kind.MESSAGE)
+            .filter(it -> !successor.roster().cutoffs().disowns(it.entry(), it.index()))
+            .map(it -> it.entry().sender().subject())
+            .anyMatch(user -> old.access().isMember(user) && old.roster().cutoffs().mayVouch(user));
+  }
+
   /** Those whom the old chain, or a displaced successor, put out after the founder's entry. */
   Set<UserId> putOut() {
     Set<UserId> users = putOutAfter(lastAgreed, old);
@@ -151,6 +188,18 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
 
   private WitnessedLosses witnessed() {
     return WitnessedLosses.of(old.id(), store);
+  }
+
+  /** Whether the successor was founded with this user. */
+  boolean wasSeated(UserId user) {
+    return founding().filter(found -> Seats.usersAddedBy(found).contains(user)).isPresent();
+  }
+
+  /** Empty for a joiner, which doubts nothing from before it joined. */
+  private Optional<Control.Found> founding() {
+    return store.entries(successor.id(), 0, 0).stream()
+        .map(first -> (Control.Found) Control.of(first.entry()))
+        .findAny();
   }
 
   private long lastHeld() {

@@ -1,14 +1,17 @@
 package org.chainmail.device.chain;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.roster.Cutoffs;
+import org.chainmail.device.roster.RosterLog;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
@@ -29,30 +32,75 @@ public final class SuccessorSeats {
   }
 
   static List<Control.Seat> of(View old) {
-    Access access = old.access();
-    Cutoffs cutoffs = old.roster().cutoffs();
-    return access.members().keySet().stream()
-        .filter(
-            user ->
-                !cutoffs.isUnconfirmed(user) && !access.charter().guest().equals(Optional.of(user)))
-        .map(
-            user ->
-                new Control.Seat(user, access.isAdmin(user) && !cutoffs.isUnconfirmedAdmin(user)))
-        .toList();
+    return confirmed(listed(old.access()), old.roster().cutoffs());
   }
 
-  /** For a device whose chain has reached the entry that the claim cites. */
+  /**
+   * Whether this device saw in time all that it lets stand of another's changes. Its founding then
+   * vouches for them, by not carrying that device's revocation.
+   */
+  public static boolean vouchesFor(Hash revoked, ConversationState old) {
+    RosterLog roster = old.roster();
+    long seen = roster.claimOn(revoked, old.view().chain()).seen();
+    List<RosterStep> standing =
+        roster.steps().stream()
+            .filter(step -> step.device().equals(revoked) && roster.cutoffs().upholds(step))
+            .toList();
+    return !old.view().access().revoked().contains(revoked)
+        && !standing.isEmpty()
+        && standing.getLast().seq() <= seen;
+  }
+
+  /**
+   * For a device whose chain has reached the entry that the claim cites. A closed chain cannot
+   * settle what a revoked device did too late, so the founder may doubt any of that. What this
+   * device doubts and the founder did not is left to {@link LostRights}.
+   */
   public static boolean bearOut(KnownSuccessor.Claim claim, ConversationState old) {
     long cited = claim.lastAgreed().index();
     Hash held = old.hashAt(cited);
     Map<UserId, Boolean> claimed = rights(claim.seats());
-    Map<UserId, Boolean> expected = rights(of(old));
+    Map<UserId, Boolean> listed = listed(old.view().access());
     for (UserId user : changedAfter(cited, old.view())) {
-      expected.remove(user);
+      listed.remove(user);
       seatAt(cited, user, old, Optional.ofNullable(claimed.get(user)))
-          .ifPresent(admin -> expected.put(user, admin));
+          .ifPresent(admin -> listed.put(user, admin));
     }
-    return (held == null || held.equals(claim.lastAgreed().hash())) && claimed.equals(expected);
+
+    List<RosterStep> steps =
+        old.roster().steps().stream().filter(step -> step.index() <= cited).toList();
+    Predicate<Hash> isRevoked = old.revocationNews().isRevoked();
+    Cutoffs strictest = Cutoffs.doubting(steps, step -> isRevoked.test(step.device()));
+    Cutoffs mildest = Cutoffs.doubting(steps, _ -> false);
+    return (held == null || held.equals(claim.lastAgreed().hash()))
+        && covers(claimed, rights(confirmed(listed, strictest)))
+        && covers(rights(confirmed(listed, mildest)), claimed);
+  }
+
+  private static boolean covers(Map<UserId, Boolean> more, Map<UserId, Boolean> fewer) {
+    return fewer.entrySet().stream()
+        .allMatch(
+            seat ->
+                more.containsKey(seat.getKey())
+                    && (more.getOrDefault(seat.getKey(), false) || !seat.getValue()));
+  }
+
+  /** Whether each member but the guest is an admin. */
+  private static Map<UserId, Boolean> listed(Access access) {
+    Map<UserId, Boolean> rights =
+        new TreeMap<>(Maps.transformValues(access.members(), Access.Member::admin));
+    access.charter().guest().ifPresent(rights::remove);
+    return rights;
+  }
+
+  private static List<Control.Seat> confirmed(Map<UserId, Boolean> listed, Cutoffs cutoffs) {
+    return listed.entrySet().stream()
+        .filter(seat -> !cutoffs.isUnconfirmed(seat.getKey()))
+        .map(
+            seat ->
+                new Control.Seat(
+                    seat.getKey(), seat.getValue() && !cutoffs.isUnconfirmedAdmin(seat.getKey())))
+        .toList();
   }
 
   static Set<UserId> changedAfter(long index, View old) {

@@ -5,12 +5,15 @@ import com.google.common.collect.SetMultimap;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.WitnessedLosses;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.joining.RosterCheck;
+import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.protocol.ConversationId;
@@ -41,10 +44,22 @@ final class OldChainExaminer {
   /** Whether the device has all that is to be had, having waited a while for the rest. */
   static boolean hasAllItCanGet(ActiveConversation old) {
     View view = old.state.view();
-    Optional<Status.Missing> missing = old.summary().status().missing();
+    Summary summary = old.summary();
+    Optional<Status.Missing> missing =
+        summary.status().missing().filter(_ -> !hasGoneOn(old, summary));
+    // The relay proves a roster only to members.
     return view.standing().isForked()
         || (missing.map(Status.Missing::overdue).orElseGet(old.gap::isCurrent)
-            && (view.chain().isEmpty() || view.roster().isVerified()));
+            && !RosterCheck.isNeeded(old.state));
+  }
+
+  /**
+   * Others have then done the waiting, which each new device and sign-in would otherwise repeat.
+   */
+  private static boolean hasGoneOn(ActiveConversation old, Summary summary) {
+    long longAgo = old.state.steps().wallMillis() - Intake.OVERDUE_MILLIS;
+    return summary.successor().isPresent()
+        && summary.restore().filter(notice -> notice.atMillis() < longAgo).isPresent();
   }
 
   /** The waiter is reviewed after this attempt, and asks again if it failed. */

@@ -12,6 +12,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
+import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.SuccessorSeats;
 import org.chainmail.device.chain.WitnessedLosses;
 import org.chainmail.device.conversation.ActiveConversation;
@@ -42,6 +43,7 @@ import org.chainmail.wire.relay.Directory;
  * has something to send founds the successor, so a conversation that nobody writes in needs none.
  */
 public final class Restoration implements ActiveConversation.Restorer {
+
   private static final long RETRY_MILLIS = 1000;
 
   private final ActiveConversations conversations;
@@ -177,7 +179,7 @@ public final class Restoration implements ActiveConversation.Restorer {
       examiner.examine(id, id);
       return;
     }
-    if (!OldChainExaminer.hasAllItCanGet(old) || old.outbox().giveUpThoseThatLeft()) {
+    if (!OldChainExaminer.hasAllItCanGet(old) || old.outbox().endThoseThatStay()) {
       return;
     }
     KnownSuccessor known = KnownSuccessor.of(id, store);
@@ -185,7 +187,7 @@ public final class Restoration implements ActiveConversation.Restorer {
       old.outbox().moveTo(conversations.review(known.successor().get()).outbox());
     } else if (lacksSuccessor(known) && preparing.add(id)) {
       // The relay may list one that was founded after an earlier restore.
-      readiness.whenCaughtUp(() -> steps.task(() -> tryToFound(id)).in(0));
+      readiness.whenCaughtUp(() -> steps.task(() -> tryToFound(conversations.get(id))).in(0));
     }
   }
 
@@ -196,48 +198,44 @@ public final class Restoration implements ActiveConversation.Restorer {
         && known.founding().filter(own -> conversations.get(own).state.exists()).isEmpty();
   }
 
-  private void tryToFound(ConversationId id) {
-    boolean founded = found(conversations.get(id));
-    steps
-        .task(
-            () -> {
-              preparing.remove(id);
-              conversations.get(id).outboxInUse().ifPresent(Outbox::wake);
-            })
-        .in(founded ? 0 : steps.jittered(RETRY_MILLIS));
-  }
-
-  private boolean found(ActiveConversation old) {
+  private void tryToFound(ActiveConversation old) {
     ConversationState state = old.state;
+    steps.task(() -> preparing.remove(state.id())).in(RETRY_MILLIS);
+    if (old.gap.isRolledBack()) {
+      // By a node's word, which may be out of date or false.
+      old.offerLostEntries();
+      old.gap.refresh();
+      return;
+    }
     View view = state.view();
     KnownSuccessor known = KnownSuccessor.of(state.id(), store);
     List<Warrant.LostRemoval> lost =
         WitnessedLosses.of(state.id(), store).removalsAfter(view.head().index());
     List<Control.Seat> seats = SuccessorSeats.of(state);
     RestoreNotice notice = successors.noticeFor(view).orElse(null);
+    String title = titleOf(view).orElse(null);
     if (notice == null
         || !lacksSuccessor(known)
         || !OldChainExaminer.hasAllItCanGet(old)
-        || old.gap.isRolledBack()
         || !view.isTrusted()
-        || view.keyring().keys().isEmpty()
+        || state.roster().awaitsRevocationList()
+        || title == null
         || !state.isMember()
         || lost.stream().anyMatch(removal -> removal.removed().contains(state.user()))
         || seats.stream().noneMatch(seat -> seat.user().equals(state.user()))) {
-      return false;
+      return;
     }
     Control.Predecessor cited =
         new Control.Predecessor(state.id(), view.head(), Hash.ZERO, Optional.of(notice));
     Founding founding =
         Founding.of(
-            new NewConversation(view.title(), seats, Optional.of(cited)),
-            state.self(),
-            steps.secrets());
+            new NewConversation(title, seats, Optional.of(cited)), state.self(), steps.secrets());
     // A departure that the old chain had not acted on must still drop its leaver.
     List<Revocation> carried =
         revocations.ofNewcomers(seats, Access.NONE).stream()
             .filter(
                 each -> !each.isDeparture() || view.access().revoked().contains(each.certificate()))
+            .filter(each -> !SuccessorSeats.vouchesFor(each.certificate(), state))
             .toList();
     ConversationId own =
         founder.queue(
@@ -247,6 +245,12 @@ public final class Restoration implements ActiveConversation.Restorer {
             SendId.random(steps.secrets()),
             SendWatcher.NONE);
     known.withFounding(own).save(state.id(), store);
-    return true;
+  }
+
+  /** Whoever had the only key of a short-lived part may have left it. */
+  private Optional<String> titleOf(View part) {
+    return part.keyring().keys().isEmpty()
+        ? OldChain.of(part, store).flatMap(chain -> titleOf(chain.old()))
+        : Optional.of(part.title());
   }
 }

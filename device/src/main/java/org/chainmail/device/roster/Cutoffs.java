@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
@@ -75,6 +76,18 @@ public final class Cutoffs {
     return cutoffs;
   }
 
+  /** As a device would hold them that doubted each of some steps, and its device's later ones. */
+  public static Cutoffs doubting(List<RosterStep> steps, Predicate<RosterStep> isDoubted) {
+    Map<Hash, Control.Cutoff> claims = new HashMap<>();
+    steps.stream()
+        .filter(isDoubted)
+        .forEach(
+            step ->
+                claims.putIfAbsent(
+                    step.device(), new Control.Cutoff(step.seq() - 1, 0, step.index())));
+    return of(steps, claims);
+  }
+
   /** Members whom only a revoked device vouches for. They get no key until an admin seats them. */
   public Set<UserId> unconfirmed() {
     return ImmutableSet.copyOf(unconfirmed.keySet());
@@ -118,13 +131,18 @@ public final class Cutoffs {
     return !doubtedSteps.contains(step.index());
   }
 
+  /** Whether it came after its device's cut-off. */
+  public boolean isLate(RosterStep step) {
+    return step.seq() > lastSeq(step.device());
+  }
+
   /** Nobody can vouch for their own admission or promotion. */
-  boolean mayVouch(UserId user) {
+  public boolean mayVouch(UserId user) {
     return !isUnconfirmed(user) && !isUnconfirmedAdmin(user);
   }
 
   private boolean stands(RosterStep step) {
-    return step.seq() <= lastSeq(step.device())
+    return !isLate(step)
         && !isUnconfirmed(step.sender())
         && step.index() > removedBeforeRestore.getOrDefault(step.sender(), -1L);
   }

@@ -50,7 +50,8 @@ public final class Outbox {
   /** A node may hear of a new shard a little later than the others. */
   private static final long NEW_SHARD_MILLIS = 3000;
 
-  private static final long EARLIER_SENDS_MILLIS = 500;
+  /** A send that waits for another part of the ward looks again, so that no part need wake it. */
+  private static final long OTHER_PARTS_MILLIS = 500;
 
   private final ConversationState state;
   private final Gap gap;
@@ -162,7 +163,11 @@ public final class Outbox {
   /** The store is a copy, and cannot know which of its sends the original went on to cancel. */
   public void stopInherited() {
     for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
-      outcomes.stop(send, Refusal.SUPERSEDED);
+      if (SendOutcomes.isFounding(send)) {
+        store.put(send.asExposed()); // It cannot stop, and the original may have sent it.
+      } else {
+        outcomes.stop(send, Refusal.SUPERSEDED);
+      }
     }
   }
 
@@ -326,8 +331,11 @@ public final class Outbox {
       abandonFounding();
     } else if (!state.isMember() && !state.view().chain().isEmpty()) {
       refuseOutsider();
-    } else if ((adopted || outcomes.hasTicket(sends.getFirst().id())) && !awaitsOlderSends()) {
-      events.carryOn();
+    } else if (adopted || outcomes.hasTicket(sends.getFirst().id())) {
+      task.in(OTHER_PARTS_MILLIS);
+      if (!awaitsOlderSends()) {
+        events.carryOn();
+      }
     }
     if (nextExpiryMillis != Long.MAX_VALUE) {
       task.in(nextExpiryMillis - steps.wallMillis());
@@ -335,9 +343,9 @@ public final class Outbox {
     busy = true;
   }
 
-  /** For a restored conversation, once nothing more is being handed back. False if none had. */
-  public boolean giveUpThoseThatLeft() {
-    boolean any = outcomes.giveUpThoseThatLeft();
+  /** For a restored conversation, once nothing more is being handed back. False if none ended. */
+  public boolean endThoseThatStay() {
+    boolean any = outcomes.endThoseThatStay();
     adopted |= any;
     return any;
   }
@@ -439,7 +447,7 @@ public final class Outbox {
   private boolean awaitsOlderSends() {
     boolean awaits = OldChain.of(state.view(), store).filter(OldChain::hasPendingSends).isPresent();
     if (awaits) {
-      task.in(EARLIER_SENDS_MILLIS);
+      task.in(OTHER_PARTS_MILLIS);
     }
     return awaits;
   }

@@ -301,16 +301,20 @@ final class SendOutcomes {
 
   /**
    * For a restored conversation. A send that may have reached it must never move, or it could be on
-   * two chains. False if there is none.
+   * two chains. One that has stopped has no chain for its void. False if there is neither.
    */
-  boolean giveUpThoseThatLeft() {
-    List<Outgoing> left =
-        allPending().stream()
-            .filter(send -> send.exposed() || send.stopReason() == Refusal.SUPERSEDED)
-            .toList();
-    left.forEach(this::abandon);
+  boolean endThoseThatStay() {
+    List<Outgoing> staying =
+        allPending().stream().filter(send -> send.exposed() || send.stopReason() != null).toList();
+    for (Outgoing send : staying) {
+      if (mayHaveLeft(send)) {
+        abandon(send);
+      } else {
+        refuse(send, Objects.requireNonNull(send.stopReason()));
+      }
+    }
     List<Outgoing> rest = allPending();
-    for (Outgoing send : left) {
+    for (Outgoing send : staying) {
       // A removal does no harm twice, and what waits behind it was not written for those people.
       if (send.stopReason() == null
           && send.intent() instanceof Outgoing.Change(Control.Members change)
@@ -319,7 +323,7 @@ final class SendOutcomes {
         putLast(rest);
       }
     }
-    return !left.isEmpty();
+    return !staying.isEmpty();
   }
 
   /** Moves sends that never left to the successor, ahead of those written there since. */
@@ -354,7 +358,7 @@ final class SendOutcomes {
           state.view().standing().owed() != null
               || Crossings.hasNewsFor(state.user(), post.seen(), state);
       if (post.strict() && (missed || state.view().head().index() > post.seen())) {
-        refuse(send, Objects.requireNonNullElse(send.stopReason(), Refusal.POSITION_TAKEN));
+        refuse(send, Refusal.POSITION_TAKEN);
         return;
       }
       intent = post.inSuccessor(missed);
@@ -368,7 +372,7 @@ final class SendOutcomes {
             send.writtenAtMillis(),
             send.expiresAtMillis(),
             false,
-            send.stopReason(),
+            null,
             Outcome.PENDING));
     for (Ticket ticket : tickets.removeAll(send.id())) {
       next.tickets.put(send.id(), ticket);
@@ -399,13 +403,18 @@ final class SendOutcomes {
   /** No relay can take these sends. But only its word says that none took those that have left. */
   void onFoundingLost(Refusal why) {
     for (Outgoing send : allPending()) {
-      if ((send.exposed() || isInherited(send)) && !isSuccessorsFounding(send)) {
+      if (mayHaveLeft(send) && !isSuccessorsFounding(send)) {
         abandon(send);
       } else {
         settle(send, new Outcome.Refused(why));
       }
     }
     state.forget();
+  }
+
+  /** From this device, or from another copy of it. */
+  private static boolean mayHaveLeft(Outgoing send) {
+    return send.exposed() || send.stopReason() == Refusal.SUPERSEDED;
   }
 
   /** Nobody asked for it, and it carries nothing of the user's. */

@@ -63,7 +63,7 @@ public final class ErasureScout {
     try {
       if (reply.hasDelivery() && reply.getDelivery().getEntriesCount() == 0) {
         LateErasures.learn(reply.getDelivery(), ahead.state(), verifier, state.store());
-        onHeadReached();
+        onHeadReached(LateErasures.claimedBefore(reply.getDelivery()));
       } else if (reply.getDelivery().getIndex() == ahead.state().head().index() + 1
           && reply.hasDelivery()) {
         verify(EntryPage.of(state.id(), reply.getDelivery()).after(ahead.state().head()));
@@ -91,9 +91,19 @@ public final class ErasureScout {
     }
   }
 
-  private void onHeadReached() throws BrokenChain {
+  private void onHeadReached(long claimedBefore) throws BrokenChain {
     if (state.erasedBefore() > erased) {
       intake.allowErasure(state.erasedBefore(), true);
+      end();
+      return;
+    }
+    if (claimedBefore > erased
+        && state.isRestored()
+        && ahead.state().access().isMember(state.user())) {
+      // An entry that came back since may have voided the order. No node has those bodies then, and
+      // a device that stopped here could never write in the successor.
+      state.brokenLink(new BrokenChain(erased, Fault.MISSING_BODY));
+      intake.allowErasure(claimedBefore, false);
       end();
       return;
     }

@@ -1,7 +1,10 @@
 package org.chainmail.lab.checker;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +40,8 @@ public final class EventIndex {
   private final Map<String, String> predecessors = new HashMap<>();
   private final Map<String, Long> lastAgreed = new HashMap<>();
   private final Map<String, Long> shardsRestoredAt = new HashMap<>();
+  private final SetMultimap<String, String> departures = HashMultimap.create();
+  private final SetMultimap<String, String> doubted = HashMultimap.create();
 
   public EventIndex(List<Observation> events) {
     this.events = List.copyOf(events);
@@ -56,9 +61,11 @@ public final class EventIndex {
       case Observation.LiedTo lie -> liedTo.add(lie.device());
       case Observation.Continues next -> {
         predecessors.put(next.conversation(), next.predecessor());
-        lastAgreed.put(next.predecessor(), next.cited());
+        lastAgreed.merge(next.predecessor(), next.cited(), Math::min);
       }
       case Observation.ShardRestored it -> shardsRestoredAt.putIfAbsent(it.shard(), it.at());
+      case Observation.Left it -> departures.put(it.id(), it.conversation());
+      case Observation.Doubted it -> doubted.put(it.conversation(), it.user());
       case Sending sending -> sends.put(sending.send(), sending);
       case Refused refused -> decidedAt.putIfAbsent(refused.send(), refused.at());
       case Saved saved -> {
@@ -105,6 +112,29 @@ public final class EventIndex {
     return Stream.concat(
             Stream.of(ward), predecessors.keySet().stream().filter(it -> wardOf(it).equals(ward)))
         .toList();
+  }
+
+  /** Whether some part of its ward has been continued twice. */
+  boolean hasRivalSuccessors(String conversation) {
+    return partsOfWard(conversation).stream()
+        .anyMatch(part -> Collections.frequency(predecessors.values(), part) > 1);
+  }
+
+  /** The closed parts that list a user who has no way into their successors. */
+  Stream<String> partsThatLeaveOut(String user) {
+    return Stream.concat(
+        doubted.keySet().stream()
+            .filter(part -> doubted.containsEntry(part, user) && !predecessors.containsValue(part)),
+        predecessors.entrySet().stream()
+            .filter(
+                it -> chain(it.getKey()).headIndex() >= 0 && !chain(it.getKey()).mayRead(user, 0))
+            .map(Map.Entry::getValue)
+            .filter(part -> chain(part).isMember(user, Long.MAX_VALUE)));
+  }
+
+  /** The conversations for which a send has left its device. */
+  Set<String> leftFor(String send) {
+    return departures.get(send);
   }
 
   /** When a restore closed the conversation's shard, if one did. */
@@ -157,6 +187,7 @@ public final class EventIndex {
                 (device, user) -> {
                   if (chain.isMember(user, chain.headIndex())
                       && !isRevoked(device)
+                      && !doubted.containsEntry(conversation, user)
                       && !isOutThoughListed(user, conversation)) {
                     views.add(new DeviceView(device, conversation));
                   }
@@ -167,6 +198,7 @@ public final class EventIndex {
   /** A successor that a second restore has closed can no longer repeat a lost removal. */
   private boolean isOutThoughListed(String user, String conversation) {
     return closedAt(conversation).isPresent()
+        && !chain(conversation).isAddedAfter(user, 0)
         && partsThrough(conversation).stream()
             .takeWhile(part -> !part.equals(conversation))
             .anyMatch(
@@ -212,19 +244,14 @@ public final class EventIndex {
    * Whether, by some time, the device had reason to think that another copy of it held the send: it
    * was restored from one, or it was opened anew before it had caught up with a restore.
    */
-  boolean mayBeCopied(Sending sending, long by) {
+  boolean mayBeCopied(String device, long queuedAt, long by) {
     boolean reopened =
         all(Opened.class)
-            .anyMatch(
-                it ->
-                    it.device().equals(sending.device())
-                        && it.at() >= sending.at()
-                        && it.at() <= by);
+            .anyMatch(it -> it.device().equals(device) && it.at() >= queuedAt && it.at() <= by);
     return restores.stream()
-        .filter(restored -> restored.device().equals(sending.device()) && restored.at() <= by)
+        .filter(restored -> restored.device().equals(device) && restored.at() <= by)
         .anyMatch(
-            restored ->
-                sending.at() <= restored.copiedAt() || (restored.at() <= sending.at() && reopened));
+            restored -> queuedAt <= restored.copiedAt() || (restored.at() <= queuedAt && reopened));
   }
 
   /** Whether the device went back to a copy of its folder that may not have held the send. */

@@ -91,6 +91,11 @@ public final class FinalChain {
         .toList();
   }
 
+  /** Whether any later entry is no message. */
+  boolean hasChangeAfter(long index) {
+    return entries.stream().anyMatch(entry -> entry.index() > index && !entry.message());
+  }
+
   public boolean isAddedAfter(String user, long index) {
     return membershipChanges.stream().anyMatch(c -> c.index() > index && c.added().contains(user));
   }

@@ -22,7 +22,21 @@ final class LieRules {
     return ledger
         .all(Alarm.class)
         .filter(alarm -> isFork(alarm) || !ledger.wasLiedTo(alarm.device()))
+        .filter(alarm -> !mayBeOfAVoidedOrder(ledger, alarm))
         .map(Observation::toString);
+  }
+
+  /** A change that is handed back late can show that an order to erase should have been refused. */
+  private static boolean mayBeOfAVoidedOrder(EventIndex ledger, Alarm alarm) {
+    FinalChain chain = ledger.chain(alarm.conversation());
+    return alarm.detail().contains("its body is missing")
+        && ledger
+            .all(Observation.Erased.class)
+            .anyMatch(it -> it.conversation().equals(alarm.conversation()))
+        && ledger
+            .all(Observation.Continues.class)
+            .filter(next -> next.predecessor().equals(alarm.conversation()))
+            .anyMatch(next -> chain.hasChangeAfter(next.cited()));
   }
 
   static Stream<String> liesExposed(EventIndex ledger) {

@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.chainmail.lab.checker.EventIndex.DeviceView;
 import org.chainmail.lab.checker.Observation.Abandoned;
@@ -54,6 +56,7 @@ final class LivenessRules {
             .all(Abandoned.class)
             .filter(it -> !isBeyondKnowing(ledger, it))
             .map(it -> "given up for no reason: " + it),
+        neverToldOfSaving(ledger),
         incompleteViews(ledger),
         ledger.all(Healed.class).flatMap(healed -> overdue(ledger, healed)),
         ledger.all(Healed.class).flatMap(_ -> unannounced(ledger)));
@@ -87,7 +90,8 @@ final class LivenessRules {
     Stream.Builder<String> violations = Stream.builder();
     for (Undertaking it : owed) {
       long free = freeAt.getOrDefault(it.device, healed.at() + healed.recoveryMillis());
-      long waited = ledger.decidedAt(it.id) - Math.max(it.at, free);
+      long from = it.at + (waitsToExpire(ledger, it) ? SEND_EXPIRY.toMillis() : 0);
+      long waited = ledger.decidedAt(it.id) - Math.max(from, free);
       if (waited > healed.boundMillis()) {
         boolean ended = ledger.wasDecidedBefore(it.id, Long.MAX_VALUE);
         violations.add(
@@ -96,6 +100,14 @@ final class LivenessRules {
       freeAt.put(it.device, Math.max(free, ledger.decidedAt(it.id)));
     }
     return violations.build();
+  }
+
+  /** The record does not say in which ward a change was made. */
+  private static boolean waitsToExpire(EventIndex ledger, Undertaking undertaking) {
+    Optional<String> ward = ledger.send(undertaking.id).map(it -> ledger.wardOf(it.conversation()));
+    return ledger
+        .partsThatLeaveOut(ledger.userOf(undertaking.device))
+        .anyMatch(part -> ward.map(ledger.wardOf(part)::equals).orElse(true));
   }
 
   /**
@@ -154,22 +166,53 @@ final class LivenessRules {
   }
 
   /**
-   * A copy cannot know an erased message for one that it had yet to send. Nor can a device know
-   * what a liar did with a founding, or what a relay had saved before it was restored.
+   * A device cannot know what a restore lost of what had left it, or what a liar did with a
+   * founding. A copy cannot know what the original sent, once that is lost or erased.
    */
   private static boolean isBeyondKnowing(EventIndex ledger, Abandoned abandoned) {
-    Sending sending = ledger.send(abandoned.id()).orElse(null);
-    if (sending == null
-        ? ledger.all(Observation.ShardRestored.class).anyMatch(it -> it.at() <= abandoned.at())
-        : ledger.closedAt(sending.conversation()).filter(at -> at <= abandoned.at()).isPresent()) {
+    Predicate<String> isClosed =
+        part -> ledger.closedAt(part).filter(at -> at <= abandoned.at()).isPresent();
+    if (ledger.leftFor(abandoned.id()).stream().anyMatch(isClosed)) {
       return true;
     }
+    Sending sending = ledger.send(abandoned.id()).orElse(null);
     if (sending == null) {
-      return abandoned.founding() && ledger.wasLiedTo(abandoned.device());
+      return (abandoned.founding() && ledger.wasLiedTo(abandoned.device()))
+          || (ledger.has(Observation.ShardRestored.class) && isCopiedChange(ledger, abandoned));
     }
     FinalChain chain = ledger.chain(sending.conversation());
-    return ledger.mayBeCopied(sending, abandoned.at())
-        && chain.messagesBetween(sending.seen(), Long.MAX_VALUE).stream().anyMatch(chain::isErased);
+    return ledger.mayBeCopied(sending.device(), sending.at(), abandoned.at())
+        && (isClosed.test(sending.conversation())
+            || chain.messagesBetween(sending.seen(), Long.MAX_VALUE).stream()
+                .anyMatch(chain::isErased));
+  }
+
+  private static boolean isCopiedChange(EventIndex ledger, Abandoned abandoned) {
+    return ledger
+        .all(Observation.Changing.class)
+        .filter(change -> change.id().equals(abandoned.id()))
+        .anyMatch(change -> ledger.mayBeCopied(change.device(), change.at(), abandoned.at()));
+  }
+
+  /** An abandoned send that is handed back must turn out saved, unless its device cannot tell. */
+  private static Stream<String> neverToldOfSaving(EventIndex ledger) {
+    Set<String> saved =
+        ledger.all(Observation.Saved.class).map(Observation.Saved::send).collect(toSet());
+    return ledger
+        .all(Abandoned.class)
+        .filter(
+            it ->
+                !saved.contains(it.id())
+                    && !ledger.isRevoked(it.device())
+                    && !ledger.wasRestored(it.device()))
+        .filter(
+            it ->
+                ledger
+                    .landing(it.id())
+                    .filter(
+                        place -> place.index() <= ledger.chain(place.conversation()).headIndex())
+                    .isPresent())
+        .map(it -> "handed back, and still unknown: " + it);
   }
 
   /** Whether the record bears out the reason that the device gave. */
@@ -182,17 +225,31 @@ final class LivenessRules {
           inFlightAhead(ledger, sending)
               .anyMatch(s -> cancelled.contains(s.send()) || hasExpired(ledger, s, refused.at()));
       case "POSITION_TAKEN" -> sending.strict();
-      case "SUPERSEDED" -> ledger.mayBeCopied(sending, refused.at());
+      case "SUPERSEDED" -> ledger.mayBeCopied(sending.device(), sending.at(), refused.at());
       case "NOT_A_MEMBER" ->
           ledger.partsOfWard(sending.conversation()).stream()
               .anyMatch(
-                  part -> !ledger.chain(part).isAlwaysMember(ledger.userOf(sending.device())));
-      case "RESTORED" -> ledger.closedAt(ledger.wardOf(sending.conversation())).isPresent();
+                  part ->
+                      !ledger.chain(part).isAlwaysMember(ledger.userOf(sending.device()))
+                          || heldALostEntry(ledger, sending.device(), part));
+      case "RESTORED" -> ledger.hasRivalSuccessors(sending.conversation());
       case "SIGNED_IN_ELSEWHERE" -> hasLaterSignIn(ledger, sending.device());
       case "OVER_BUDGET" -> ledger.wasLiedTo(sending.device());
       case "DEVICE_REVOKED" -> ledger.isRevoked(sending.device());
       default -> false;
     };
+  }
+
+  /** It may have been a removal. */
+  private static boolean heldALostEntry(EventIndex ledger, String device, String part) {
+    return ledger.closedAt(part).isPresent()
+        && ledger
+            .all(Observation.Receipted.class)
+            .anyMatch(
+                it ->
+                    it.device().equals(device)
+                        && it.conversation().equals(part)
+                        && it.index() > ledger.chain(part).headIndex());
   }
 
   private static boolean hasLaterSignIn(EventIndex ledger, String device) {
@@ -253,7 +310,7 @@ final class LivenessRules {
             });
   }
 
-  /** A restore loses keys too, and only a device that has one can give it again. */
+  /** A restore loses keys too, and only a member who has one can give it again. */
   private static LongPredicate lostKeys(EventIndex ledger, String conversation) {
     if (ledger.closedAt(conversation).isEmpty()) {
       return _ -> false;
@@ -264,6 +321,9 @@ final class LivenessRules {
             .filter(it -> it.conversation().equals(conversation))
             .filter(
                 it -> !ledger.isRevoked(it.device()) && !ledger.isForgotten(it.device(), it.at()))
+            .filter(
+                it ->
+                    ledger.chain(conversation).isMember(ledger.userOf(it.device()), Long.MAX_VALUE))
             .map(Shown::index)
             .collect(toSet());
     return index -> !readable.contains(index);

@@ -79,6 +79,12 @@ public sealed interface Observation {
   /** A device has stopped trying a send or a founding, and says that it cannot tell the outcome. */
   record Abandoned(long at, String device, String id, boolean founding) implements Observation {}
 
+  /** A device has handed its socket a run that carries this send, of any kind. */
+  record Left(long at, String id, String conversation) implements Observation {}
+
+  /** A closed chain lists a user whom only a revoked device added, and nobody can confirm them. */
+  record Doubted(long at, String conversation, String user) implements Observation {}
+
   /** A receipt reached a device, whatever the library then made of it. */
   record Receipted(
       long at, String device, String conversation, long index, String hash, String node)

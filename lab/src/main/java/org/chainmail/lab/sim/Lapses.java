@@ -3,12 +3,15 @@ package org.chainmail.lab.sim;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
 
@@ -49,6 +52,11 @@ final class Lapses {
             .filter(entry -> entry.header().kind() != Kind.MESSAGE)
             .map(Control::of)
             .toList();
+    Charter.Restored founded = now.charter().restored().orElseThrow();
+    List<Entry> lost =
+        audit.chains().getOrDefault(founded.predecessor(), List.of()).stream()
+            .skip(founded.lastAgreed() + 1)
+            .toList();
     List<String> lapses = new ArrayList<>();
     for (UserId user : now.members().keySet()) {
       if (since.stream().noneMatch(control -> seats(control, user))
@@ -58,6 +66,14 @@ final class Lapses {
         } else if (now.isAdmin(user) && !old.isAdmin(user)) {
           lapses.add("the dismissal of " + user + " as an admin");
         }
+      }
+    }
+    for (UserId user : old.members().keySet()) {
+      if (!now.isMember(user)
+          && !site.authority().hasNamedKeeper(user)
+          && since.stream().noneMatch(control -> names(control, user))
+          && lastToSeat(user, lost).filter(entry -> stillCounts(entry, now)).isPresent()) {
+        lapses.add("the addition of " + user);
       }
     }
     if (old.charter().held()
@@ -71,5 +87,23 @@ final class Lapses {
   private static boolean seats(Control control, UserId user) {
     return control instanceof Control.Members change
         && change.added().stream().anyMatch(seat -> seat.user().equals(user));
+  }
+
+  private static boolean names(Control control, UserId user) {
+    return seats(control, user)
+        || (control instanceof Control.Members change && change.removed().contains(user));
+  }
+
+  private static Optional<Entry> lastToSeat(UserId user, List<Entry> chain) {
+    return chain.reversed().stream()
+        .filter(entry -> entry.header().kind() == Kind.MEMBERS && seats(Control.of(entry), user))
+        .findFirst();
+  }
+
+  /** An addition is repeated if a present admin made it, on a device that is still good. */
+  private boolean stillCounts(Entry addition, Access now) {
+    return ((Control.Members) Control.of(addition)).warrant().isEmpty()
+        && now.isAdmin(addition.sender().subject())
+        && !site.authority().isRevoked(addition.sender());
   }
 }

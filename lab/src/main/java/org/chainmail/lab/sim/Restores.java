@@ -72,6 +72,9 @@ final class Restores {
     restore(backup);
     world.runFor(dice.millis(200, 5000));
     resume();
+    if (outlastsTheWait && dice.nextBoolean()) {
+      cutOffEachFounder(dice.millis(2000, 8000));
+    }
     race();
     world.runFor(
         outlastsTheWait ? Duration.ofSeconds(dice.between(17, 25)) : dice.millis(300, 8000));
@@ -102,6 +105,20 @@ final class Restores {
     // What was held up on its way dies with the nodes.
     staff.devices().forEach(device -> device.cutFrom(ServerRole.RELAY));
     world.after(Duration.ofMillis(100), () -> cuts.forEach(Runnable::run));
+  }
+
+  /** A founder hears nothing more from the relay, so the others must repeat the lost removals. */
+  private void cutOffEachFounder(Duration time) {
+    for (SimulatedDevice device : staff.devices()) {
+      device.onNextFounding(
+          () -> {
+            world.recordFault(
+                "%s founds, and hears nothing for %d ms".formatted(device.name(), time.toMillis()));
+            relay
+                .nodes()
+                .forEach(node -> undoAfter(time, node.machine().cutWayTo(device.machine())));
+          });
+    }
   }
 
   private BiConsumer<DeviceCore, Summary> anyChange(SimulatedDevice device) {
@@ -139,6 +156,7 @@ final class Restores {
   }
 
   void end() {
+    staff.devices().forEach(device -> device.onNextFounding(() -> {}));
 
     returns.forEach(Runnable::run);
     returns.clear();
@@ -146,7 +164,10 @@ final class Restores {
 
   private void unplug(SimulatedDevice device, Duration time) {
     world.recordFault("UNPLUG %s for %d ms".formatted(device.name(), time.toMillis()));
-    Runnable back = device.machine().unplug();
+    undoAfter(time, device.machine().unplug());
+  }
+
+  private void undoAfter(Duration time, Runnable back) {
     returns.add(back);
     world.after(
         time,

@@ -22,6 +22,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.UserId;
 
 /** Keeps track of who knew of which revocation, and records each key that went too far. */
 final class Secrecy {
@@ -104,19 +105,10 @@ final class Secrecy {
     findKeysOfOutsiders(where, entries);
     findKeysOfTheRemoved(id, ledger);
     FinalChain chain = ledger.chain(where);
-    // An entry that a restore took for good may have added anyone.
-    long firstLoss =
-        ledger
-            .all(Observation.Receipted.class)
-            .filter(it -> it.conversation().equals(where) && it.index() > chain.headIndex())
-            .filter(_ -> ledger.closedAt(where).isPresent())
-            .mapToLong(Observation.Receipted::at)
-            .min()
-            .orElse(Long.MAX_VALUE);
-
     for (SimulatedDevice device : staff.devices()) {
       Hash holder = device.certificate().id();
       String user = device.user().name();
+      long admittedAt = lostAdmissionAt(id, device.user(), ledger);
       for (long index = 0; index < entries.size(); index++) {
         Header header = entries.get((int) index).header();
         SentWraps.Sent wrap = staff.wraps().first(header.epoch(), holder).orElse(null);
@@ -129,13 +121,34 @@ final class Secrecy {
             bar != null
                 && bar.devices.contains(holder)
                 && (chain.isMember(user, index) || wrap.atMillis() <= bar.sentAtMillis);
-        boolean isOutsider = !chain.mayRead(user, index) && wrap.atMillis() < firstLoss;
+        boolean isOutsider = !chain.mayRead(user, index) && wrap.atMillis() < admittedAt;
         if (wrap.knowingly() || isBarred || isOutsider) {
           world.record(new Observation.KeyLeak(world.millis(), device.name(), where, index));
           break;
         }
       }
     }
+  }
+
+  /**
+   * When an entry was saved that added the user and that a restore took for good, or else never.
+   */
+  private long lostAdmissionAt(ConversationId id, UserId user, EventIndex ledger) {
+    String where = Texts.prefix(id);
+    long index =
+        staff.wraps().admissionsTo(id).stream()
+            .filter(it -> it.user().equals(user) && it.index() > ledger.chain(where).headIndex())
+            .mapToLong(SentWraps.Admission::index)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return ledger.closedAt(where).isEmpty()
+        ? Long.MAX_VALUE
+        : ledger
+            .all(Observation.Receipted.class)
+            .filter(it -> it.conversation().equals(where) && it.index() >= index)
+            .mapToLong(Observation.Receipted::at)
+            .min()
+            .orElse(Long.MAX_VALUE);
   }
 
   private void findKeysOfOutsiders(String where, List<Entry> entries) {
@@ -165,12 +178,17 @@ final class Secrecy {
               device -> staff.wraps().first(message.epoch(), device.certificate().id()).isPresent())
           .filter(device -> !site.authority().hasNamedKeeper(device.user()))
           .filter(device -> wasRemoved(device.user().name(), parts, known, ledger))
+          .filter(device -> !mayHaveBeenAddedAgain(id, device.user(), ledger))
           .forEach(
               device ->
                   world.record(
                       new Observation.KeyLeak(
                           world.millis(), device.name(), where, message.base() + 1)));
     }
+  }
+
+  private boolean mayHaveBeenAddedAgain(ConversationId id, UserId user, EventIndex ledger) {
+    return lostAdmissionAt(id, user, ledger) < Long.MAX_VALUE;
   }
 
   private boolean wasRemoved(String user, List<String> parts, Knowledge known, EventIndex ledger) {

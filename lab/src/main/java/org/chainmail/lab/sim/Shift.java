@@ -434,6 +434,22 @@ final class Shift {
     if (!known.isEmpty() && summary.restore().isEmpty() && !admin.recorder().hasUndecided()) {
       actions.change(admin, roles, known).accept(core, summary);
     }
+    List<UserId> awaited = removalsAwaitedFrom(admin, summary.id());
+    if (!awaited.isEmpty() && summary.restore().isEmpty() && !admin.recorder().hasUndecided()) {
+      actions.change(admin, awaited, List.of()).accept(core, summary);
+    }
+  }
+
+  /**
+   * Those whom only other devices know a restore to have let back in. Their users ask the admin.
+   */
+  private List<UserId> removalsAwaitedFrom(SimulatedDevice admin, ConversationId id) {
+    return staff.unrevoked().stream()
+        .filter(device -> device.recorder().hasUndecided())
+        .flatMap(device -> device.intrudersIn(id).stream())
+        .filter(user -> !admin.intrudersIn(id).contains(user))
+        .distinct()
+        .toList();
   }
 
   private boolean enrol(UserId user) {

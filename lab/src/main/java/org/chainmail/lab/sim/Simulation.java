@@ -33,6 +33,9 @@ final class Simulation {
   /** For queues to drain, and for all to have everything. It is short of a send's expiry. */
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
+  /** After a restore the sends of whoever is left out wait until they expire. */
+  private static final Duration PAST_EXPIRY = Duration.ofSeconds(130);
+
   private static final int MOST_TRIES = 8;
 
   record Result(long seed, String scene, Judgement judgement, String digest) {
@@ -207,7 +210,8 @@ final class Simulation {
       world.runFor(Duration.ofSeconds(1));
     } while (entriesOnDevices() != before && ++tries < MOST_TRIES);
     staff.unrevoked().forEach(device -> device.recorder().describe());
-    recordSuccessors();
+    staff.devices().forEach(device -> device.recorder().noteSuccessors());
+    recordDoubts();
     if (audit.isDone()) {
       if (allHaveWritten) {
         new Lapses(site, audit).record();
@@ -219,21 +223,20 @@ final class Simulation {
     return Judgement.of(new EventIndex(world.events()));
   }
 
-  private void recordSuccessors() {
-    staff.devices().stream()
-        .flatMap(device -> device.views().stream())
-        .flatMap(
-            view ->
-                view.access().charter().restored().stream()
-                    .map(
-                        it ->
-                            new Observation.Continues(
-                                world.millis(),
-                                Texts.prefix(view.id()),
-                                Texts.prefix(it.predecessor()),
-                                it.lastAgreed())))
-        .distinct()
-        .forEach(world::record);
+  /** The sister has every key, and gives it to any member whom she does not doubt. */
+  private void recordDoubts() {
+    List<Integer> closed = site.relay().shards(true);
+    for (View view : staff.sister().views()) {
+      if (closed.contains(view.id().shard())) {
+        view.roster().cutoffs().unconfirmed().stream()
+            .sorted()
+            .forEach(
+                user ->
+                    world.record(
+                        new Observation.Doubted(
+                            world.millis(), Texts.prefix(view.id()), user.name())));
+      }
+    }
   }
 
   private void settle() {
@@ -241,8 +244,7 @@ final class Simulation {
     if (relay == Relay.FORKING) {
       world.runFor(PATIENCE);
     } else {
-      world.runUntil(
-          this::hasSettled, themes.contains(Theme.RESTORES) ? PATIENCE.multipliedBy(2) : PATIENCE);
+      world.runUntil(this::hasSettled, themes.contains(Theme.RESTORES) ? PAST_EXPIRY : PATIENCE);
     }
   }
 
@@ -324,7 +326,7 @@ final class Simulation {
     world.record(new Observation.Trouble(world.millis(), asking.getFirst(), "it never falls idle"));
   }
 
-  /** It goes on asking its colleagues, since a device that has the key may yet return. */
+  /** It goes on asking, and its colleagues look it up, since a holder of the key may yet return. */
   private boolean mayLackALostKey(SimulatedDevice device) {
     List<Integer> closed = site.relay().shards(true);
     return device.views().stream()

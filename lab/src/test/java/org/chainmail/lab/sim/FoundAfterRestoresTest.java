@@ -8,10 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.chainmail.client.Message;
+import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Status;
 import org.chainmail.device.DeviceCore;
@@ -23,6 +28,7 @@ import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedRelay;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
@@ -225,6 +231,196 @@ class FoundAfterRestoresTest extends SimulatedWard {
     assertThat(texts(messagesOn(sister))).containsExactly("stop dose");
   }
 
+  @Test
+  void theSendsOfAMemberWhoIsLeftOutEndThoughHerDeviceHasRestarted() {
+    SimulatedDevice agency = enrol("agency");
+    List<Long> backup = relay.backUp();
+    List.of(sister, nurse).forEach(other -> other.run(DeviceCore::suspend));
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(agency.user(), false))));
+    agency.machine().kill();
+    doctor.machine().kill();
+    doctor.revoke();
+    restore(backup);
+    announce();
+    send(sister, "founds the successor");
+    world.runFor(Duration.ofSeconds(30));
+    agency.start();
+    settle();
+
+    SendId id =
+        ask(
+            agency,
+            it ->
+                it.conversation(ward)
+                    .send(
+                        Payload.ofText("is anyone there?"), SendOptions.DEFAULT, SendWatcher.NONE));
+    agency.machine().kill();
+    agency.start();
+    world.runFor(SendOptions.DEFAULT.expiry());
+
+    Optional<Outcome> outcome = ask(agency, it -> it.outcome(id));
+    assertThat(outcome).contains(new Outcome.Refused(Refusal.EXPIRED));
+  }
+
+  @Test
+  void aFoundingThatNeverLeftForAClosedShardIsRefusedAfterARestart() {
+    doctor.run(DeviceCore::suspend);
+    SendId id = ask(doctor, DeviceCore::newSendId);
+    doctor.run(it -> it.found(NewConversation.of("Theatre", List.of()), id, SendWatcher.NONE));
+    settle();
+    doctor.machine().kill();
+    List<Long> backup = relay.backUp();
+    relay.nodes().forEach(node -> node.machine().kill());
+    Map<Integer, Integer> moves = new TreeMap<>();
+    for (int shard = 0; shard < backup.size(); shard++) {
+      relay.restore(shard, backup.get(shard));
+      moves.put(shard, backup.size());
+    }
+    relay.addShard();
+    relay.nodes().forEach(SimulatedNode::start);
+    site.authority().announceRestore(moves);
+    settle();
+
+    doctor.start();
+    settle();
+
+    Optional<Outcome> outcome = ask(doctor, it -> it.outcome(id));
+    assertThat(outcome).contains(new Outcome.Refused(Refusal.RESTORED));
+  }
+
+  @Test
+  void aMemberWhoDoubtsARevokedDevicesAdditionFollowsAFounderWhoSawItInTime() {
+    restoreWhileOnlyTheNurseDoubtsAnAddition();
+
+    send(sister, "founds the successor");
+    send(nurse, "follows it there");
+
+    assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
+    assertThat(membersWhereTheLastSendLanded()).contains(new UserId("agency"));
+  }
+
+  @Test
+  void aMemberWhoSawARevokedDevicesAdditionInTimeFollowsAFounderWhoDoubtsIt() {
+    restoreWhileOnlyTheNurseDoubtsAnAddition();
+
+    send(nurse, "founds the successor");
+    send(sister, "follows it there");
+
+    assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
+  }
+
+  @Test
+  void aNewDeviceCannotVouchForAnAdditionByFoundingTheSuccessor() {
+    restoreWhileOnlyTheNurseDoubtsAnAddition();
+    SimulatedDevice tablet = enrol("sister");
+    settle();
+
+    send(tablet, "founds the successor");
+    send(nurse, "not for the agency");
+
+    assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
+    assertThat(membersWhereTheLastSendLanded()).doesNotContain(new UserId("agency"));
+  }
+
+  @Test
+  void aNewDeviceDoesNotWaitAgainForWhatWasLostLongAgo() {
+    List<Long> backup = relay.backUp();
+    saveOnlyOn(doctor, "lost for good");
+    doctor.machine().kill();
+    restore(backup);
+    announce();
+    send(sister, "founds the successor");
+    world.runFor(Duration.ofSeconds(30));
+    SimulatedDevice tablet = enrol("nurse");
+    world.runFor(Duration.ofSeconds(1));
+
+    beginSending(tablet, "give dose");
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(outcomes).hasSize(3).hasOnlyElementsOfType(Outcome.Saved.class);
+  }
+
+  @Test
+  void whoeverWasOutOfALongOldPartAndIsAddedAgainCanWriteFromANewDevice() {
+    for (int i = 0; i < 2 * Limits.CHECKPOINT_INTERVAL + 10; i++) {
+      beginSending(doctor, "result " + i);
+    }
+    settle();
+    change(doctor, new Control.Members(List.of(nurse.user()), List.of()));
+    restore(relay.backUp());
+    announce();
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
+    ConversationId next =
+        ask(doctor, it -> it.conversation(ward).summary().orElseThrow().successor().orElseThrow());
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+
+    SendId id =
+        ask(
+            tablet,
+            it ->
+                it.conversation(next)
+                    .send(Payload.ofText("back again"), SendOptions.DEFAULT, SendWatcher.NONE));
+
+    Optional<Outcome> outcome = ask(tablet, it -> it.outcome(id));
+    assertThat(outcome).containsInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void aWardGoesOnThoughWhoeverHadTheOnlyKeyOfItsLastPartHasLeft() {
+    restore(relay.backUp());
+    announce();
+    List<Long> backup = relay.backUp();
+    List.of(sister, nurse).forEach(other -> other.run(DeviceCore::suspend));
+    change(doctor, new Control.Members(List.of(doctor.user()), List.of()));
+    int lost = relay.shardCount() - 1;
+    restore(lost, backup);
+    announceSecond(lost);
+
+    send(sister, "give dose");
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    ConversationId last = ((Outcome.Saved) outcomes.getFirst()).receipt().conversation();
+    assertThat(sister.view(last).orElseThrow().title()).isEqualTo("Ward 7");
+  }
+
+  @Test
+  void aNewDeviceGoesOnThoughAChangeThatCameBackHasVoidedAnOrderToErase() {
+    send(doctor, "to be erased");
+    List<Long> backup = relay.backUp();
+    List.of(sister, nurse).forEach(other -> other.run(DeviceCore::suspend));
+    site.witnesses().forEach(witness -> doctor.machine().cutWayTo(witness.machine()));
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
+    doctor.machine().kill();
+    restore(backup);
+    announce();
+    change(nurse, new Control.Erase(2));
+    doctor.start();
+    settle();
+
+    SimulatedDevice tablet = enrol("sister");
+    settle();
+    send(tablet, "good morning");
+
+    assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
+    assertThat(tablet.view(ward).orElseThrow().standing().alarms()).isNotEmpty();
+  }
+
+  private Set<UserId> membersWhereTheLastSendLanded() {
+    ConversationId part = ((Outcome.Saved) outcomes.getLast()).receipt().conversation();
+    return sister.view(part).orElseThrow().access().members().keySet();
+  }
+
+  private void restoreWhileOnlyTheNurseDoubtsAnAddition() {
+    Control.Seat agency = new Control.Seat(enrol("agency").user(), false);
+    nurse.run(DeviceCore::suspend);
+    change(doctor, new Control.Members(List.of(), List.of(agency)));
+    doctor.machine().kill();
+    doctor.revoke();
+    restore(relay.backUp());
+    announce();
+  }
+
   /** The witness hears of it, and no other device does. */
   private void saveOnlyOn(SimulatedDevice device, String text) {
     List.of(sister, nurse).forEach(other -> other.run(DeviceCore::suspend));
@@ -232,11 +428,20 @@ class FoundAfterRestoresTest extends SimulatedWard {
   }
 
   private void restore(List<Long> backup) {
+    restore(ward.shard(), backup);
+  }
+
+  private void restore(int shard, List<Long> backup) {
     relay.nodes().forEach(node -> node.machine().kill());
-    relay.restore(ward.shard(), backup.get(ward.shard()));
+    relay.restore(shard, backup.get(shard));
     relay.addShard();
     relay.nodes().forEach(SimulatedNode::start);
     List.of(sister, nurse).forEach(other -> other.run(DeviceCore::resume));
+    settle();
+  }
+
+  private void announceSecond(int lost) {
+    site.authority().announceRestore(Map.of(ward.shard(), lost + 1, lost, lost + 1));
     settle();
   }
 

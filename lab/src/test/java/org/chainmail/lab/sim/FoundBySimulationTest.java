@@ -14,14 +14,23 @@ import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.liar.Lie;
+import org.chainmail.lab.sim.devices.SentWraps;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.world.Machine;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
@@ -203,5 +212,67 @@ class FoundBySimulationTest extends SimulatedWard {
     assertThat(outcome).contains(new Outcome.Refused(Refusal.NO_SUCH_SHARD));
     List<ConversationId> all = ask(doctor, DeviceCore::conversationIds);
     assertThat(all).containsExactly(ward);
+  }
+
+  @Test
+  void twoDistantSignInsOfOneUserDoNotKeepEachOtherOutOfABusyWard() {
+    SpareKey key = new SpareKey(world.dice().bytes(Hash.BYTES));
+    Certificate spare = site.authority().addSpareKey(nurse.user(), key.publicKey());
+    settle();
+
+    List<SimulatedDevice> pcs = new ArrayList<>();
+    for (String name : List.of("pc1", "pc2")) {
+      Machine far = new Machine(world, name, new Machine.Uplink(190_000_000, 0, 3_000_000));
+      pcs.add(
+          new SimulatedDevice(
+              site, far, site.authority().signIn(spare), key.wrappingKey(), new SentWraps()));
+      pcs.getLast().start();
+      settle();
+    }
+
+    for (int i = 0; i < 100; i++) {
+      doctor.run(
+          it ->
+              it.conversation(ward)
+                  .send(Payload.ofText("result"), SendOptions.DEFAULT, SendWatcher.NONE));
+      if (i == 10) {
+        pcs.forEach(pc -> beginSending(pc, "give dose"));
+      }
+      world.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(outcomes).hasSize(2).hasAtLeastOneElementOfType(Outcome.Saved.class);
+  }
+
+  @Test
+  void anUrgentMessageGoesOnToTheBackupThoughClocksWereAheadWhenItCame() {
+    UserId role = new UserId("@cardiology");
+    site.authority().listRole(role, List.of(doctor.user(), nurse.user()), 30);
+    var _ =
+        site.authority()
+            .handOver(
+                Handover.Request.sign(
+                    role, Head.ZERO, doctor.user(), Optional.of(nurse.user()), doctor.signer()));
+    settle();
+    List<ConversationId> calls = new ArrayList<>();
+    sister.run(it -> it.roles().writeTo(role, Callback.of(calls::add, _ -> {})));
+    settle();
+    doctor.machine().kill();
+
+    List.of(sister, nurse)
+        .forEach(it -> it.machine().shiftClock(Duration.ofMinutes(20).toMillis()));
+    Payload urgent = Content.of("bed 4").asUrgent().toPayload();
+    sister.run(
+        it ->
+            it.conversation(calls.getFirst()).send(urgent, SendOptions.DEFAULT, SendWatcher.NONE));
+    settle();
+    sister.machine().kill();
+    nurse.machine().shiftClock(-Duration.ofMinutes(20).toMillis());
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(messagesOn(nurse, calls.getFirst()))
+        .flatExtracting(it -> it.payload().flatMap(Content::citationIn).stream().toList())
+        .extracting(Citation::kind)
+        .containsExactly(Citation.Kind.ESCALATED);
   }
 }

@@ -72,26 +72,30 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
     Set<Hash> known =
         device.knownRevocations(); // Later steps may learn of more before the disk is done.
 
+    List<DeviceFrame> requests =
+        server == ServerRole.RELAY ? frames.stream().map(DeviceSocket::parse).toList() : List.of();
+    // At once, since after a crash the device cannot tell whether they left.
+    requests.stream()
+        .filter(DeviceFrame::hasAppend)
+        .forEach(it -> device.onLeaving(it.getAppend()));
     host.onceDurable(
         () -> {
+          requests.forEach(request -> device.onRequest(request, known));
           for (byte[] frame : frames) {
-            watch(frame, known);
+            if (world.isTracing()) {
+              world.trace(device.name() + " > " + name + " " + FrameText.sent(server, frame));
+            }
             Objects.requireNonNull(connection).write(frame);
           }
           Objects.requireNonNull(connection).flush();
         });
   }
 
-  private void watch(byte[] frame, Set<Hash> knownRevocations) {
-    if (world.isTracing()) {
-      world.trace(device.name() + " > " + name + " " + FrameText.sent(server, frame));
-    }
-    if (server == ServerRole.RELAY) {
-      try {
-        device.onRequest(DeviceFrame.parseFrom(frame), knownRevocations);
-      } catch (InvalidProtocolBufferException e) {
-        throw new UncheckedIOException(e);
-      }
+  private static DeviceFrame parse(byte[] frame) {
+    try {
+      return DeviceFrame.parseFrom(frame);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -2,6 +2,9 @@ package org.chainmail.lab.sim.devices;
 
 import static org.chainmail.lab.chaos.devices.Texts.prefix;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,6 +44,8 @@ public final class Recorder extends RecordingListener {
 
   private final Set<String> foundings = new HashSet<>();
   private final Set<String> undecided = new LinkedHashSet<>();
+  private final SetMultimap<String, ConversationId> left = HashMultimap.create();
+  private final Set<ConversationId> successors = new HashSet<>();
   private final Set<ConversationId> heardOf = new LinkedHashSet<>();
   private final Map<ConversationId, Long> readBackTo = new LinkedHashMap<>();
 
@@ -78,6 +83,12 @@ public final class Recorder extends RecordingListener {
         onOutcome(name, outcome);
       }
     };
+  }
+
+  void onLeft(String name, ConversationId id) {
+    if (left.put(name, id)) {
+      world().record(new Observation.Left(world().millis(), name, prefix(id)));
+    }
   }
 
   public boolean hasUndecided() {
@@ -142,7 +153,9 @@ public final class Recorder extends RecordingListener {
   public void describe() {
     for (Summary it : device.summaries()) {
       if (it.members().containsKey(device.user())) {
-        String text = new TreeMap<>(it.members()).toString();
+        // A role is listed until its rota is known, which a liar can put off.
+        String text =
+            Maps.filterKeys(new TreeMap<>(it.members()), user -> !user.isRole()).toString();
         // These rest on cut-offs, on which devices cannot come to agree once a chain is closed.
         if (it.restore().isEmpty()) {
           text += " " + it.title() + " unconfirmed " + it.unconfirmed().stream().sorted().toList();
@@ -220,6 +233,7 @@ public final class Recorder extends RecordingListener {
       return true;
     }
     noteOldest(message.conversation());
+    device.view(message.conversation()).ifPresent(this::noteSuccessor);
     boolean shown = super.show(message, live);
     if (shown
         && !live
@@ -231,6 +245,23 @@ public final class Recorder extends RecordingListener {
                   at, name(), Texts.sendOf(textOf(message)), message.disowned()));
     }
     return shown;
+  }
+
+  public void noteSuccessors() {
+    device.views().forEach(this::noteSuccessor);
+  }
+
+  /** A later restore may lose it, together with the only device that has seen it. */
+  private void noteSuccessor(View view) {
+    view.access()
+        .charter()
+        .restored()
+        .filter(_ -> successors.add(view.id()))
+        .map(
+            it ->
+                new Observation.Continues(
+                    world().millis(), prefix(view.id()), prefix(it.predecessor()), it.lastAgreed()))
+        .ifPresent(world()::record);
   }
 
   private void noteOldest(ConversationId id) {

@@ -13,14 +13,20 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.chainmail.client.Message;
+import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
+import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.Setup;
+import org.chainmail.device.chain.LostRights;
 import org.chainmail.device.directory.Revocations;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.servers.SimulatedAuthority;
 import org.chainmail.lab.sim.servers.SimulatedServers;
@@ -30,9 +36,11 @@ import org.chainmail.lab.sim.world.Program;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +62,7 @@ public final class SimulatedDevice implements Program {
       new EnumMap<>(ServerRole.class);
   private @Nullable SimulatedHost host;
   private @Nullable Backup backup;
+  private Runnable onFounding = () -> {};
   private boolean restoring;
   private int requests;
 
@@ -147,6 +156,13 @@ public final class SimulatedDevice implements Program {
         .toList();
   }
 
+  /** Looks into the store, which tells the device nothing. */
+  public Set<UserId> intrudersIn(ConversationId id) {
+    return view(id)
+        .map(it -> LostRights.in(it, Objects.requireNonNull(host).store()).intruders())
+        .orElse(Set.of());
+  }
+
   boolean lacksBodyOf(Message message) {
     long index = message.index();
     return Objects.requireNonNull(host)
@@ -194,6 +210,34 @@ public final class SimulatedDevice implements Program {
   /** How many requests, other than pings, it has ever sent to the relay. */
   public int requests() {
     return requests;
+  }
+
+  /** Runs once, as the next founding leaves it. */
+  public void onNextFounding(Runnable mishap) {
+    onFounding = mishap;
+  }
+
+  void onLeaving(Append run) {
+    if (run.getIndex() == 0) {
+      onFounding.run();
+      onFounding = () -> {};
+    }
+    ConversationId id = Protos.conversation(run.getConversation());
+    // A change does not name its send, but is always the first in the outbox.
+    Optional<SendId> change =
+        Objects.requireNonNull(host).store().pending(id, 1).stream()
+            .filter(first -> !(first.intent() instanceof Outgoing.Post))
+            .map(Outgoing::id)
+            .findAny();
+    for (Entry entry : Protos.entries(id, run.getEntriesList())) {
+      Optional<SendId> send =
+          switch (entry.header().kind()) {
+            case MESSAGE -> Optional.ofNullable(MessageBody.sendId(entry));
+            case EPOCH, REVOKE, VOID -> Optional.empty();
+            default -> change;
+          };
+      send.flatMap(Texts::nameOf).ifPresent(name -> recorder.onLeft(name, id));
+    }
   }
 
   void onRequest(DeviceFrame frame, Set<Hash> knownRevocations) {

@@ -150,7 +150,7 @@ public final class SimulatedAuthority {
     publish(change);
   }
 
-  Handover handOver(Handover.Request request) {
+  public Handover handOver(Handover.Request request) {
     Handover handover = Handover.issue(request, machine.wallMillis(), key);
     publish(
         DirectoryChange.newBuilder()

@@ -99,7 +99,8 @@ class LauncherTest {
         -XX:ShenandoahGCMode=generational
         -XX:+Other
         """);
-    assertThat(run(checkout, "node", "file").succeeds().out()).contains("/server.options>");
+    assertThat(run(checkout, "node", "file").succeeds().out())
+        .contains("/server.options>", "/whole-heap.options>");
 
     script(
         folder.resolve("jdk/bin/java"),
@@ -109,7 +110,7 @@ class LauncherTest {
         printf '<%s>' "$@"
         """);
     Typed started = run(checkout, "node", "file").succeeds();
-    assertThat(started.out()).contains("/common.options><-XX:+Other><-D").endsWith("<node><file>");
+    assertThat(started.out()).contains("/common.options><-XX:+Other><@").endsWith("<node><file>");
     assertThat(started.err()).contains("no Shenandoah");
   }
 

@@ -77,7 +77,7 @@ public final class JavaCommand {
   }
 
   /** The launcher script reads the same files. */
-  private static Stream<String> defaults(String file) {
+  static Stream<String> defaults(String file) {
     try {
       return Resources.readLines(Resources.getResource(JavaCommand.class, file), UTF_8).stream()
           .filter(line -> line.startsWith("-"));

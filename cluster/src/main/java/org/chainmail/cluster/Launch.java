@@ -33,6 +33,13 @@ public record Launch(
     return withJvmOptions(List.of(more));
   }
 
+  /** For a node that must be quick. The options given so far still override these. */
+  public Launch withWholeHeap() {
+    List<String> first = JavaCommand.defaults("whole-heap.options").toList();
+    return new Launch(first, classPathPrefix, environment, cpus, detached)
+        .withJvmOptions(jvmOptions);
+  }
+
   public Launch withClassPathPrefix(Path... entries) {
     return new Launch(jvmOptions, List.of(entries), environment, cpus, detached);
   }

@@ -156,7 +156,8 @@ public final class Server {
 
   /** Starts the process unless it is running, and does not wait for it to serve. */
   public void start() {
-    process.start(kind().mainClass, List.of(config().toString()), launch);
+    Launch own = kind() == Kind.NODE && !isLocal() ? launch.withWholeHeap() : launch;
+    process.start(kind().mainClass, List.of(config().toString()), own);
   }
 
   /** Waits until the server accepts connections. Fails at once, with its log, if it exits. */

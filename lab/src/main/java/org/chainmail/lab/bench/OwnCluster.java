@@ -107,6 +107,7 @@ final class OwnCluster {
     Path folder = keep != null ? keep : Files.createTempDirectory("chainmail-bench-");
     LocalCluster cluster = LocalCluster.create(folder, plan);
     launchWith(cluster.nodes(), NODE_MEMORY_PERCENT, relayJvm, relayCpus);
+    cluster.nodes().forEach(node -> node.launchWith(node.launch().withWholeHeap()));
     launchWith(cluster.witnesses(), WITNESS_MEMORY_PERCENT, witnessJvm, witnessCpus);
     return cluster;
   }

@@ -22,6 +22,7 @@ class BenchCommandTest {
             SMOKE,
             "--nodes=1",
             "--shards=2",
+            "--relay-jvm=-Xmx1g",
             "--workers=2",
             "--rehearsal",
             "--reading=1",

@@ -37,6 +37,7 @@ class SituationsTest {
     Path json = folder.resolve("report.json");
     List<String> arguments = new ArrayList<>(List.of(options));
     arguments.addAll(List.of(file.toString(), "--worker-threads=2", "--json-out=" + json));
+    arguments.add("--relay-jvm=-Xmx1g");
     BenchRun run = BenchRun.of(arguments.toArray(String[]::new));
 
     assertThat(run.status()).as(run.output()).isZero();

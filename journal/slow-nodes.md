@@ -29,6 +29,14 @@ A third of the last 24 probes must be slow. One pause of any length counts as fi
 
 These are one run each, at different sizes, so they do not compare directly. A slow gateway refuses a device once and takes it the second time, so a cluster with no room elsewhere still serves.
 
+### The word to move on was often lost
+
+A device that doubts its node dials another, and gives that up as soon as the node says anything. On a slow node many devices are in that state, and the word to move on itself counted
+as a sign of life. They stayed, and were never told again. We found that by reading, after a run at a fifth of the hospital had taken 9 s to settle. A device that is told now leaves whatever else it hears.
+A node that has recovered also stops telling.
+
+With that, on 3 stores and 4 gateways of 4 cores at scale 0.15, a gateway was named 2.4 s after it began to stutter. The worst second's p99 was 1.5 s, and from 4 s on it was as before the fault (one run).
+
 ## On separate machines
 
 Three nodes of 4 cores at scale 0.08, one run, with the first variant and a name that lasted 30 s. Each fault was named within about 2 s.

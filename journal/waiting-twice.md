@@ -132,6 +132,5 @@ Devices on browsers' connections cost the gateway threads 28 to 46% more, and th
 
 ## Not built
 
-- **A shorter push.** Leaving out what a device can derive would save about a quarter of its bytes, and no processor time. It would add a second way to check a receipt.
 - **A faster Ed25519.** Of the libraries that were timed, only dalek is faster under [the acceptance rule](signatures.md), and it has no Java binding that we found.
 - **Reading sockets only when a push wakes the loop.** About 5% (estimated), for another millisecond.

@@ -19,8 +19,11 @@ one opaque record for each node and merges nothing, so a revoked node's word sim
 
 ## When it is checked
 
-Only a replica that is starting, and that finds no other serving, looks at it. A failover or the restart of one node therefore waits for nothing. The position is read *before*
+Only a replica that is starting, and that finds a majority not serving, looks at it. A failover or the restart of one node therefore waits for nothing. The position is read *before*
 the round of probes, and Raft keeps a committed entry in the best log, so an honest restart can never be found behind.
+
+At first it looked only if it found *no* other serving. A reader who compared that with the manual's promise found the gap: two disks are rolled back, and the third replica never stopped,
+but had been cut off and lacks the same entries. That is what recovering one of two sites looks like. `RolledBackTest` showed the shard going on.
 
 The witnesses are dialled as the process starts, beside the opening of the store. If none answers in 5 s the shard goes on, because chat must not depend on a witness.
 
@@ -45,6 +48,11 @@ and the log names the node. Raft itself trusts every node that is in the cluster
 - A snapshot that includes memory resumes a process that never restarted.
 
 In those cases a member's receipt still freezes the conversation, and a reused index is still exposed as a fork.
+
+## On real processes
+
+Three local nodes were frozen while their folders were copied. A message was saved, and all were killed and started again, which closed nothing. They were then given the copies, with the authority down.
+The shard closed, and after `cluster resume` a reader saw every message in order. A second trial moved the replicas to new nodes after the copy, and the rollback still closed every shard.
 
 ## A consequence
 

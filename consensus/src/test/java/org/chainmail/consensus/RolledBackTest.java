@@ -25,7 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What replicas that have all restarted make of the positions that were lodged outside. */
+/** What restarted replicas make of the positions that were lodged outside. */
 class RolledBackTest {
   private static final Position FAR = Positions.of(1_000, 1_000_000);
 
@@ -48,20 +48,14 @@ class RolledBackTest {
 
   @Test
   void oldCopiesOfEveryDiskWaitForTheRecordAndThenClose() throws IOException {
-    Map<TestNode, Path> images = new HashMap<>();
-    for (TestNode node : cluster.nodes) {
-      images.put(node, node.copyDisk());
-    }
+    Map<TestNode, Path> images = imagesOf(cluster.nodes);
     cluster.nodes.forEach(TestNode::start);
     cluster.commit(0, "stop dose");
     await().until(() -> !lodgedFor(0).isEmpty());
     cluster.nodes.forEach(TestNode::crash);
     assertThat(closedAfterStart()).containsExactly(false);
 
-    cluster.nodes.forEach(TestNode::crash);
-    for (TestNode node : cluster.nodes) {
-      node.restoreDisk(images.get(node));
-    }
+    rollBack(images);
     answers = false;
     cluster.nodes.forEach(TestNode::start);
     await()
@@ -71,6 +65,23 @@ class RolledBackTest {
                 cluster.nodes.stream()
                     .allMatch(node -> node.state(0) == ReplicaStatus.State.UNCONFIRMED));
     answers = true;
+    assertThat(closed()).containsExactly(true);
+  }
+
+  @Test
+  void oldCopiesOfAMajorityCloseTheShardThoughALaggingReplicaNeverStopped() throws IOException {
+    TestNode lagging = cluster.nodes.getLast();
+    Map<TestNode, Path> images = imagesOf(cluster.without(lagging));
+    closedAfterStart();
+    cluster.isolate(lagging);
+    cluster.commit(0, "stop dose", cluster.without(lagging));
+    long lacked = lagging.replica(0).getLastPosition() + 1;
+    await().until(() -> furthest().getIndex() >= lacked);
+
+    rollBack(images);
+    cluster.heal();
+    images.keySet().forEach(TestNode::start);
+
     assertThat(closed()).containsExactly(true);
   }
 
@@ -92,6 +103,25 @@ class RolledBackTest {
     cluster.run(ClusterCommand.newBuilder().setGrowToShards(3));
     await().until(() -> cluster.anyUp().status().getShardsCount() == 3);
     assertThat(closed()).containsExactly(false, true, false);
+  }
+
+  private static Map<TestNode, Path> imagesOf(List<TestNode> stopped) throws IOException {
+    Map<TestNode, Path> images = new HashMap<>();
+    for (TestNode node : stopped) {
+      images.put(node, node.copyDisk());
+    }
+    return images;
+  }
+
+  private static void rollBack(Map<TestNode, Path> images) throws IOException {
+    images.keySet().forEach(TestNode::crash);
+    for (Map.Entry<TestNode, Path> image : images.entrySet()) {
+      image.getKey().restoreDisk(image.getValue());
+    }
+  }
+
+  private Position furthest() {
+    return lodgedFor(0).values().stream().reduce(Positions.START, Positions::max);
   }
 
   private List<Boolean> closedAfterStart() {

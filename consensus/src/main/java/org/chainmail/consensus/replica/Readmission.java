@@ -171,7 +171,7 @@ final class Readmission {
       return;
     }
     boolean lost = found.get().lost();
-    if (!lost && mayAllBeRolledBack(placement, replies)) {
+    if (!lost && mayBeRolledBack(placement, replies)) {
       if (lodged.isEmpty()) {
         return;
       }
@@ -189,12 +189,18 @@ final class Readmission {
     }
   }
 
-  /** Old copies of every disk agree with each other, so only a record outside can expose them. */
-  private boolean mayAllBeRolledBack(Placement placement, Map<String, ProbeReply> replies) {
+  /**
+   * If a majority have restarted from old copies, no replica need hold what was last committed, so
+   * only a record outside can expose them.
+   */
+  private boolean mayBeRolledBack(Placement placement, Map<String, ProbeReply> replies) {
+    List<String> voters = placement.getVotersList();
+    long serving =
+        voters.stream().filter(node -> replies.getOrDefault(node, EMPTY_DISK).getServing()).count();
     return !confirmed()
         && context.group() != Groups.META
-        && placement.getVotersList().contains(context.self())
-        && replies.values().stream().noneMatch(ProbeReply::getServing);
+        && voters.contains(context.self())
+        && voters.size() - serving >= Groups.majority(voters.size());
   }
 
   /**

@@ -13,6 +13,7 @@ import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.ShardStatus;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.placement.MapEdits;
 import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.identity.Identity;
@@ -48,10 +49,10 @@ final class ResumeCommand extends ClusterCommands.Change {
       }
       long stores =
           status.getNodesList().stream().filter(node -> Groups.stores(node.getSpec())).count();
-      long wanted = Math.max(stores, waiting(status, authority).size());
+      int wanted = Math.max(MapEdits.usualShards((int) stores), waiting(status, authority).size());
       // A shard that the backup never knew is closed as soon as it is made again.
       while (shards(status, false).size() < wanted) {
-        int total = status.getShardsCount() + (int) wanted - shards(status, false).size();
+        int total = status.getShardsCount() + wanted - shards(status, false).size();
         session.send(ClusterCommand.newBuilder().setGrowToShards(total));
         Predicate<ClusterStatus> grown = now -> now.getReady() && now.getShardsCount() >= total;
         status = statusWhen(session, limit, grown);

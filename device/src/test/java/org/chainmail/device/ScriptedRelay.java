@@ -22,6 +22,7 @@ import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Verdict;
 import org.chainmail.wire.relay.Append;
+import org.chainmail.wire.relay.Chunk;
 import org.chainmail.wire.relay.ConversationHead;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -59,6 +60,9 @@ final class ScriptedRelay {
       return index < 0 ? Hash.ZERO : states.get((int) index).head().hash();
     }
   }
+
+  /** What it gives for any digest. */
+  static final byte[] CHUNK = {1};
 
   final List<Certificate> enrolled = new ArrayList<>();
 
@@ -130,6 +134,7 @@ final class ScriptedRelay {
                           .setConversation(frame.getWantKeys().getConversation())
                           .setCertificate(Protos.bytes(from.encode()))
                           .addAllEpochs(frame.getWantKeys().getEpochsList())));
+      case GET_CHUNK -> reply.setChunk(Chunk.newBuilder().setData(ByteString.copyFrom(CHUNK)));
       case GRANT -> grant(frame.getGrant());
       default -> {}
     }
@@ -229,8 +234,10 @@ final class ScriptedRelay {
   private Directory.Builder directory(Lookup lookup) {
     Directory.Builder directory =
         Directory.newBuilder()
-            .setRevocationHead(
-                Protos.bytes(authority.noRevocations(wallMillis.getAsLong()).encode()));
+            .setRevocationHead(Protos.bytes(authority.head(wallMillis.getAsLong()).encode()));
+    authority.revoked.stream()
+        .skip(lookup.getRevocationsFrom())
+        .forEach(each -> directory.addRevocations(Protos.bytes(each.encode())));
     enrolled.stream()
         .filter(device -> lookup.getUsersList().contains(device.subject().name()))
         .forEach(device -> directory.addCertificates(Protos.bytes(device.encode())));

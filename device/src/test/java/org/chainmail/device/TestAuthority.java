@@ -1,10 +1,15 @@
 package org.chainmail.device;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
@@ -14,6 +19,7 @@ import org.chainmail.protocol.UserId;
 
 /** Certifies whoever a test asks for. */
 public final class TestAuthority {
+  final List<Revocation> revoked = new ArrayList<>();
   private final RandomGenerator random = new SplittableRandom(7);
   private final SigningKey key = newKey();
 
@@ -37,8 +43,20 @@ public final class TestAuthority {
         own);
   }
 
-  RevocationHead noRevocations(long atMillis) {
-    return RevocationHead.issue(0, Hash.ZERO, atMillis, key);
+  RevocationHead head(long atMillis) {
+    Hash list = Hash.ZERO;
+    for (Revocation each : revoked) {
+      list = each.appendTo(list);
+    }
+    return RevocationHead.issue(revoked.size(), list, atMillis, key);
+  }
+
+  RecordsPolicy naming(UserId keeper) {
+    return RecordsPolicy.issue(1, Optional.of(keeper), false, key);
+  }
+
+  void revoke(Certificate device) {
+    revoked.add(Revocation.issue(device.id(), device.subject(), key));
   }
 
   byte[] secret() {

@@ -41,7 +41,7 @@ final class TestWard {
           .setWelcome(Welcome.newBuilder().setShards(1).addAuthority("authority:1"))
           .build();
 
-  private final TestAuthority authority = new TestAuthority();
+  final TestAuthority authority = new TestAuthority();
   private final List<TestDevice> devices = new ArrayList<>();
   final ScriptedRelay relay = new ScriptedRelay(authority, this::push, this::authorityMillis);
 
@@ -73,7 +73,7 @@ final class TestWard {
 
   /** The relay passes on a head of the revocation list that was signed at some time. */
   void pushHead(long signedAtMillis) {
-    byte[] head = authority.noRevocations(signedAtMillis).encode();
+    byte[] head = authority.head(signedAtMillis).encode();
     push(
         _ -> true,
         RelayFrame.newBuilder()
@@ -126,6 +126,12 @@ final class TestWard {
           Math.min(
               until, awake().mapToLong(device -> device.host.wakeAtMillis).min().orElse(until));
     }
+  }
+
+  /** As if every device had slept. */
+  void skip(Duration time) {
+    nowMillis += time.toMillis();
+    settle();
   }
 
   private Stream<TestDevice> awake() {

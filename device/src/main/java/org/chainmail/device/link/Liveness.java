@@ -1,5 +1,7 @@
 package org.chainmail.device.link;
 
+import org.chainmail.protocol.Limits;
+
 /**
  * Tells a dead node from a slow link. While the device waits for something, a short silence earns a
  * ping, as does a silence that is long for this device. A ping that goes unanswered makes the node
@@ -25,6 +27,9 @@ public final class Liveness {
   private static final long LONGEST_EXCUSE_MILLIS = 5000;
   private static final int EXCUSES_PER_PING = 3;
 
+  /** Three tries of a chunk, each with twice the time of the last, fit in a caller's patience. */
+  private static final int MOST_CHUNK_DOUBLINGS = 2;
+
   private long roundTripMillis = 20;
   private boolean measured;
   private long quietSinceMillis;
@@ -41,6 +46,8 @@ public final class Liveness {
   private int excuses;
   private int falseAlarms;
   private long lastFalseAlarmMillis;
+  private int chunksUnderWay;
+  private int chunkDoublings;
 
   /** How long some bytes take on the slowest link that the device allows for. */
   public static long slowestMillis(long bytes) {
@@ -57,6 +64,26 @@ public final class Liveness {
     measured = false;
     pinging = false;
     onHeard(nowMillis);
+  }
+
+  /** Either way. A ping waits behind it, and a browser hears nothing until it is whole. */
+  void onChunkBegun() {
+    chunksUnderWay++;
+  }
+
+  /** It must start again on another connection, perhaps only because the link is slower. */
+  void onChunkInterrupted() {
+    chunkDoublings = Math.min(chunkDoublings + 1, MOST_CHUNK_DOUBLINGS);
+  }
+
+  void onChunkEnded(long tookMillis) {
+    chunksUnderWay--;
+    chunkDoublings = tookMillis < slowestMillis(Limits.CHUNK_BYTES) ? 0 : chunkDoublings;
+  }
+
+  private long transferMillis() {
+    long chunk = chunksUnderWay == 0 ? 0 : slowestMillis(Limits.CHUNK_BYTES) << chunkDoublings;
+    return Math.max(chunk, slowestMillis(bytesSinceHeard));
   }
 
   /** A request has gone unanswered more than once, so the node may speak without hearing. */
@@ -145,7 +172,7 @@ public final class Liveness {
       long patience = (ANSWER_MILLIS << doublings(nowMillis)) + 2 * roundTripMillis();
       return pingedAtMillis
           + ((waiting || idleMillis() < IDLE_MILLIS) && !doubting ? patience : 2 * patience)
-          + slowestMillis(bytesSinceHeard)
+          + transferMillis()
           + graceMillis;
     }
     // A node that keeps answering pings is only busy, and more of them would not help it.

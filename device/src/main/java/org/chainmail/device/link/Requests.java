@@ -38,6 +38,7 @@ public final class Requests {
     private final Consumer<RelayFrame> onReply;
     private int tries;
     private boolean unanswered;
+    private long startedAtMillis;
     private long dueMillis;
 
     private Request(int shard, DeviceFrame.Builder frame, Consumer<RelayFrame> onReply) {
@@ -55,8 +56,14 @@ public final class Requests {
 
     public void cancel() {
       queued.remove(this);
-      open.remove(frame.getRequest());
+      if (open.remove(frame.getRequest()) != null && movesChunk()) {
+        relay.liveness().onChunkEnded(steps.nowMillis() - startedAtMillis);
+      }
       leaveWindow(this);
+    }
+
+    private boolean movesChunk() {
+      return frame.hasGetChunk() || frame.hasPutChunk();
     }
   }
 
@@ -137,6 +144,9 @@ public final class Requests {
   }
 
   public void onConnected() {
+    if (open.values().stream().anyMatch(request -> request.movesChunk() && request.tries > 0)) {
+      relay.liveness().onChunkInterrupted();
+    }
     open.values().forEach(this::transmit);
   }
 
@@ -146,6 +156,10 @@ public final class Requests {
 
   private void start(Request request) {
     open.put(request.frame.getRequest(), request);
+    request.startedAtMillis = steps.nowMillis();
+    if (request.movesChunk()) {
+      relay.liveness().onChunkBegun();
+    }
     transmit(request);
   }
 

@@ -42,11 +42,12 @@ final class Photos {
       Set.of(
           "heic", "heix", "heim", "heis", "hevc", "hevx", "mif1", "mif2", "msf1", "avif", "avis");
   private static final String CANON_RAW = "crx ";
+  private static final String OLYMPUS_RAW = "IIRO\10\0\0\0";
 
   private Photos() {}
 
   /**
-   * Any other file is given back as it is.
+   * Any other file is given back as it is, unless a photo in it has a position.
    *
    * @throws MalformedException for a photo or video that cannot be cleaned
    */
@@ -82,6 +83,11 @@ final class Photos {
       throw new MalformedException(
           "a photo of this kind can hide where it was taken; save it as JPEG or PNG, and send that");
     }
+    if (Exif.embedsPosition(file)
+        || (contains(file, "<x:xmpmeta") && contains(file, "exif:GPSLatitude"))) {
+      throw new MalformedException(
+          "a photo in this file records where it was taken; send it as a JPEG, or remove its location");
+    }
     return file;
   }
 
@@ -89,6 +95,9 @@ final class Photos {
   private static boolean mayHidePosition(byte[] file) {
     if (holds(file, 4, "ftyp")) {
       return !isHeif(file) || contains(file, "Exif") || contains(file, "application/rdf+xml");
+    }
+    if (holds(file, 0, OLYMPUS_RAW)) {
+      return true;
     }
     return (holds(file, 0, "II*\0") || holds(file, 0, "MM\0*"))
         && (Exif.hasPosition(file) || contains(file, "GPSLatitude"));

@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import javax.imageio.ImageIO;
 import org.apache.commons.imaging.Imaging;
 import org.apache.commons.imaging.formats.jpeg.JpegImageMetadata;
@@ -115,6 +116,28 @@ class PhotosTest {
     for (byte[] file : new byte[][] {picture("tiff"), picture("png"), bytes("%PDF"), {}}) {
       assertThat(Photos.withoutMetadata(file)).isEqualTo(file);
     }
+  }
+
+  @Test
+  void anyOtherFileIsRefusedIfAPhotoInItHasAPosition() throws IOException {
+    byte[] pdf = bytes("%PDF-1.7 /DCTDecode stream\n");
+    for (byte[] file :
+        List.of(
+            Bytes.concat(pdf, Photos.withoutMetadata(jpeg()), jpeg()),
+            Bytes.concat(pdf, bytes("<x:xmpmeta><exif:GPSLatitude>51,45N")),
+            bytes(box("JXL ", "\r\n\u0087\n") + box("Exif", "\0\0\0\0" + text(exif()))),
+            bytes("IIRO\10\0\0\0"))) {
+      assertThatThrownBy(() -> Photos.withoutMetadata(file))
+          .hasMessageContaining("where it was taken");
+    }
+    TiffOutputSet noFix = new TiffOutputSet();
+    noFix.setGpsInDegrees(0, 0);
+    ByteArrayOutputStream block = new ByteArrayOutputStream();
+    new TiffImageWriterLossy().write(block, noFix);
+    byte[] letter =
+        Bytes.concat(
+            pdf, Photos.withoutMetadata(jpeg()), block.toByteArray(), bytes("II*\0\10\0\0\0"));
+    assertThat(Photos.withoutMetadata(letter)).isEqualTo(letter);
   }
 
   /** With a second picture after the first. */

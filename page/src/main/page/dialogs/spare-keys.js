@@ -73,8 +73,8 @@ export function addSpareKey(invitation = "") {
     ${
       replaces
         ? html`<p class="panel caution">
-            A device that has been revoked may have held your spare key. Make a new one, and the old
-            one stops working.
+            Someone else may have held your spare key. Make a new one, and the old one stops
+            working.
           </p>`
         : nothing
     }

@@ -39,7 +39,7 @@ const describe = ({ label, fingerprint, enrolledAt, lastUsedAt, spareKey, expose
       >${enrolledAt > 0 ? `Added ${moment(enrolledAt)}.` : ""}
       ${lastUsedAt > 0 ? `Last used ${moment(lastUsedAt)}.` : ""}</small
     >
-    ${exposed ? html`<small><b>A revoked device may have held it, so it opens only earlier messages.</b></small>` : nothing}
+    ${exposed ? html`<small><b>It may be in the wrong hands, so it opens only earlier messages.</b></small>` : nothing}
   </span>
 `;
 
@@ -58,7 +58,7 @@ const revoke = (own) =>
     view: () =>
       html`<p>${describe(own)}</p>
         <p>
-          ${own.spareKey ? "It will open no messages, and every shared PC that uses it is signed out." : "It will get no new messages, and will not be able to send any. Your spare keys will open only earlier messages, so you will need a new one."}
+          ${own.spareKey ? "It will open no new messages, and every shared PC that uses it is signed out." : "It will get no new messages, and will not be able to send any. Your spare keys will open only earlier messages, so you will need a new one."}
           This cannot be undone.
         </p>`,
     verb: "Revoke",

@@ -341,6 +341,35 @@ public final class Authority implements AutoCloseable {
     }
   }
 
+  /**
+   * As {@link #revoke}, on the word of one of the user's devices. That may be in a thief's hands,
+   * so it can retire the last spare key, but not delete the history which that opens.
+   */
+  List<Certificate> revokeFor(Certificate device, Hash id) throws IOException {
+    synchronized (ledger) {
+      UserId user = device.subject();
+      // A server or an operator may have the same name as a user.
+      Certificate target =
+          directory.devicesAndRetiredKeys(user).stream()
+              .filter(own -> own.id().equals(id))
+              .findAny()
+              .orElseThrow(() -> new AuthorityRefusal(user + " has no such unrevoked device"));
+      if (!target.isSpareKey()
+          || certifier.isNew(device)
+          || directory.devices(user).stream()
+              .anyMatch(it -> it.isSpareKey() && !it.equals(target))) {
+        return revoke(user, id);
+      }
+      if (directory.isRevoked(id)) {
+        throw new AuthorityRefusal(
+            "that spare key already opens only earlier messages. Make a new one, which replaces it");
+      }
+      ledger.commit(List.of(retiring(List.of(target))));
+      LOG.info("Retired {}", target);
+      return List.of(target);
+    }
+  }
+
   /** Revokes all of a person's certificates and invitations, and returns the certificates. */
   public List<Certificate> revokeLeaver(UserId user) throws IOException {
     synchronized (ledger) {

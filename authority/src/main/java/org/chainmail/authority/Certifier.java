@@ -109,7 +109,7 @@ final class Certifier {
         }
         return redeem(asked);
       }
-      if (clock.millis() - devices.of(device).getEnrolledMs() > NEW_DEVICE.toMillis()) {
+      if (!isNew(device)) {
         throw new AuthorityRefusal(
             "this device was enrolled over an hour ago, so a spare key needs a sign-in or an invitation");
       }
@@ -126,6 +126,11 @@ final class Certifier {
       LOG.info("{} added the spare key {}", device, spare);
       return spare;
     }
+  }
+
+  /** Whether its user has only just shown who they are. */
+  boolean isNew(Certificate device) {
+    return clock.millis() - devices.of(device).getEnrolledMs() <= NEW_DEVICE.toMillis();
   }
 
   /**

@@ -226,14 +226,11 @@ final class Desk {
   private List<Certificate> revoke(Revoke revoke, Certificate asker) throws IOException {
     UserId subject = new UserId(revoke.getSubject());
     LOG.info("{} asks to revoke {} of {}", asker, revoke.getWhatCase(), subject);
-    // A server or an operator may have the same name as a user.
-    if (asker.role() == Role.DEVICE
-        && authority.directory().devicesAndRetiredKeys(subject).stream()
-            .noneMatch(device -> Protos.bytes(device.id()).equals(revoke.getCertificate()))) {
-      throw new AuthorityRefusal(subject + " has no such unrevoked device");
-    }
     return switch (revoke.getWhatCase()) {
-      case CERTIFICATE -> authority.revoke(subject, Protos.hash(revoke.getCertificate()));
+      case CERTIFICATE ->
+          asker.role() == Role.DEVICE
+              ? authority.revokeFor(asker, Protos.hash(revoke.getCertificate()))
+              : authority.revoke(subject, Protos.hash(revoke.getCertificate()));
       case LEAVER -> authority.revokeLeaver(subject);
       case INVITATIONS -> {
         authority.cancelInvitations(subject);

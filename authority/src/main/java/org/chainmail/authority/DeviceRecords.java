@@ -60,19 +60,22 @@ final class DeviceRecords {
               .build());
     }
     change.getRevocationsList().forEach(it -> onRevoked(Revocation.decode(it.toByteArray())));
+    change.getRetiredList().forEach(it -> expose(Certificate.decode(it.toByteArray()).id()));
   }
 
   /** A phrase can be typed into any device, so each one may have held every spare key there was. */
   private void onRevoked(Revocation revocation) {
     DeviceRecord revoked = records.get(revocation.certificate());
     if (revoked != null && !revoked.getSpareKey()) {
-      for (Hash spare : spareKeysOf.removeAll(revocation.subject())) {
-        records.computeIfPresent(spare, (_, known) -> known.toBuilder().setExposed(true).build());
-      }
+      spareKeysOf.removeAll(revocation.subject()).forEach(this::expose);
     }
   }
 
-  /** The spare keys that were there when a device of their user was revoked. */
+  private void expose(Hash spare) {
+    records.computeIfPresent(spare, (_, known) -> known.toBuilder().setExposed(true).build());
+  }
+
+  /** The spare keys that were retired, or were there when a device of their user was revoked. */
   List<Certificate> exposed() {
     return spareKeys.values().stream()
         .map(it -> Certificate.decode(it.toByteArray()))

@@ -23,7 +23,9 @@ import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.crypto.Primitives;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.authority.SharedPcSignIn;
+import org.chainmail.wire.directory.DirectoryState;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,6 +142,28 @@ class SharedPcTest {
     assertThatThrownBy(() -> addSpareKey(phone, other, bobs))
         .hasMessageContaining("someone else's");
     assertThat(addSpareKey(phone, other, hospital.invite("alice").code()).isSpareKey()).isTrue();
+  }
+
+  @Test
+  void aThiefWithAnOldPhoneCanRetireTheLastSpareKeyButNotDeleteWhatItOpens() throws Exception {
+    hospital.clockAhead = Duration.ofHours(2);
+    DirectoryState directory = hospital.authority.directory();
+
+    revokeFromPhone(spare);
+
+    assertThat(directory.isRevoked(spare.id())).isTrue();
+    assertThatThrownBy(() -> revokeFromPhone(spare)).hasMessageContaining("Make a new one");
+    assertThat(directory.spareKeys(spare.subject())).containsExactly(spare);
+
+    Certificate next = addSpareKey(phone, Keys.fresh().encryption(), providersWord());
+    revokeFromPhone(spare);
+    assertThat(directory.spareKeys(spare.subject())).containsExactly(next);
+  }
+
+  private void revokeFromPhone(Certificate target) throws IOException {
+    Revoke.Builder revoke =
+        Revoke.newBuilder().setSubject("alice").setCertificate(Protos.bytes(target.id()));
+    hospital.ask(phone, AuthorityRequest.newBuilder().setRevoke(revoke));
   }
 
   private String providersWord() throws IOException {

@@ -58,7 +58,7 @@ final class SpareKeyCommands {
       tell(
           "Write these words down, and keep them apart from this device. Nobody can show them again.");
       if (added.replaced() > 0) {
-        tell("Your earlier spare keys no longer work, since a revoked device may have held them.");
+        tell("Your earlier spare keys no longer work, since they may be in the wrong hands.");
       }
       if (added.waiting() > 0) {
         tell(

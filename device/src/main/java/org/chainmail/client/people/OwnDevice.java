@@ -12,8 +12,8 @@ import org.chainmail.wire.authority.DeviceRecord;
  *
  * @param lastUsedAtMillis to within an hour, by the relay's word. For a spare key, the last
  *     sign-in.
- * @param exposed whether it is a spare key that a revoked device may have held. It gets no new keys
- *     and signs nobody in, but opens earlier messages until another replaces it.
+ * @param exposed whether it is a spare key that someone else may have held. It gets no new keys and
+ *     signs nobody in, but opens earlier messages until another replaces it.
  */
 public record OwnDevice(
     Hash id,

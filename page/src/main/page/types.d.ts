@@ -227,6 +227,8 @@ interface Row {
   stopped?: "cancelled" | "expired";
   /** Whether it has gone on from a role's holder to the backup. */
   escalated: boolean;
+  /** Whether it was handed back only after the ward had gone on from a restore. */
+  returnedLate: boolean;
 }
 
 /** The rows among the entries `from` to `through`. Some entries, such as key changes, make none. */
@@ -311,7 +313,7 @@ interface OwnDevice {
   enrolledAt: number;
   lastUsedAt: number;
   spareKey: boolean;
-  /** A spare key that a revoked device may have held. */
+  /** A spare key that has been retired, as when a revoked device may have held it. */
   exposed: boolean;
 }
 

@@ -80,11 +80,13 @@ function citation(open, { kind, index, original }) {
 }
 
 /** @param {Row} row */
-function untimely({ sender, timing, stopped }) {
+function untimely({ sender, timing, stopped, returnedLate }) {
   const notes = [
     stopped === "cancelled" &&
       `${isMe(sender) ? "You" : "Its sender"} cancelled this, but too late. Check that it applies.`,
     stopped === "expired" && "This went after its time had run out. Check that it applies.",
+    returnedLate &&
+      "This was missing for a while after the restore. Later messages may have been written without it.",
     timing?.kind === "late" &&
       `Arrived late, or its sender's clock is slow: it got here ${moment(timing.arrivedAt)}.`,
     timing?.kind === "ahead" && "Its time is wrong: the clock that dated it was ahead.",

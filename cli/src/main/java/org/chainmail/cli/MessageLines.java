@@ -96,6 +96,9 @@ final class MessageLines {
           .put("arrived", Instant.ofEpochMilli(message.arrivedAtMillis()));
     }
     annotations.stopOf(message).ifPresent(stop -> line.put("despite", Wording.name(stop)));
+    if (annotations.returnedLate(message)) {
+      line.put("returned_late", true);
+    }
     if (message.disowned()) {
       line.put("disowned", true);
     }

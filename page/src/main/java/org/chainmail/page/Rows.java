@@ -125,7 +125,8 @@ final class Rows {
                 ? null
                 : new Shown.Timing(Shown.word(message.timing()), message.arrivedAtMillis()),
             annotations.stopOf(message).map(Shown::word).orElse(null),
-            annotations.isEscalated(message));
+            annotations.isEscalated(message),
+            annotations.returnedLate(message));
     return new Shown.Row(
         message.index(),
         message.hash().toString(),

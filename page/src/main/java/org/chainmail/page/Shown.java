@@ -125,11 +125,12 @@ final class Shown {
       boolean feed,
       @Nullable Timing timing,
       @Nullable String stopped,
-      boolean escalated) {
+      boolean escalated,
+      boolean returnedLate) {
     static final Body NONE =
         new Body(
             false, null, false, null, null, null, List.of(), List.of(), List.of(), false, false,
-            null, null, false);
+            null, null, false, false);
   }
 
   record Row(

@@ -31,6 +31,7 @@ public final class Annotations {
   private Map<UserId, Access.Member> members = Map.of();
   private final Map<Citation, Message> correctedInSuccessor = new HashMap<>(0);
   private long oldThrough = -1;
+  private long knownToSuccessor = Long.MAX_VALUE;
   private Optional<Duty> duty = Optional.empty();
 
   /** {@code messageAt} finds the originals of corrections, wherever they lie. */
@@ -67,6 +68,24 @@ public final class Annotations {
     } else if (cited != null && cited.kind() == Citation.Kind.CORRECTION) {
       correctedInSuccessor.put(cited, message);
     }
+  }
+
+  /**
+   * The successor was founded by a member who had this conversation through an index. True if that
+   * is news.
+   */
+  public synchronized boolean onContinuedAfter(long index) {
+    boolean isNews = knownToSuccessor != index;
+    knownToSuccessor = index;
+    return isNews;
+  }
+
+  /**
+   * Whether it was handed back only after the ward had gone on from a restore, so that messages
+   * which are shown after it may have been written without it.
+   */
+  public synchronized boolean returnedLate(Message message) {
+    return message.index() > knownToSuccessor;
   }
 
   /** Sets the present members, and the last index that is over a shift old. */

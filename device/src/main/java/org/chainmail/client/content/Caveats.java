@@ -24,6 +24,10 @@ public final class Caveats {
     if (message.crossed()) {
       caveats.add(message.letter().map(Caveats::crossed).orElse("crossed"));
     }
+    if (annotations.returnedLate(message)) {
+      caveats.add(
+          "came back late after the restore: later messages may have been written without it");
+    }
     if (message.overstated()) {
       caveats.add("claims to have read more than it had");
     }

@@ -96,6 +96,9 @@ final class Annotator {
   /** What was urgent or wrong before a restore is answered soon after it. */
   private void advanceSuccessor(MessageSource successor) {
     Summary next = successor.summary();
+    next.charter()
+        .restored()
+        .ifPresent(from -> revision += annotations.onContinuedAfter(from.lastAgreed()) ? 1 : 0);
     long last = next.oldest() > 0 ? 0 : Math.min(next.shown(), DeviceListener.LOOK_BACK);
     while (successorThrough < last) {
       long end = Math.min(last, successorThrough + MessageSource.PAGE_ENTRIES);

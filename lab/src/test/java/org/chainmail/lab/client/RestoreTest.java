@@ -350,7 +350,15 @@ class RestoreTest {
                 Iterables.concat(
                     texts(device, wards.get(1)), texts(device, successor(device, wards.get(1)))))
             .containsExactly("K 6.4", "K 4.1");
+        assertThat(returnedLate(device, wards.get(1))).isTrue();
       }
+      assertThat(returnedLate(readers.get(0), wards.get(0))).isFalse();
+    }
+
+    private static boolean returnedLate(Device device, Conversation ward) {
+      return new Reading(device, device.conversation(ward.id()))
+          .annotationsSince(0, summary(device, ward))
+          .returnedLate(messages(device, ward).getFirst());
     }
   }
 

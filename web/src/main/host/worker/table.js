@@ -27,6 +27,7 @@ export class Table {
     if (!db.selectValue("PRAGMA page_count")) db.exec("PRAGMA auto_vacuum = INCREMENTAL");
     db.exec(`
       PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = ${LOG_PAGES};
+      PRAGMA secure_delete = ON;
       CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, value BLOB NOT NULL)`);
     this.#db = db;
     this.#dataKey = dataKey;

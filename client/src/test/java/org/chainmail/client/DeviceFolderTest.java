@@ -12,9 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.primitives.Entropy;
+import org.chainmail.client.sqlite.Rebuild;
 import org.chainmail.client.sqlite.SqliteStore;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Notices;
@@ -55,6 +59,29 @@ class DeviceFolderTest {
             issuer.anchor(),
             List.of(HostAndPort.fromParts("127.0.0.1", 1)),
             List.of()));
+  }
+
+  @Test
+  void aDamagedStoreThatWasSetAsideIsDeletedAfterThirtyDays() throws IOException {
+    for (int days : List.of(31, 29)) {
+      Rebuild.run(
+          home.resolve("device.db"),
+          KeyFile.read(home.resolve("keys"), null).dataKey(),
+          Instant.now().minus(Duration.ofDays(days)));
+    }
+    List<String> before = setAside();
+
+    DeviceFolder.open(home, null).store().close();
+
+    assertThat(before).hasSize(2);
+    assertThat(setAside()).containsExactly(before.getLast());
+  }
+
+  private List<String> setAside() {
+    return Stream.of(home.toFile().list())
+        .filter(it -> it.startsWith("damaged-"))
+        .sorted()
+        .toList();
   }
 
   @Test

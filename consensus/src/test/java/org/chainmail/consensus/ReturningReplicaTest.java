@@ -189,8 +189,11 @@ class ReturningReplicaTest {
       await()
           .during(Duration.ofMillis(1_500))
           .until(() -> cluster.findLeader(0, cluster.nodes).isEmpty());
+      Path setAside = damaged.data.resolve("shard-0.damaged");
+      assertThat(setAside).exists();
       holder.start();
       cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
+      await().until(() -> !Files.exists(setAside));
     }
   }
 

@@ -11,6 +11,7 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.content.KeptChunks;
 import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.BodyEraser;
 import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.KeyFinder;
@@ -38,6 +39,7 @@ final class BackgroundWork implements ActiveConversation.Features {
   private @Nullable Wakes wakes;
   private @Nullable HandBack handBack;
   private @Nullable Sweep handBackSweep;
+  private @Nullable Sweep erasureSweep;
   private @Nullable Escalations escalations;
   private @Nullable Restoration restoration;
   private @Nullable ErasureCourier courier;
@@ -113,6 +115,9 @@ final class BackgroundWork implements ActiveConversation.Features {
   void sweep() {
     if (parts.readiness.hasCaughtUp() && parts.revocations.isCurrent(parts.clock.nowMillis())) {
       warrantSweep.review();
+      if (BodyEraser.isNeeded(parts.store)) {
+        erasureSweep().review();
+      }
     }
     if (parts.decrees.noticesVersion() > 0) {
       handBackSweep =
@@ -121,6 +126,16 @@ final class BackgroundWork implements ActiveConversation.Features {
               : handBackSweep;
       handBackSweep.review();
     }
+  }
+
+  private Sweep erasureSweep() {
+    if (erasureSweep == null) {
+      BodyEraser eraser =
+          new BodyEraser(
+              parts.conversations, parts.successors, parts.steps, parts.store, parts.clock);
+      erasureSweep = new Sweep("swept/erasures", parts.steps, parts.store, 1, eraser);
+    }
+    return erasureSweep;
   }
 
   HandBack handBack() {

@@ -26,6 +26,14 @@ record EntryTable(SqliteConnection db) {
     }
   }
 
+  void replace(ConversationId id, StoredEntry stored) {
+    db.run(
+        "UPDATE entries SET entry = ? WHERE view = (SELECT number FROM views WHERE id = ?) AND position = ?",
+        stored.entry().encode(),
+        id.encode(),
+        stored.index());
+  }
+
   @Nullable Link link(ConversationId id, long index) {
     return db.first(
             "SELECT link FROM entries JOIN views ON view = number WHERE id = ? AND position = ?",

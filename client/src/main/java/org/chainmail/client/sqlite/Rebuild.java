@@ -1,8 +1,12 @@
 package org.chainmail.client.sqlite;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -30,6 +34,7 @@ import org.chainmail.wire.identity.PrivateFiles;
 public final class Rebuild {
   private static final List<String> SUFFIXES =
       List.of("-wal", "-shm", "", SqliteConnection.DAMAGE_MARK);
+  private static final Duration KEPT = Duration.ofDays(30);
   private static final DateTimeFormatter FOLDER =
       DateTimeFormatter.ofPattern("'damaged-'uuuuMMdd-HHmmss-SSS", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
@@ -76,9 +81,21 @@ public final class Rebuild {
     }
   }
 
+  /** Deletes the stores that were set aside long ago, since no erasure reaches them. */
+  public static void deleteOld(Path home, Instant now) throws IOException {
+    String oldestKept = FOLDER.format(now.minus(KEPT));
+    try (DirectoryStream<Path> folders = Files.newDirectoryStream(home, "damaged-????????-*")) {
+      for (Path folder : folders) {
+        if (folder.getFileName().toString().compareTo(oldestKept) < 0) {
+          MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+      }
+    }
+  }
+
   private static String account(Path aside, long unsent) {
     return """
-        This device's store was damaged, and what was left of it is now in %s. Conversations are \
+        This device's store was damaged, and what was left of it is now in %s, for 30 days. Conversations are \
         fetched and checked again. Lost are drafts, what was read here, and any earlier tamper \
         alarms. Unsent messages found: %d. Check the conversation before you send one again. Any \
         others are lost, and a send that a program repeats under its id may be posted twice.\

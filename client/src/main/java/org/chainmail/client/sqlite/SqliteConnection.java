@@ -45,6 +45,8 @@ final class SqliteConnection implements AutoCloseable {
     this(file, durable());
     // Without it a sync on macOS stops at the drive's cache. The driver's own setting misspells it.
     run("PRAGMA fullfsync = ON");
+    // From the start, since a page that splits also leaves a copy of bodies that are later erased.
+    number("PRAGMA secure_delete = ON");
   }
 
   private SqliteConnection(Path file, SQLiteConfig config) {

@@ -195,6 +195,11 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
+  public void replace(ConversationId id, StoredEntry erased) {
+    entries().replace(id, erased);
+  }
+
+  @Override
   public void put(Outgoing send) {
     int state = send.isPending() ? PENDING : send.isSetback() ? SETBACK : SAVED;
     byte[] id = send.id().bytes();

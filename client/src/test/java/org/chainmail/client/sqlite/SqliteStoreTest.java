@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +40,7 @@ import org.chainmail.protocol.Frontier;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Link;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
@@ -119,6 +122,29 @@ class SqliteStoreTest {
     try (SqliteStore store = open()) {
       assertThat(store.view(ward)).usingRecursiveComparison().isEqualTo(view);
     }
+  }
+
+  @Test
+  void anErasedBodyLeavesNoTraceInTheFile() throws IOException {
+    Certificate sender = node.certificate();
+    List<StoredEntry> entries = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      byte[] body = "old result ".repeat(index * index).getBytes(StandardCharsets.US_ASCII);
+      Entry entry =
+          Entry.unsigned(ChainState.empty(ward), sender, 1, Kind.MESSAGE, Hash.ZERO, body);
+      entries.add(new StoredEntry(index, Hash.ZERO, new Link(Hash.ZERO, List.of()), entry));
+    }
+    try (SqliteStore store = open()) {
+      store.put(ward, entries);
+      for (StoredEntry it : entries) {
+        store.replace(
+            ward,
+            new StoredEntry(it.index(), it.previous(), it.link(), it.entry().withBodyErased()));
+      }
+      assertThat(store.entries(ward, 0, 39)).hasSize(40).allMatch(it -> it.entry().isErased());
+    }
+    assertThat(Files.readString(folder.resolve("device.db"), StandardCharsets.ISO_8859_1))
+        .doesNotContain("old result");
   }
 
   @Test

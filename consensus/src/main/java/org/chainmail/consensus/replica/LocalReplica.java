@@ -284,6 +284,11 @@ final class LocalReplica implements Replica {
     return parts == null ? context.store().last() : parts.node.lastPosition();
   }
 
+  /** Whether it holds all that its group had committed when it started. */
+  boolean isWhole() {
+    return readmission.serving() && !mayHaveLostData() && !context.stopped();
+  }
+
   boolean leads() {
     return driver.leaderTerm() != 0 && !context.stopped();
   }

@@ -74,6 +74,9 @@ public final class Replicas {
 
   public void tick() {
     open().values().forEach(LocalReplica::tick);
+    folders.values().stream()
+        .filter(GroupFolder::hasNeedlessQuarantine)
+        .forEach(folder -> folder.later(folder::deleteQuarantine));
   }
 
   public CompletableFuture<PeerReply> onRequest(String node, PeerRequest request) {
@@ -157,17 +160,32 @@ public final class Replicas {
     private final int group;
     private final Path path;
 
-    /** A damaged replica's files are kept, since they may be the only copy of something. */
+    /** A damaged replica's files are kept for as long as they may be the only copy of something. */
     private final Path quarantine;
 
     private final Executor lifecycle = MoreExecutors.newSequentialExecutor(services.workers());
     private volatile @Nullable LocalReplica replica;
+    private volatile boolean quarantined;
     private Optional<Legacy> legacy = Optional.empty();
 
     GroupFolder(int group) {
       this.group = group;
       this.path = data.resolve(Groups.name(group));
       this.quarantine = data.resolve(Groups.name(group) + ".damaged");
+      quarantined = Files.exists(quarantine);
+    }
+
+    boolean hasNeedlessQuarantine() {
+      LocalReplica open = replica;
+      return quarantined && open != null && open.isWhole();
+    }
+
+    /** No erasure reaches those files. */
+    void deleteQuarantine() throws IOException {
+      if (hasNeedlessQuarantine()) {
+        Disk.delete(quarantine);
+        quarantined = false;
+      }
     }
 
     void later(ReplicaContext.Task task) {
@@ -273,6 +291,7 @@ public final class Replicas {
       services.meters().counter("chainmail.replicas.damaged").increment();
       Disk.delete(quarantine);
       Disk.rename(path, quarantine);
+      quarantined = true;
     }
 
     private void remove(Placement placement) throws IOException {

@@ -74,6 +74,11 @@ public interface DeviceStore extends AutoCloseable {
   /** Stores consecutive entries that come just after, or just before, those already stored. */
   void put(ConversationId conversation, List<StoredEntry> entries);
 
+  /** Puts an entry whose body is erased in the place of the stored one, leaving no trace of it. */
+  default void replace(ConversationId conversation, StoredEntry erased) {
+    put(conversation, List.of(erased));
+  }
+
   /** Needed for every index from the view's oldest on that a base or a Merkle proof can name. */
   @Nullable Link link(ConversationId conversation, long index);
 

@@ -190,6 +190,9 @@ public final class ActiveConversation
   @Override
   public void onVerified(List<StoredEntry> entries, Receipt receipt, long previousIndex) {
     for (StoredEntry stored : entries) {
+      if (stored.entry().header().kind() == Kind.ERASE) {
+        BodyEraser.onOrder(stored, state.store());
+      }
       if (stored.entry().sender().equals(state.self())) {
         outbox().onOwnEntry(stored, receipt);
         if (stored.entry().header().kind() == Kind.ERASE

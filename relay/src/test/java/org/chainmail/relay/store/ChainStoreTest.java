@@ -495,6 +495,29 @@ class ChainStoreTest {
         .doesNotContain("old result", "lost result", "lost dose");
   }
 
+  @Test
+  void aFileThatWasHandedBackGoesOnlyWithTheLastMessageOfItsPart() throws IOException {
+    found(List.of("alice"));
+    append(staff.message("alice", state(), "old result"));
+    apply(op().setFreeze(Protos.bytes(id)));
+    apply(op().setReturned(staff.run(state().head(), staff.message("alice", state(), "a photo"))));
+    ByteString photo = ByteString.copyFromUtf8("lost photo");
+    PutChunk.Builder chunk = PutChunk.newBuilder().setConversation(Protos.bytes(id)).setData(photo);
+    apply(op().setUser("alice").setChunk(chunk));
+
+    apply(op().setLateErasure(Protos.bytes(lateOrderToEraseBefore(2).encode())));
+    upkeep.step(store);
+    assertThat(store.chunks().chunk(id, Hash.digest(photo.toByteArray()))).contains(photo);
+    assertThat(LateOrders.coverAllOf(store, id)).isFalse();
+
+    apply(op().setLateErasure(Protos.bytes(lateOrderToEraseBefore(3).encode())));
+    upkeep.step(store);
+    reopen();
+    rewriter.step(store);
+    assertThat(onDisk()).doesNotContain("lost photo");
+    assertThat(LateOrders.coverAllOf(store, id)).isTrue();
+  }
+
   /** Its proof is the leader's to judge, so this one has none. */
   private LateErasure lateOrderToEraseBefore(long index) {
     Entry order = staff.control("alice", state(), new Control.EraseEarlier(id, index));

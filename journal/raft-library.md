@@ -66,3 +66,7 @@ Half of the samples are in the kernel. The log's threads take 32% (`fdatasync` a
 threads 26%, and JRaft's three other hand-offs 15%. So the cost follows proposals and not messages,
 and the relay paces its proposals. Routine appends and their replies are handled on the link thread,
 which saves two hand-offs for each follower. [wake-ups.md](wake-ups.md) has the later savings.
+
+## Debugging it
+
+JRaft logs more with `-Dorg.slf4j.simpleLogger.log.com.alipay.sofa.jraft=info`. It takes over `SIGUSR2`, which Java Flight Recorder's sampler also uses.

@@ -1,0 +1,108 @@
+# Limits that describe a wrong result, a loss or a leak
+
+## Problem
+
+A warning in the manual is no fix. So every limit and warning in the README and `docs/` was read again, and each one that describes a wrong result, a loss or a leak under default
+settings is listed here, roughly by its harm to a patient. Limits of size and speed are left out. The reading and the verdicts are a model's.
+
+| Verdict | Means |
+|---|---|
+| **Fixed** | It no longer happens, and a test shows that |
+| Inherent | No design avoids it without giving up one of the promises |
+| *Not done* | A design exists, and was not built |
+
+## What a clinician might act on
+
+| Limit | Verdict |
+|---|---|
+| A message that is handed back after the ward has gone on takes an earlier place, with no mark | **Fixed.** It carries a warning in the page, `read`, transcripts and JSON. The successor's founding says how much was known, so every member marks the same messages (`RestoreTest`). That it comes back at all is inherent: it has a receipt |
+| Someone who joins a rota cannot read an open call until its sender's device is online | *Not done.* The rota's warrant could also seat, if the chain's state held the last rota's serial. That changes the chain's rules, so a device that is not upgraded would see a broken link. Meanwhile the call goes on to the backup |
+| Below about 1 Mbit/s a file's chunk looks like a dead connection | **Fixed** down to about 250 kbit/s. See [below](#files-on-a-slow-link) (`SlowLinkTest`) |
+| A message lands although it was cancelled or had expired | Inherent. Once it has left, no device can know that it did not land. Its author and every reader are told |
+| A disk that is rolled back sends a cancelled message | Inherent. That disk is, bit for bit, one that lost power just before the cancellation, and that one must send. The send was never called refused, and it expires after two minutes |
+| The same, for a founding or in a restored conversation, where it was refused at once | *Not done.* There is no chain for a void, so it would have to stay pending until it expires |
+| A sender who goes offline before the receipt wakes nobody | Inherent while the relay cannot tell what is urgent. Only the sender can ask for the push, and asking sooner wakes people for messages that never land. The sender still sees it as pending |
+| A push can be lost, and the backup can be woken needlessly | Inherent. The browser makers carry pushes, and an authority that has heard no acknowledgement cannot tell that from there being none |
+| A relay can hide a handover, so that the last holder is called | Inherent in effect, since that relay can also withhold the message. No acknowledgement comes, and the call goes on to the backup |
+| A revoked device's honest last entries are disowned if no member was online | Inherent. A signature proves that an entry came after something, and never before. Only a server could date it, and a lying one would then vouch for the thief |
+| A member can falsely doubt, or falsely vouch for, a revoked device's entries | Inherent, for the same reason: members are the only witnesses of when it came |
+| A correction in a successor does not mark its original in the old part, on a device that joined the successor at a checkpoint, or after 10,000 entries there | *Not done*, and the manual had not said so. The device would have to read the whole successor to show the old part |
+| A majority that is rolled back beside a replica that lags reuses an index, although a witness knows better | **Fixed**, and the manual had promised otherwise (`RolledBackTest`) |
+| Disks that are rolled back go unnoticed with no witness, or within a fifth of a second | Inherent unless every commit waits for a witness, and chat must go on without one. A reused index is still exposed |
+| A device over 1.2 s away gets into a busy channel only at a quiet moment | Inherent. A signature over the exact position needs the channel to stand still for a round trip. The send expires, and says so |
+| A forward jump of the clock expires a send early | Inherent after a restart, when only the wall clock says how long the device was off. The refusal is true |
+| A listener can miss a call in a crash. One id posts once only on one device, for 30 days | Inherent for the first: a call and a commit cannot be one step, and `follow` repeats instead. Longer memory of ids is *not done* |
+
+## What is lost
+
+| Limit | Verdict |
+|---|---|
+| A stolen device can revoke its user's others | **Fixed** where it did lasting harm: it can no longer delete what the last spare key opens (`SharedPcTest`). The rest is inherent, since thief and owner each hold one device. Asking for a sign-in first would slow every honest revocation, and make it impossible where there is no provider |
+| Any node could close a shard at its next full restart | **Fixed**, as [its own entry](rolled-back-snapshots.md#whose-word-counts) tells |
+| A browser's eviction, or closing a private window, loses unsent text | Inherent. The page asks for lasting storage, and has no other place for a message that could not reach a server |
+| A file that was not yet stored, or was waiting at a shared PC when it locked, must be chosen again | Inherent for the first, as the page was closed before it had the bytes. For the second, sealing files to the spare key in the PC's storage is *not done*. The message stays and asks for it |
+| A damaged store loses drafts and some unsent messages | Inherent: it was the only copy. A notice says so |
+| A restore loses files, and keys, that no backup and no device kept | Inherent. No copy exists |
+| After a restore, a send's fate can be unknown | Inherent. Its only other holder may be a phone in a drawer |
+| A modified device can spoil the one successor | *Not done.* The relay could allow one successor for each founder, and devices take the first sound one. An admin can `continue` meanwhile |
+| A second restore can lead to two successors | Inherent. Neither side has heard of the other, and waiting for every offline device would stop the ward |
+| Devices may differ on a restored conversation's old title and disowned entries | *Not done.* Claims cannot be settled on a closed chain, and would have to be posted in the successor |
+| A hold that is handed back after an erasure cannot undo it, and new devices then report a broken link | The loss is inherent, as nothing that could be reached knew of the hold. Sparing new devices the false alarm is *not done*: they would have to judge the order against the chain as the relay had it then |
+| An heir who follows a disowned removal cannot be confirmed | *Not done.* The operator could sign a warrant for one conversation, at the price of learning of it |
+| The authority's key cannot be replaced | *Not done.* Every verifier would need a list of keys, and a rule for what was signed before a theft |
+
+## What leaks
+
+| Limit | Verdict |
+|---|---|
+| Erasure missed members' devices | **Fixed.** See [below](#erasure-on-devices) (`ErasingTest`, `SqliteStoreTest`) |
+| Erasure missed files that were handed back after a restore | **Fixed**, as [the entry on chunks](uncited-chunks.md#after-a-restore) tells |
+| Erasure missed `shard-N.damaged`, and a device's damaged store | **Fixed.** The first is deleted once the replica is refilled, and the second after 30 days (`ReturningReplicaTest`, `DeviceFolderTest`) |
+| Backups and exports keep erased bodies, and a restore brings them back until a device hands back the order | Inherent for a copy that is offline. Destroying keys instead would reach backups, but every epoch's key opens the earlier ones, so that a newcomer can read history. Cutting that line at an erasure is *not done* |
+| Files other than photos and videos keep positions | **Fixed** wherever a photo's metadata lies uncompressed in the file, as it does in a PDF or JPEG XL (`PhotosTest`). The rest is inherent: a position can be compressed, encrypted, or in the picture itself |
+| A newcomer with a colleague's login and name inherits, if the list has no staff numbers | Inherent. The two rows are the same bytes. A staff number, a sync between the two, or signing in each tells them apart |
+| After a restore, a removed person reads on if neither the witness nor any online device holds the removal | Inherent. Nothing that can be reached knows of it |
+| The witness gives only the newest 128 removals, and keeps no legal hold | *Not done.* It could page the removals, and keep holds as it keeps those. A hold that comes back within two weeks now saves the devices' copies |
+| A shared PC has the spare key's decryption secret in memory | *Not done.* The user's phone could hand over its epoch keys instead, but would be needed at every unlocking. [That entry](spare-keys.md#what-is-not-met) has four designs |
+| A copy of a browser's profile is the device, and so is a stolen disk with no passphrase | Inherent for a device that opens unattended and offline, where the platform offers no key that is bound to hardware. A passkey at each start, or the desktop's keychain, is *not done* |
+| There is no forward secrecy, and a newcomer reads all history | Inherent in the product, which gives a new phone and a new nurse the ward's history |
+| A revocation can be hidden for up to 24 hours if relay and witness both lie | Inherent. It cannot be told from an outage of the authority, and a shorter time stops the hospital's chat sooner |
+| A revoked device's late addition stands if only new devices see it | Inherent, as nothing dates it. A new device that doubted it would doubt every founder who has replaced her phone |
+| A modified device can seat a former keeper, or pass over two heirs | Inherent in effect: that member could pass the history on anyway, and an heir already reads it |
+| A chat that has had a keeper stays covered when the policy narrows | *Not done*, and only after `--chats`. The authority could sign a second policy, with no keeper, for devices to apply in chats |
+| The relay sees who talks to whom, and messages' lengths. A receipt lets its holder follow heads at the witness | The first is inherent in a relay that checks the chain's rules. Padding is *not done*, as devices that are not upgraded could not read a padded body. Neither is a proof of membership at the witness |
+| The authority, the provider, an unused invitation and the page's host can each let someone in | Inherent. Somebody must say who is who, and a browser runs what it is served. The user's other devices give notice |
+
+## What a record cannot show
+
+| Limit | Verdict |
+|---|---|
+| A relay and a witness that collude can hide a fork until members compare directly | Inherent. That is the bound of fork consistency |
+| A broken link cannot be proved to others, and an export cannot show that nothing came later | Inherent. The relay signs nothing false in the first, and the second is the future |
+| An extract's dates, title and disowned messages are its exporter's word | Dates are inherent, since no trusted clock dates an entry. Proving the other two with the roster's links is *not done* |
+| The Python verifier does not mark disowned messages | *Not done.* It needs a second implementation of the cut-off. `audit` marks them |
+| In a chain from 0.1.0, a former admin can hide her removal behind a first link | Inherent in what that release signed. It ends with the first linked entry |
+
+## Erasure on devices
+
+| Option | |
+|---|---|
+| Erase as the order arrives | A thief with an admin's phone then destroys every copy of a ward's record in a second. A restored relay also takes back no entry without its body, so a recent order would block the hand-back |
+| Hide at once, and erase later | Two mechanisms. An order covers everything before an index, so it serves retention and not recall, and two weeks mean nothing against eight years |
+| **Erase after 14 days, unless by then there is a hold or a fork, or the order is disowned** | Chosen |
+
+One order at a time waits out its 14 days, and the newest of the rest follows it. That needs one small note for each conversation, and bounds the delay at about twice the grace. A device that
+has never met an order does nothing. Days are counted by the authority's clock, and only while its list of revocations is current, so a clock that jumps erases nothing.
+Chunks that a device keeps for a restore stay in their ring, but their key was in the body.
+
+There is a price. If a backup is over two weeks old, and messages from after it have been erased everywhere, nothing past them can be handed back. The relay would have to take them without bodies,
+on a proof of the order, and that was not built.
+
+A wrong guess: turning on SQLite's `secure_delete` just before erasing would do. The test still found 184 copies of its text, left behind when pages had split. It is now always on, but a store from an earlier
+release may hold such scraps.
+
+## Files on a slow link
+
+The device allowed for the bytes that it wrote, at 1 Mbit/s, and nothing for those that it expected. A browser is not told of part of a message, so a chunk that took over about a second to come looked like
+a dead node. The device moved to another, asked again, and never got the file. While a chunk is on its way it now waits as long as a chunk takes at 1 Mbit/s, and twice as long after each connection that
+it loses meanwhile, up to four times that. The price is that a device which is moving a file takes 2 s longer to leave a node that has frozen.

@@ -75,7 +75,11 @@ class RolledBackTest {
     closedAfterStart();
     cluster.isolate(lagging);
     cluster.commit(0, "stop dose", cluster.without(lagging));
-    long lacked = lagging.replica(0).getLastPosition() + 1;
+    long lacked =
+        images.keySet().stream()
+            .mapToLong(node -> node.machines.get(0).appliedPosition())
+            .max()
+            .orElseThrow();
     await().until(() -> furthest().getIndex() >= lacked);
 
     rollBack(images);

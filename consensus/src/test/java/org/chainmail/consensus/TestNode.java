@@ -134,16 +134,13 @@ final class TestNode implements Cluster.Listener {
   }
 
   ReplicaStatus.State state(int shard) {
-    return replica(shard).getState();
-  }
-
-  ReplicaStatus replica(int shard) {
     return status().getShardsList().stream()
         .filter(status -> status.getId() == shard)
         .flatMap(status -> status.getReplicasList().stream())
         .filter(replica -> replica.getNode().equals(name()))
+        .map(ReplicaStatus::getState)
         .findAny()
-        .orElse(ReplicaStatus.getDefaultInstance());
+        .orElse(ReplicaStatus.State.DOWN);
   }
 
   private static void copy(Path from, Path to) throws IOException {

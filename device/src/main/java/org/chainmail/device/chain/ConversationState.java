@@ -24,6 +24,8 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Link;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
@@ -171,6 +173,19 @@ public final class ConversationState {
 
   public List<StoredEntry> entries(long from, long through) {
     return shared.store.entries(id, from, through);
+  }
+
+  /** The last entry of a kind in a range. It reads back a page at a time. */
+  public Optional<StoredEntry> lastOf(Kind kind, long from, long through) {
+    for (long end = through; end >= from; end -= Limits.RUN_ENTRIES) {
+      for (StoredEntry stored :
+          entries(Math.max(from, end - Limits.RUN_ENTRIES + 1), end).reversed()) {
+        if (stored.entry().header().kind() == kind) {
+          return Optional.of(stored);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   public void store(List<StoredEntry> entries) {

@@ -1,7 +1,6 @@
 package org.chainmail.device.conversation;
 
 import com.google.common.collect.Maps;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +14,7 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Seats;
+import org.chainmail.device.chain.SuccessorSeats;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.frames.heads.RosterChange;
@@ -67,17 +67,10 @@ public final class ManualSuccessor {
     } else if (!view.isTrusted()) {
       result.fail("nobody has confirmed this device's list of members: use another device");
     } else {
-      List<Control.Seat> seats = new ArrayList<>();
-      view.access()
-          .members()
-          .minusAll(removed)
-          .minusAll(cutoffs.unconfirmed())
-          .minusAll(view.access().charter().guest().stream().toList())
-          .minusAll(leavers)
-          .forEach(
-              (user, member) ->
-                  seats.add(
-                      new Control.Seat(user, member.admin() && !cutoffs.isUnconfirmedAdmin(user))));
+      List<Control.Seat> seats =
+          SuccessorSeats.of(state).stream()
+              .filter(seat -> !removed.contains(seat.user()) && !leavers.contains(seat.user()))
+              .toList();
       result.accept(new NewConversation(view.title(), seats, Optional.of(citation(state))));
     }
   }

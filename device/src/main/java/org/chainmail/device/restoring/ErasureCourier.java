@@ -38,7 +38,6 @@ import org.chainmail.protocol.UserId;
 
 /** Takes this device's orders to erase an earlier part to that part's shard, with their proof. */
 public final class ErasureCourier {
-  private static final int SCAN_ENTRIES = 256;
 
   private final ActiveConversations conversations;
   private final Successors successors;
@@ -105,7 +104,7 @@ public final class ErasureCourier {
     StoredChain chain = holder.chain(Objects.requireNonNull(holder.view().receipt()));
     Optional<StoredEntry> release =
         conversations.get(part).state.view().access().charter().held()
-            ? lastHoldEntry(holder, chain.firstIndex(), order.index())
+            ? holder.lastOf(Kind.HOLD, chain.firstIndex(), order.index())
             : Optional.empty();
     return new LateErasure(
         foundings,
@@ -136,19 +135,6 @@ public final class ErasureCourier {
       }
     }
     return found;
-  }
-
-  private static Optional<StoredEntry> lastHoldEntry(
-      ConversationState state, long from, long through) {
-    for (long end = through; end >= from; end -= SCAN_ENTRIES) {
-      for (StoredEntry stored :
-          state.entries(Math.max(from, end - SCAN_ENTRIES + 1), end).reversed()) {
-        if (stored.entry().header().kind() == Kind.HOLD) {
-          return Optional.of(stored);
-        }
-      }
-    }
-    return Optional.empty();
   }
 
   private static LateErasure.Placed placed(StoredEntry stored, StoredChain chain) {

@@ -172,17 +172,9 @@ public final class HandBack implements Sweep.Job {
 
   /** The index of the last order to erase in a range, or -1. */
   private static long lastOrder(ConversationState state, long from, long through) {
-    for (long end = through;
-        end >= from && state.view().access().erasedBefore() > 0;
-        end -= Limits.RUN_ENTRIES) {
-      for (StoredEntry stored :
-          state.entries(Math.max(from, end - Limits.RUN_ENTRIES + 1), end).reversed()) {
-        if (stored.entry().header().kind() == Kind.ERASE) {
-          return stored.index();
-        }
-      }
-    }
-    return -1;
+    return state.view().access().erasedBefore() == 0
+        ? -1
+        : state.lastOf(Kind.ERASE, from, through).map(StoredEntry::index).orElse(-1L);
   }
 
   private static List<StoredEntry> page(ConversationState state, long from, long through) {

@@ -195,16 +195,22 @@ public final class EventIndex {
     return views;
   }
 
-  /** A successor that a second restore has closed can no longer repeat a lost removal. */
+  /**
+   * A successor that a second restore has closed can no longer repeat a removal, whether that was
+   * lost from an earlier part or made in a rival.
+   */
   private boolean isOutThoughListed(String user, String conversation) {
+    List<String> line = partsThrough(conversation);
     return closedAt(conversation).isPresent()
-        && !chain(conversation).isAddedAfter(user, 0)
-        && partsThrough(conversation).stream()
-            .takeWhile(part -> !part.equals(conversation))
+        && chain(conversation).isAlwaysMember(user)
+        && partsOfWard(conversation).stream()
+            .filter(part -> !partsThrough(part).contains(conversation))
             .anyMatch(
                 part ->
                     chain(part).lastingRemovalsOf(user).stream()
-                        .anyMatch(index -> index > lastAgreed.getOrDefault(part, 0L)));
+                        .anyMatch(
+                            index ->
+                                !line.contains(part) || index > lastAgreed.getOrDefault(part, 0L)));
   }
 
   boolean has(Class<? extends Observation> type) {

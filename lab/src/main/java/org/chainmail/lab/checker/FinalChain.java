@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.chainmail.lab.checker.Observation.Held;
 
 /** One conversation as the relay finally holds it. */
@@ -58,13 +59,15 @@ public final class FinalChain {
 
   /** The indexes of the messages since the user last became a member. */
   List<Long> messagesSinceAdmission(String user) {
-    long admission =
-        membershipChanges.stream()
-            .filter(change -> change.added().contains(user) && !isMember(user, change.index() - 1))
-            .mapToLong(Held::index)
-            .max()
-            .orElse(headIndex());
+    long admission = admissionsOf(user).max().orElse(headIndex());
     return messagesBetween(admission, Long.MAX_VALUE);
+  }
+
+  /** The entries that seat the user as a newcomer, and do not only set their rights. */
+  private LongStream admissionsOf(String user) {
+    return membershipChanges.stream()
+        .filter(change -> change.added().contains(user) && !isMember(user, change.index() - 1))
+        .mapToLong(Held::index);
   }
 
   /** Whether the user belongs once the entry at this index has taken effect. */
@@ -97,7 +100,7 @@ public final class FinalChain {
   }
 
   public boolean isAddedAfter(String user, long index) {
-    return membershipChanges.stream().anyMatch(c -> c.index() > index && c.added().contains(user));
+    return admissionsOf(user).anyMatch(admission -> admission > index);
   }
 
   /** Whether the user founded it with the others, and was never removed. */

@@ -167,7 +167,7 @@ public sealed interface Observation {
   record Continues(long at, String conversation, String predecessor, long cited)
       implements Observation {}
 
-  /** Once all had settled, a successor still lacked a removal, a loss of rights or a hold. */
+  /** Once all had settled, a successor still lacked a change of members or a hold. */
   record Lapsed(long at, String conversation, String what) implements Observation {}
 
   /** A note on what was done to the cluster. It excuses nothing. */

@@ -14,7 +14,7 @@ public enum Promise {
       "The relay holds only what the chain's rules allow",
       ledger -> each(ledger, Observation.Invalid.class)),
   CARRIES_OVER(
-      "Removals, lost rights and holds outlast a restore",
+      "Changes of members, lost rights and holds outlast a restore",
       ledger -> each(ledger, Observation.Lapsed.class)),
   ONLY_EXTENDS("A device's reads never go backwards", HistoryRules::onlyExtends),
   CATCHES_UP("A read that catches up has all that was saved before", HistoryRules::catchesUp),

@@ -58,6 +58,7 @@ final class Restores {
     }
     // A founder waits 15 s for what the witness knows of, and then goes on without it.
     boolean outlastsTheWait = dice.oneIn(3);
+    boolean othersMustRepeat = outlastsTheWait && !dice.oneIn(3);
     List<Long> backup = relay.backUp();
     staff.devices().stream().filter(_ -> dice.oneIn(5)).forEach(it -> unplug(it, anyAbsence()));
     world.runFor(dice.millis(100, 4000));
@@ -67,12 +68,13 @@ final class Restores {
       world.runFor(dice.millis(2, 300));
     } else {
       leaveTheLastEntriesWithOneDevice(
-          outlastsTheWait ? Duration.ofSeconds(dice.between(25, 40)) : anyAbsence());
+          outlastsTheWait ? Duration.ofSeconds(dice.between(25, 40)) : anyAbsence(),
+          othersMustRepeat);
     }
     restore(backup);
     world.runFor(dice.millis(200, 5000));
     resume();
-    if (outlastsTheWait && dice.nextBoolean()) {
+    if (othersMustRepeat) {
       cutOffEachFounder(dice.millis(2000, 8000));
     }
     race();
@@ -83,7 +85,7 @@ final class Restores {
   /**
    * The others' sends land unanswered. It changes the ward, may tell the witness, and goes away.
    */
-  private void leaveTheLastEntriesWithOneDevice(Duration absence) {
+  private void leaveTheLastEntriesWithOneDevice(Duration absence, boolean witnessedRemovals) {
     SimulatedDevice last = dice.pick(staff.unrevoked());
     List<Runnable> cuts = new ArrayList<>();
     for (SimulatedDevice other : staff.devices()) {
@@ -91,12 +93,15 @@ final class Restores {
         relay.nodes().forEach(node -> cuts.add(node.machine().cutWayTo(other.machine())));
       }
     }
-    if (dice.oneIn(3)) {
+    if (!witnessedRemovals && dice.oneIn(3)) {
       site.witnesses().forEach(witness -> cuts.add(last.machine().cutWayTo(witness.machine())));
     }
     race();
     for (int left = dice.between(1, 3); left > 0; left--) {
       actions.inAnyConversation(last, anyChange(last));
+    }
+    if (witnessedRemovals) {
+      staff.conversations().forEach(id -> removeSomeone(last, id));
     }
     world.runFor(dice.millis(300, 1500));
     last.run(core -> last.views().forEach(view -> showTheWitness(core, view.id())));
@@ -133,6 +138,17 @@ final class Restores {
       case 2 -> actions.change(device, List.of(), List.of(user));
       default -> (core, it) -> actions.setRights(device, core, it, seat);
     };
+  }
+
+  private void removeSomeone(SimulatedDevice device, ConversationId id) {
+    List<UserId> members =
+        staff.users().stream()
+            .filter(user -> !user.equals(device.user()) && !user.equals(staff.sister().user()))
+            .filter(user -> device.view(id).filter(it -> it.access().isMember(user)).isPresent())
+            .toList();
+    if (!members.isEmpty()) {
+      Actions.in(id, device, actions.change(device, List.of(dice.pick(members)), List.of()));
+    }
   }
 
   private void showTheWitness(DeviceCore core, ConversationId id) {

@@ -28,11 +28,25 @@ import org.chainmail.protocol.UserId;
 final class Secrecy {
   private record Barred(Set<Hash> devices, long sentAtMillis) {}
 
-  /** It counts unless a witness has stopped since, and may have lost it. */
-  private record Witnessed(String conversation, long index, List<SimulatedProcess> witnesses) {}
+  private record Witnessed(String conversation, long index, List<SimulatedProcess> witnesses) {
+    /** A witness that has stopped since may have lost it. */
+    boolean isHeldAt(long millis) {
+      return witnesses.stream().allMatch(it -> it.endedAtMillis() > millis);
+    }
+  }
 
   /** The heads that a sender's device held, and the removals that it could have asked for. */
-  private record Knowledge(Map<String, Long> heads, List<Witnessed> witnessed) {}
+  private record Knowledge(Map<String, Long> heads, List<Witnessed> witnessed) {
+    Knowledge stillTrueAt(long millis) {
+      return new Knowledge(heads, witnessed.stream().filter(it -> it.isHeldAt(millis)).toList());
+    }
+
+    boolean includes(String conversation, long index) {
+      return index <= heads.getOrDefault(conversation, -1L)
+          || witnessed.stream()
+              .anyMatch(it -> it.conversation.equals(conversation) && it.index == index);
+    }
+  }
 
   private final SimulatedServers site;
   private final World world;
@@ -78,14 +92,14 @@ final class Secrecy {
 
   /** A witness has said that it holds the removal at this index. */
   void onWitnessed(ConversationId id, long index) {
-    witnessed.add(new Witnessed(Texts.prefix(id), index, witnessProcesses()));
-  }
-
-  private List<SimulatedProcess> witnessProcesses() {
-    return site.witnesses().stream()
-        .map(it -> it.machine().process())
-        .filter(Objects::nonNull)
-        .toList();
+    List<SimulatedProcess> running =
+        site.witnesses().stream()
+            .map(it -> it.machine().process())
+            .filter(Objects::nonNull)
+            .toList();
+    if (running.size() == site.witnesses().size()) {
+      witnessed.add(new Witnessed(Texts.prefix(id), index, running));
+    }
   }
 
   /** No honest member ever adds its user. */
@@ -172,7 +186,8 @@ final class Secrecy {
       return;
     }
     for (SentWraps.Sealed message : staff.wraps().sealedFor(id)) {
-      Knowledge known = Objects.requireNonNull(knowledge.get(message.send()));
+      Knowledge known =
+          Objects.requireNonNull(knowledge.get(message.send())).stillTrueAt(message.atMillis());
       staff.devices().stream()
           .filter(
               device -> staff.wraps().first(message.epoch(), device.certificate().id()).isPresent())
@@ -198,16 +213,11 @@ final class Secrecy {
       }
       String old = parts.get(part);
       if (ledger.chain(old).lastingRemovalsOf(user).stream()
-          .anyMatch(index -> knows(known, old, index))) {
+          .anyMatch(index -> known.includes(old, index))) {
         return true;
       }
     }
     return false;
-  }
-
-  private boolean knows(Knowledge known, String conversation, long index) {
-    return index <= known.heads.getOrDefault(conversation, -1L)
-        || known.witnessed.contains(new Witnessed(conversation, index, witnessProcesses()));
   }
 
   private boolean opens(Certificate device, Entry entry) {

@@ -442,6 +442,39 @@ class PromiseTest {
     assertBroken(Promise.CARRIES_OVER);
   }
 
+  @Test
+  void onlyASendThatLeftForAClosedChainMayEndUnknown() {
+    events.add(sending(41, "ann-1", "late", 4, false));
+    events.add(new Observation.ShardRestored(45, WARD));
+    events.add(new Observation.Abandoned(55, "ann-1", "late", false));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.Left(42, "late", "another"));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.Left(42, "late", WARD));
+    assertBroken();
+  }
+
+  @Test
+  void anUnknownSendThatIsHandedBackMustTurnOutSaved() {
+    events.add(new Observation.Left(21, "stop", WARD));
+    events.add(new Observation.ShardRestored(22, WARD));
+    events.add(new Observation.Abandoned(23, "ann-1", "stop", false));
+    assertBroken();
+    events.remove(new Saved(25, "stop", WARD, 2, "h2"));
+    assertBroken(Promise.SETTLES);
+  }
+
+  @Test
+  void aRestoreRefusesAMessageOnlyWhereTwoSuccessorsWereFounded() {
+    events.add(new Observation.ShardRestored(45, WARD));
+    events.add(new Observation.Continues(46, "next", WARD, 4));
+    events.add(sending(47, "ann-1", "late", 4, false));
+    events.add(new Refused(55, "late", "RESTORED"));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.Continues(50, "rival", WARD, 4));
+    assertBroken();
+  }
+
   private void assertBroken(Promise... expected) {
     Judgement judgement = Judgement.of(new EventIndex(events));
     assertThat(judgement.broken()).as(judgement.report()).containsExactlyInAnyOrder(expected);

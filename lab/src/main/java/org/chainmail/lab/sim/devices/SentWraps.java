@@ -36,7 +36,7 @@ public final class SentWraps {
    */
   public record Sent(long atMillis, boolean knowingly) {}
 
-  public record Sealed(String send, Hash epoch, long base) {}
+  public record Sealed(String send, Hash epoch, long base, long atMillis) {}
 
   public record Admission(UserId user, long index) {}
 
@@ -59,7 +59,7 @@ public final class SentWraps {
 
   void onSent(DeviceFrame frame, long atMillis, Set<Hash> revoked) {
     if (frame.hasAppend()) {
-      noteEntries(frame.getAppend());
+      noteEntries(frame.getAppend(), atMillis);
     }
     List<Wrap> wraps =
         frame.hasGrant() ? frame.getGrant().getWrapsList() : frame.getAppend().getWrapsList();
@@ -79,7 +79,7 @@ public final class SentWraps {
     return admissions.get(id);
   }
 
-  private void noteEntries(Append run) {
+  private void noteEntries(Append run, long atMillis) {
     ConversationId id = Protos.conversation(run.getConversation());
     long index = run.getIndex();
     for (Entry entry : Protos.entries(id, run.getEntriesList())) {
@@ -94,7 +94,9 @@ public final class SentWraps {
           .ifPresent(
               send ->
                   sealed.put(
-                      id, new Sealed(send, entry.header().epoch(), entry.header().base().index())));
+                      id,
+                      new Sealed(
+                          send, entry.header().epoch(), entry.header().base().index(), atMillis)));
     }
   }
 

@@ -20,7 +20,7 @@ public final class SimulatedProcess {
   private final long clockOriginNanos;
 
   private final Ticker ticker;
-  private boolean alive = true;
+  private long endedAtMillis = Long.MAX_VALUE;
   private long taskNanos = USUAL_TASK_NANOS;
 
   SimulatedProcess(Machine machine) {
@@ -50,7 +50,12 @@ public final class SimulatedProcess {
   }
 
   public boolean isAlive() {
-    return alive;
+    return endedAtMillis == Long.MAX_VALUE;
+  }
+
+  /** The end of time while it runs. */
+  public long endedAtMillis() {
+    return endedAtMillis;
   }
 
   public long nanoTime() {
@@ -103,7 +108,7 @@ public final class SimulatedProcess {
   }
 
   List<Runnable> end() {
-    alive = false;
+    endedAtMillis = world().millis();
     return List.copyOf(openSockets);
   }
 }

@@ -96,9 +96,9 @@ has never met an order does nothing. Days are counted by the authority's clock, 
 Chunks that a device keeps for a restore stay in their ring, but their key was in the body.
 
 There is a price. If a backup is over two weeks old, and messages from after it have been erased everywhere, nothing past them can be handed back. The relay would have to take them without bodies,
-on a proof of the order, and that was not built.
+on a proof of the order, and that was not built. No test covers a successor's order on a device, or the bytes in a browser's file.
 
-A wrong guess: turning on SQLite's `secure_delete` just before erasing would do. The test still found 184 copies of its text, left behind when pages had split. It is now always on, but a store from an earlier
+A wrong guess: turning on SQLite's `secure_delete` just before erasing would do. The test still found its text in the file, presumably left behind when pages had split. It is now always on, but a store from an earlier
 release may hold such scraps.
 
 ## Files on a slow link

@@ -119,5 +119,5 @@ its set-up stalled on the witnesses. We think that their queues of handshakes gr
 handshakes. Each had room for 19,000 devices, so 36,000 dialled all six every 3 s, and nothing said so. The limit now follows the
 descriptors, a full witness warns, and a device that all of them turn away waits for up to a minute.
 
-**The target of 2 cores was not attempted in 0.3.0.** One more profile (`WitnessLoad` at scale 0.02, on a loaded machine) was flat again. Leaving out the compiler, the sockets' thread had 45% of the samples,
-RocksDB 20%, and the checks on receipts 8%. No one removal would give more than a fifth, so it takes the relay's design: heads in a mapped table, and no link from a process to itself.
+**One more round.** A last profile (`WitnessLoad` at scale 0.02, on a loaded machine) was flat again. Leaving out the compiler, the sockets' thread had 45% of the samples,
+RocksDB 20%, and the checks on receipts 8%. No one removal would give more than a fifth, so [the relay's design](witness-table.md) came next.

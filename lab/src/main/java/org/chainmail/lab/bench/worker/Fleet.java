@@ -41,7 +41,7 @@ final class Fleet {
 
   /**
    * More would keep handshakes waiting until they are dialled again. A device counts until the
-   * witness has answered too, since that has one thread for them where a gateway has several.
+   * witness has answered too, since that has fewer threads for them than a gateway.
    */
   private static final int CONNECTING_IN_ALL = 4096;
 

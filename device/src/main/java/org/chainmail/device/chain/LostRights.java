@@ -22,6 +22,10 @@ import org.chainmail.protocol.Warrant;
 public final class LostRights {
   private final View successor;
   private final Set<UserId> intruders = new TreeSet<>();
+
+  /** Those of them whom only a new admission lets stay. An admin can confirm the others. */
+  private final Set<UserId> putOut = new TreeSet<>();
+
   private final Set<UserId> demoted = new TreeSet<>();
 
   /** Whether one without the right has put others out, and no rightful admin has acted since. */
@@ -76,8 +80,10 @@ public final class LostRights {
 
   private void replay(OldChain chain) {
     LostRights earlier = in(chain.old(), chain.store());
-    Set<UserId> putOut = Sets.union(chain.putOut(), earlier.intruders()).immutableCopy();
+    putOut.addAll(chain.putOut());
+    earlier.intruders().stream().filter(earlier.putOut::contains).forEach(putOut::add);
     intruders.addAll(putOut);
+    intruders.addAll(earlier.intruders());
     demoted.addAll(chain.demoted());
     demoted.addAll(earlier.falseAdmins());
     Cutoffs doubts = chain.doubts();
@@ -99,7 +105,7 @@ public final class LostRights {
               || chain.old().access().revoked().contains(step.device()))) {
         disallow(step, demoted.contains(step.sender()) ? chain.seats() : List.of());
       } else if (step.needsAdmin() && successor.roster().cutoffs().upholds(step)) {
-        allow(step, putOut);
+        allow(step);
         // A device that had no doubt of the role seats its rota unasked.
         doubtedRole.ifPresent(_ -> intruders.addAll(step.admitted()));
       }
@@ -125,7 +131,7 @@ public final class LostRights {
   }
 
   /** A change of rights may have been made before its admin knew of the loss, and undoes none. */
-  private void allow(RosterStep step, Set<UserId> putOut) {
+  private void allow(RosterStep step) {
     seized = false;
     step.admitted().forEach(demoted::remove);
     step.promoted().forEach(demoted::remove);

@@ -1,11 +1,13 @@
 package org.chainmail.device.chain;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
@@ -15,6 +17,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 
@@ -142,19 +145,19 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
             .filter(found -> found.members().contains(new Control.Seat(late.sender(), true)))
             .filter(
                 found ->
-                    found.revoked().stream()
-                        .noneMatch(it -> it.certificate().equals(late.device())))
+                    !Lists.transform(found.revoked(), Revocation::certificate)
+                        .contains(late.device()))
             .isPresent();
+    // Nobody need record it once its user has left.
+    long last =
+        Stream.concat(
+                successor.roster().claimsOn(late.device()).stream(),
+                successor.roster().steps().stream().filter(step -> step.names(late.sender())))
+            .mapToLong(RosterStep::index)
+            .reduce(SCAN_ENTRIES, Math::min);
     return isUnrecorded
-        && store.entries(successor.id(), 0, SCAN_ENTRIES).stream()
-            .takeWhile(
-                it ->
-                    successor.roster().claimsOn(late.device()).stream()
-                        .allMatch(claim -> claim.index() > it.index()))
-            .filter(
-                it ->
-                    it.entry().header().kind() == Kind.FOUND
-                        || it.entry().header().kind() == Kind.MESSAGE)
+        && store.entries(successor.id(), 0, last - 1).stream()
+            .filter(it -> it.index() == 0 || it.entry().header().kind() == Kind.MESSAGE)
             .filter(it -> !successor.roster().cutoffs().disowns(it.entry(), it.index()))
             .map(it -> it.entry().sender().subject())
             .anyMatch(user -> old.access().isMember(user) && old.roster().cutoffs().mayVouch(user));

@@ -2,6 +2,7 @@ package org.chainmail.lab.checker;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -122,7 +123,10 @@ public final class EventIndex {
 
   /** The closed parts that list a user who has no way into their successors. */
   Stream<String> partsThatLeaveOut(String user) {
-    return Stream.concat(
+    return Streams.concat(
+        all(Observation.Keyless.class)
+            .map(Observation.Keyless::conversation)
+            .filter(part -> !predecessors.containsKey(part)),
         doubted.keySet().stream()
             .filter(part -> doubted.containsEntry(part, user) && !predecessors.containsValue(part)),
         predecessors.entrySet().stream()

@@ -90,9 +90,10 @@ final class LivenessRules {
     Stream.Builder<String> violations = Stream.builder();
     for (Undertaking it : owed) {
       long free = freeAt.getOrDefault(it.device, healed.at() + healed.recoveryMillis());
-      long from = it.at + (waitsToExpire(ledger, it) ? SEND_EXPIRY.toMillis() : 0);
-      long waited = ledger.decidedAt(it.id) - Math.max(from, free);
-      if (waited > healed.boundMillis()) {
+      long waited = ledger.decidedAt(it.id) - Math.max(it.at, free);
+      long pastExpiry = ledger.decidedAt(it.id) - it.at - SEND_EXPIRY.toMillis();
+      if (waited > healed.boundMillis()
+          && (pastExpiry > healed.boundMillis() || !waitsToExpire(ledger, it))) {
         boolean ended = ledger.wasDecidedBefore(it.id, Long.MAX_VALUE);
         violations.add(
             it + " waited " + (ended ? waited + " ms" : "for ever") + " without a fault");

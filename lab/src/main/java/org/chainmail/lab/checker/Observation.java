@@ -85,6 +85,9 @@ public sealed interface Observation {
   /** A closed chain lists a user whom only a revoked device added, and nobody can confirm them. */
   record Doubted(long at, String conversation, String user) implements Observation {}
 
+  /** A restore has taken every key of a conversation, and with them its title. */
+  record Keyless(long at, String conversation) implements Observation {}
+
   /** A receipt reached a device, whatever the library then made of it. */
   record Receipted(
       long at, String device, String conversation, long index, String hash, String node)

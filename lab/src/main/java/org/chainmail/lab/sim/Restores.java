@@ -151,12 +151,16 @@ final class Restores {
     }
   }
 
+  /** What reaches a witness only after the notice comes too late for devices that have asked. */
   private void showTheWitness(DeviceCore core, ConversationId id) {
+    int shards = relay.shardCount();
     core.heads()
         .removals(
             id,
             held ->
-                held.orElse(List.of()).forEach(change -> secrecy.onWitnessed(id, change.index())));
+                held.filter(_ -> relay.shardCount() == shards)
+                    .orElse(List.of())
+                    .forEach(change -> secrecy.onWitnessed(id, change.index())));
   }
 
   private void race() {

@@ -436,7 +436,11 @@ final class Shift {
     }
     List<UserId> awaited = removalsAwaitedFrom(admin, summary.id());
     if (!awaited.isEmpty() && summary.restore().isEmpty() && !admin.recorder().hasUndecided()) {
-      actions.change(admin, awaited, List.of()).accept(core, summary);
+      // Nobody on a rota can be removed by hand, so they are confirmed.
+      boolean confirms = summary.duty().isPresent();
+      actions
+          .change(admin, confirms ? List.of() : awaited, confirms ? awaited : List.of())
+          .accept(core, summary);
     }
   }
 

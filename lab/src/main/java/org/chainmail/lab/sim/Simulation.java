@@ -228,6 +228,11 @@ final class Simulation {
     List<Integer> closed = site.relay().shards(true);
     for (View view : staff.sister().views()) {
       if (closed.contains(view.id().shard())) {
+        if (staff.unrevoked().stream()
+            .flatMap(it -> it.view(view.id()).stream())
+            .allMatch(it -> it.keyring().keys().isEmpty())) {
+          world.record(new Observation.Keyless(world.millis(), Texts.prefix(view.id())));
+        }
         view.roster().cutoffs().unconfirmed().stream()
             .sorted()
             .forEach(

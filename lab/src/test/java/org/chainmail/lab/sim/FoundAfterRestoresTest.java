@@ -290,28 +290,29 @@ class FoundAfterRestoresTest extends SimulatedWard {
 
   @Test
   void aMemberWhoDoubtsARevokedDevicesAdditionFollowsAFounderWhoSawItInTime() {
-    restoreWhileOnlyTheNurseDoubtsAnAddition();
+    SimulatedDevice agency = restoreWhileOnlyTheNurseDoubtsAnAddition();
 
     send(sister, "founds the successor");
     send(nurse, "follows it there");
 
     assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
-    assertThat(membersWhereTheLastSendLanded()).contains(new UserId("agency"));
+    assertThat(membersWhereTheLastSendLanded()).contains(agency.user());
   }
 
   @Test
   void aMemberWhoSawARevokedDevicesAdditionInTimeFollowsAFounderWhoDoubtsIt() {
-    restoreWhileOnlyTheNurseDoubtsAnAddition();
+    SimulatedDevice agency = restoreWhileOnlyTheNurseDoubtsAnAddition();
 
     send(nurse, "founds the successor");
     send(sister, "follows it there");
 
     assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
+    assertThat(membersWhereTheLastSendLanded()).doesNotContain(agency.user());
   }
 
   @Test
   void aNewDeviceCannotVouchForAnAdditionByFoundingTheSuccessor() {
-    restoreWhileOnlyTheNurseDoubtsAnAddition();
+    SimulatedDevice agency = restoreWhileOnlyTheNurseDoubtsAnAddition();
     SimulatedDevice tablet = enrol("sister");
     settle();
 
@@ -319,7 +320,7 @@ class FoundAfterRestoresTest extends SimulatedWard {
     send(nurse, "not for the agency");
 
     assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
-    assertThat(membersWhereTheLastSendLanded()).doesNotContain(new UserId("agency"));
+    assertThat(membersWhereTheLastSendLanded()).doesNotContain(agency.user());
   }
 
   @Test
@@ -406,19 +407,31 @@ class FoundAfterRestoresTest extends SimulatedWard {
     assertThat(tablet.view(ward).orElseThrow().standing().alarms()).isNotEmpty();
   }
 
+  @Test
+  void nobodyVouchesForHerOwnSeatByFoundingTheSuccessor() {
+    SimulatedDevice agency = restoreWhileOnlyTheNurseDoubtsAnAddition();
+
+    send(agency, "founds the successor");
+    send(nurse, "not for the agency");
+
+    assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
+    assertThat(membersWhereTheLastSendLanded()).doesNotContain(agency.user());
+  }
+
   private Set<UserId> membersWhereTheLastSendLanded() {
     ConversationId part = ((Outcome.Saved) outcomes.getLast()).receipt().conversation();
     return sister.view(part).orElseThrow().access().members().keySet();
   }
 
-  private void restoreWhileOnlyTheNurseDoubtsAnAddition() {
-    Control.Seat agency = new Control.Seat(enrol("agency").user(), false);
+  private SimulatedDevice restoreWhileOnlyTheNurseDoubtsAnAddition() {
+    SimulatedDevice agency = enrol("agency");
     nurse.run(DeviceCore::suspend);
-    change(doctor, new Control.Members(List.of(), List.of(agency)));
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(agency.user(), false))));
     doctor.machine().kill();
     doctor.revoke();
     restore(relay.backUp());
     announce();
+    return agency;
   }
 
   /** The witness hears of it, and no other device does. */

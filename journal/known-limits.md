@@ -105,4 +105,5 @@ release may hold such scraps.
 
 The device allowed for the bytes that it wrote, at 1 Mbit/s, and nothing for those that it expected. A browser is not told of part of a message, so a chunk that took over about a second to come looked like
 a dead node. The device moved to another, asked again, and never got the file. While a chunk is on its way it now waits as long as a chunk takes at 1 Mbit/s, and twice as long after each connection that
-it loses meanwhile, up to four times that. The price is that a device which is moving a file takes 2 s longer to leave a node that has frozen.
+it loses meanwhile, up to four times that. The price is that a device which is moving a file takes 2 to 8 s longer to leave a node that has frozen.
+The test gives a scripted link 2 s and 8 s for a chunk, and both failed before. No real browser was tried on such a link.

@@ -51,9 +51,11 @@ class Extent:
     path: list[bytes]
 
     @staticmethod
-    def read(reader: Reader) -> "Extent":
+    def read(reader: Reader, version: int) -> "Extent":
         extent = Extent(reader.blob(), reader.u64(), reader.head(), reader.many(Reader.hash))
         _exporters_word = reader.blob(), reader.u64(), reader.u64(), reader.many(Reader.u64)
+        if version > 3:
+            _corrected_later = reader.many(lambda pair: (pair.u64(), pair.u64()))
         return extent
 
     def start(self, conversation: bytes) -> State:
@@ -110,10 +112,10 @@ def _read_preamble(
 ) -> tuple[Receipt, BatchSignature, dict[bytes, Disclosure] | None, Extent | None]:
     """Only version 1 lists epoch keys, which are given here by their commitments."""
     version = reader.take(1)[0]
-    require(version in (1, 2, 3), "the export is of an unknown version")
+    require(version in (1, 2, 3, 4), "the export is of an unknown version")
     receipt, endorsement = Receipt.read(reader), BatchSignature.read_endorsement(reader)
     if version > 1:
-        return receipt, endorsement, None, Extent.read(reader) if version == 3 else None
+        return receipt, endorsement, None, Extent.read(reader, version) if version >= 3 else None
     keys = reader.many(Reader.blob)
     listed = {tagged_hash("epoch-key", key): Disclosure(Disclosed.EPOCH_KEY, key) for key in keys}
     return receipt, endorsement, listed, None

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.chainmail.device.roster.RosterHistory;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
@@ -78,7 +79,7 @@ final class AuditCommand extends Action {
       case Audit.SoundExport(SignedHead signed, ChainState state) -> {
         if (messages) {
           // A second pass, so that nothing unproved is printed.
-          AuditedMessages all = new AuditedMessages(survey, roster.cutoffs()::disowns);
+          AuditedMessages all = new AuditedMessages(survey, roster.cutoffs()::disowns, List.of());
           check(audit, (head, entry, disclosure) -> printMessage(head, entry, disclosure, all));
         }
         report(signed, state.head());

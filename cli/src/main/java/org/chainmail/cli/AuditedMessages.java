@@ -20,6 +20,7 @@ import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Disclosure;
+import org.chainmail.protocol.evidence.Extent;
 
 /**
  * The messages of an export or an extract, each marked with what later ones say of it. A first pass
@@ -54,12 +55,15 @@ final class AuditedMessages {
 
   private final BiPredicate<Entry, Long> disowns;
   private final Annotations annotations;
+  private final Map<Long, Long> correctedLater = new HashMap<>();
 
   /** Of each message that some correction cites, once the second pass has reached it. */
   private final Map<Hash, Optional<UserId>> authors = new HashMap<>();
 
-  AuditedMessages(Survey survey, BiPredicate<Entry, Long> disowns) {
+  AuditedMessages(
+      Survey survey, BiPredicate<Entry, Long> disowns, List<Extent.Correction> beyondTheFile) {
     this.disowns = disowns;
+    beyondTheFile.forEach(it -> correctedLater.put(it.index(), it.by()));
     Map<Long, Message> later = new HashMap<>();
     for (Row row : survey.bearingOnEarlier) {
       Message message = message(row);
@@ -76,6 +80,7 @@ final class AuditedMessages {
     authors.replace(head.hash(), Optional.of(message.author()));
     Optional<String> text = message.content().map(Content::describe);
     boolean hearsay = text.isPresent() && disclosure.kind() == Disclosure.Kind.PLAINTEXT;
+    Optional<Long> later = Optional.ofNullable(correctedLater.get(head.index()));
     JsonObject fields =
         new JsonObject()
             .put("index", head.index())
@@ -83,7 +88,9 @@ final class AuditedMessages {
             .put("sender", message.author())
             .put("time", Wording.instant(message.atMillis()))
             .put("text", text.orElse(null))
-            .put("corrected_by", annotations.successorOf(message).map(Message::index).orElse(null))
+            .put(
+                "corrected_by",
+                later.or(() -> annotations.successorOf(message).map(Message::index)).orElse(null))
             .put("disowned", message.disowned())
             .put("proved", text.isPresent() && !hearsay && !message.disowned());
     annotations.stopOf(message).ifPresent(stop -> fields.put("despite", Wording.name(stop)));
@@ -92,7 +99,10 @@ final class AuditedMessages {
             + (hearsay ? " (on the exporter's word)" : "")
             + Caveats.of(message, annotations, Wording::time).stream()
                 .map(caveat -> " (" + caveat + ")")
-                .collect(Collectors.joining()),
+                .collect(Collectors.joining())
+            + later
+                .map(" (CORRECTED after these dates, in #%d, on the exporter's word)"::formatted)
+                .orElse(""),
         Wording.indented(text.orElse(entry.isErased() ? "[no body]" : "[unreadable]")),
         fields);
   }

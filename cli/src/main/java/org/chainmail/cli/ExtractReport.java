@@ -58,7 +58,9 @@ final class ExtractReport implements Audit.Reader {
     this.printsMessages = printsMessages;
     this.folder = folder;
     Set<Long> disowned = new HashSet<>(sound.extent().disowned());
-    lines = new AuditedMessages(survey, (_, index) -> disowned.contains(index));
+    lines =
+        new AuditedMessages(
+            survey, (_, index) -> disowned.contains(index), sound.extent().correctedLater());
   }
 
   @Override

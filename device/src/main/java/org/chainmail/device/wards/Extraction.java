@@ -69,6 +69,7 @@ public final class Extraction implements Parts {
   private final List<Long> disowned = new ArrayList<>();
   private final Deque<StoredEntry> page = new ArrayDeque<>();
   private final DatedRange range;
+  private final CorrectedMessages corrected = new CorrectedMessages(this::messageAt);
   private long first = -1;
   private long last = -1;
   private long messages;
@@ -145,6 +146,8 @@ public final class Extraction implements Parts {
                     }
                     if (message.disowned()) {
                       disowned.add(message.index());
+                    } else {
+                      corrected.add(message);
                     }
                   }
                   if (!items.isEmpty() && items.getLast().index() < through) {
@@ -157,6 +160,14 @@ public final class Extraction implements Parts {
                             () -> result.fail("no message there is of those dates"));
                   }
                 }));
+  }
+
+  private Optional<Message> messageAt(long index) {
+    return active()
+        .timeline()
+        .stored(index, index)
+        .map(Item::messagesIn)
+        .flatMap(found -> found.stream().findAny());
   }
 
   private void onRangeFound(Spans.Span span) {
@@ -222,7 +233,8 @@ public final class Extraction implements Parts {
             active().state.view().title(),
             fromMillis,
             untilMillis,
-            disowned);
+            disowned,
+            corrected.after(first, last));
     write(
         () ->
             copy(

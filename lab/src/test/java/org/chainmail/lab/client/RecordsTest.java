@@ -34,6 +34,7 @@ import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.protocol.evidence.Disclosure;
+import org.chainmail.protocol.evidence.Extent;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -139,6 +140,33 @@ class RecordsTest {
     assertThat(read.members).containsExactly(ann.user(), ben.user(), keeper.user());
     assertThat(read.texts).containsExactly("the scan", "give dose");
     assertThat(read.files).singleElement().isEqualTo(scan);
+  }
+
+  @Test
+  void anExtractSaysWhichOfItsMessagesWereCorrectedAfterItsDates() throws IOException {
+    name(keeper, false);
+    Conversation ward = get(ann.create("Renal Unit", List.of(ben.user())));
+    saved(ward.send("nil by mouth"));
+    saved(ward.send("5000 units"));
+    Message dose = get(ward.last(1)).getFirst();
+    saved(Content.of("1000 units").correcting(dose).sendTo(ward, SendOptions.DEFAULT));
+    Message correction = get(ward.last(1)).getFirst();
+    get(keeper.catchUp());
+    eventually(() -> summary(keeper, ward).title().equals("Renal Unit"));
+
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    keeper
+        .conversation(ward.id())
+        .extract(Instant.EPOCH, Instant.ofEpochMilli(correction.atMillis()), out);
+
+    assertThat(
+            get(ben.audit())
+                .check(new ByteArrayInputStream(out.toByteArray()), new ExtractReading()))
+        .isInstanceOfSatisfying(
+            Audit.SoundExtract.class,
+            sound ->
+                assertThat(sound.extent().correctedLater())
+                    .containsExactly(new Extent.Correction(dose.index(), correction.index())));
   }
 
   private void name(Device who, boolean chats) {

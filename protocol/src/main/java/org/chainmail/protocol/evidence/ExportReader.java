@@ -26,11 +26,14 @@ import org.chainmail.protocol.Trust;
 final class ExportReader {
   static final byte[] MAGIC = "CMEX".getBytes(StandardCharsets.US_ASCII);
   static final int VERSION = 2;
-  static final int EXTRACT_VERSION = 3;
+  static final int EXTRACT_VERSION = 4;
   private static final int MOST_CHUNKS = 128;
 
   /** It lists epoch keys in its opening, and has no disclosures and no closing signature. */
   private static final int FIRST_VERSION = 1;
+
+  /** It does not list later corrections. */
+  private static final int FIRST_EXTRACT_VERSION = 3;
 
   record Row(Entry entry, Disclosure disclosure, List<byte[]> chunks) {}
 
@@ -59,8 +62,8 @@ final class ExportReader {
         listedKeys.put(Purpose.EPOCH_KEY.hash(key), new Disclosure(Disclosure.Kind.EPOCH_KEY, key));
       }
     }
-    if (version == EXTRACT_VERSION) {
-      extent = Optional.of(Extent.read(opening));
+    if (version >= FIRST_EXTRACT_VERSION) {
+      extent = Optional.of(Extent.read(opening, version > FIRST_EXTRACT_VERSION));
     }
     return signed;
   }

@@ -10,12 +10,13 @@ import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 
 /**
- * Which part of a conversation an extract holds. The last four are only its exporter's word.
+ * Which part of a conversation an extract holds. The last five are only its exporter's word.
  *
  * @param snapshot the checkpoint from which it is verified, or no bytes to start at entry 0
  * @param first the first entry of the range. Messages before it lack their bodies
  * @param last the last entry, and its path under the export's receipt
  * @param disowned the messages in the range that the exporter's device holds to be disowned
+ * @param correctedLater the messages in the range whose standing version lies after it
  */
 public record Extent(
     byte[] snapshot,
@@ -24,7 +25,11 @@ public record Extent(
     String title,
     long fromMillis,
     long untilMillis,
-    List<Long> disowned) {
+    List<Long> disowned,
+    List<Correction> correctedLater) {
+  /** The message at {@code index} was replaced by the one at {@code by}. */
+  public record Correction(long index, long by) {}
+
   /**
    * The checkpoint to start from, or -1. It lies beyond the reach of any base in the range, so
    * every sender there has signed it or one that follows from it.
@@ -46,10 +51,13 @@ public record Extent(
 
   Encoder write(Encoder out) {
     last.write(out.blob(snapshot).u64(first)).blob(title.getBytes(StandardCharsets.UTF_8));
-    return out.u64(fromMillis).u64(untilMillis).list(disowned, (index, o) -> o.u64(index));
+    return out.u64(fromMillis)
+        .u64(untilMillis)
+        .list(disowned, (index, o) -> o.u64(index))
+        .list(correctedLater, (it, o) -> o.u64(it.index).u64(it.by));
   }
 
-  static Extent read(Decoder in) {
+  static Extent read(Decoder in, boolean listsCorrections) {
     return new Extent(
         in.blob(),
         in.u64(),
@@ -57,6 +65,7 @@ public record Extent(
         new String(in.blob(), StandardCharsets.UTF_8),
         in.u64(),
         in.u64(),
-        in.list(Decoder::u64));
+        in.list(Decoder::u64),
+        listsCorrections ? in.list(it -> new Correction(it.u64(), it.u64())) : List.of());
   }
 }

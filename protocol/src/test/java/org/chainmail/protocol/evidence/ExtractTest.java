@@ -63,7 +63,8 @@ class ExtractTest {
       throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     Extent extent =
-        new Extent(snapshot, first, chain.prove(last).orElseThrow(), "Ward 7", 0, 1, List.of());
+        new Extent(
+            snapshot, first, chain.prove(last).orElseThrow(), "Ward 7", 0, 1, List.of(), List.of());
     ExportWriter writer = new ExportWriter(chain.receipt(), Optional.of(extent), WARD.bob, file);
     List<Entry> entries = tamper.apply(chain.entries);
     for (int index = snapshot.length == 0 ? 0 : Limits.CHECKPOINT_INTERVAL;

@@ -19,8 +19,9 @@ export function page() {
       <div class="panes ${open ? "reading" : ""}">
         ${sidebar()} ${open ? keyed(open, conversation(open)) : welcome()}
       </div>
+      ${state.problem ? problem() : nothing}
     </main>
-    ${dialog ? keyed(dialog, dialogFrame(dialog)) : nothing} ${state.problem ? problem() : nothing}
+    ${dialog ? keyed(dialog, dialogFrame(dialog)) : nothing}
     <div class="unseen" aria-live="polite">${state.announcement}</div>
   `;
 }

@@ -72,6 +72,33 @@ class SmallScreenTest extends WardTest {
   }
 
   @Test
+  void withBigTextUnreadMessagesCanStillBeSkipped() {
+    tab.page().setViewportSize(360, 720);
+    tab.page().evaluate("document.documentElement.style.fontSize = '150%'");
+    arrive("Unread ", 40);
+
+    tab.open("Triage").composer().fill("Back from my break");
+    tab.press("Send");
+
+    tab.assertWhollyInSight(tab.button("Skip them"));
+    tab.screenshot("big-text-unread");
+  }
+
+  @Test
+  void aNoticeCoversNothingThatIsBeingWritten() {
+    nadia.say(ward, "Bed 4");
+    tab.open("Triage").actOn("Bed 4", "Correct");
+    assertThat(tab.composer()).hasValue("Bed 4");
+    tab.press("Send");
+    assertThat(tab.find(".toast")).containsText("changed nothing");
+    tab.screenshot("notice");
+
+    BoundingBox composer = tab.find(".composer").boundingBox();
+    assertThat(composer.y + composer.height)
+        .isLessThanOrEqualTo(tab.find(".toast").boundingBox().y);
+  }
+
+  @Test
   void theScreenThatAConversationOpensOnNamesWhoWroteItsMessages() {
     arrive("Read ", 3);
     tab.open("Triage");

@@ -338,6 +338,7 @@ class BrowserDeviceTest extends BrowserTest {
     phone.send("Still writing");
     assertThat(phone.saved("Still writing")).isVisible();
     assertThat(phone.page().getByText("have not been checked")).isHidden(); // They have come back.
+    assertThat(phone.errors()).anyMatch(error -> error.contains("has run out of room, from"));
     phone.errors().removeIf(error -> error.contains("The device has stopped"));
   }
 

@@ -200,7 +200,8 @@ final class BrowserHost implements Host, PageHost {
 
   @Override
   public void report(String what, Throwable cause) {
-    System.err.println(what + ": " + cause);
+    Throwable beneath = cause.getCause();
+    System.err.println(what + ": " + cause + (beneath == null ? "" : ", from " + beneath));
   }
 
   @Override

@@ -84,7 +84,7 @@ final class Rows {
       boolean full = why.contains("SQLITE_FULL") || why.contains("SQLITE_IOERR");
       throw new StoreFailure(
           full ? StoreFailure.Kind.DISK_FULL : StoreFailure.Kind.OTHER,
-          "the browser's storage failed: " + why,
+          full ? "this browser has run out of room" : "this browser's storage failed",
           e);
     }
   }

@@ -142,6 +142,15 @@ export class OpenConversation {
     });
   }
 
+  /** Reads the rows on screen again, though the chain has not changed. */
+  reload() {
+    this.#enqueue("reload", async () => {
+      if (this.through < 0) return;
+      const page = await this.api.page(this.from, this.through);
+      this.#hold(page.from, page.through, page.rows, this.detail ?? page.detail);
+    });
+  }
+
   showNewest() {
     this.#enqueue("newest", () => this.#showNewest());
   }

@@ -18,6 +18,8 @@ import { page } from "../views/page.js";
 
 const RECONNECT_MS = 1000;
 const CLOCK_MS = 5000;
+/** After a jump of the hospital's clock, messages on screen may turn out to be wrongly dated. */
+const CLOCK_JUMP_MS = 60_000;
 const LOAD_MS = 100;
 
 /** @param {Update} update */
@@ -27,6 +29,7 @@ function apply(update) {
     void state.open?.catchUp();
     state.open?.downloads.retryPhotos();
   }
+  if (Math.abs(clockError - state.clockError) > CLOCK_JUMP_MS) state.open?.reload();
   Object.assign(state, {
     me,
     online,

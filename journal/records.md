@@ -37,3 +37,14 @@ its date with it. Keeping dates outside the encryption would tell the relay more
 dated ones on either side exclude it. That can take in messages from before the range, and the audit says so.
 
 A correction that lies after the range is not shown. Reaching it would disclose the entries between, and the extract is a record of what stood at the time.
+
+## Corrections after an extract's dates
+
+A dose that was written at 23:59 on the last day and corrected at 00:01 stood unmarked in that month's extract. At first `audit` only ended
+with a general warning that any message may have been corrected later, which tells a reader nothing about the one line that is wrong.
+
+| Option | |
+|---|---|
+| Extend the range to the last such correction | It would be proved, but an extract has no gaps, so one late correction would disclose months of other patients' messages |
+| Include the later entries without their bodies | A citation is inside the body, so the correction's own text, from other dates, would have to be disclosed. The file would also grow without bound |
+| **The exporter signs the two indexes** | Chosen. It is the exporter's word, as the title is, and the reader knows which entry to ask for |

@@ -41,3 +41,10 @@ end of that and the start of the file. So the ward's last word is always the fil
 The example is an ordinary admin, because any other way to seat people would be a way to read that members cannot see. It founds each ward empty and then
 adds, so that one mistyped login cannot refuse a founding whose id must be repeatable. The keys of newcomers travel after the entry that adds them,
 and closing a device waited only 2 s for that. In a new ward nobody else has the key, so `pipe` now waits for them before it ends.
+
+## What was left as it is
+
+| Behaviour | Why it is no fault |
+|---|---|
+| The authority counts a role's patience from the moment that it is told of the message | The holder's phone is woken by the same request, so the holder has had no longer than that. Members' devices count from the message's own time, and a backup who opens the page to an overdue message is called at once |
+| A node stays ready while it cannot follow the authority | It still saves messages, and failing every node's check at once would turn an outage of the authority into an outage of the chat. `cluster status` and an alert say so |

@@ -47,12 +47,17 @@ class ColleaguesTest extends WardTest {
 
   @Test
   void aWriterIsToldThatAColleagueHasLeftTheHospital() throws IOException {
+    nadia.found("", oscar);
     tab.open("Triage");
 
     once(Hospital.class, Hospital::new).revokeLeaver(oscar.device().user());
 
     assertThat(tab.find(".before-writing")).containsText("Nobody else can receive");
     tab.screenshot("leaver");
+    // A ward drops a leaver at any moment of the next minute, whereas a chat keeps them.
+    tab.find(".line").getByText("Oscar Lund").click();
+    assertThat(tab.find("#title")).containsText("Oscar Lund");
+    assertThat(tab.find(".before-writing")).containsText("Nobody else can receive");
     tab.press("Members and export");
     assertThat(tab.find("dialog .people")).containsText("has left");
   }

@@ -36,8 +36,6 @@ The range ran from the first message that could be dated, so an extract said tha
 its date with it. Keeping dates outside the encryption would tell the relay more, and would not help old chains. A message without a date is now taken unless the
 dated ones on either side exclude it. That can take in messages from before the range, and the audit says so.
 
-A correction that lies after the range is not shown. Reaching it would disclose the entries between, and the extract is a record of what stood at the time.
-
 ## Corrections after an extract's dates
 
 A dose that was written at 23:59 on the last day and corrected at 00:01 stood unmarked in that month's extract. At first `audit` only ended

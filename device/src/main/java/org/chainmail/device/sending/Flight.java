@@ -166,7 +166,10 @@ final class Flight {
       return;
     }
     Failure failure = rejected.getFailure();
-    long pause = Math.min(REJECTED_MILLIS << Math.min(setbacks, 10), LONGEST_WAIT_MILLIS);
+    long pause = REJECTED_MILLIS << Math.min(setbacks, 10);
+    if (failure.getReason() != Failure.Reason.FROZEN || !hasOutlivedItsSends()) {
+      pause = Math.min(pause, LONGEST_WAIT_MILLIS);
+    }
     dueMillis =
         state.steps().nowMillis()
             + state.steps().jittered(Math.max(pause, Requests.retryAfterMillis(failure)));
@@ -184,6 +187,12 @@ final class Flight {
         gap.refresh();
       }
     }
+  }
+
+  /** A founding that has left cannot stop, though the relay may turn it away for ever. */
+  private boolean hasOutlivedItsSends() {
+    return !run.sends.isEmpty()
+        && run.sends.getLast().expiresAtMillis() < state.steps().wallMillis();
   }
 
   /** The relay answered, by an offer or by delivering the run. */

@@ -260,6 +260,10 @@ class FoundAfterRestoresTest extends SimulatedWard {
 
     Optional<Outcome> outcome = ask(agency, it -> it.outcome(id));
     assertThat(outcome).contains(new Outcome.Refused(Refusal.EXPIRED));
+    world.runFor(Duration.ofSeconds(20));
+    int asked = agency.requests();
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(agency.requests() - asked).as("repeats of her founding").isLessThan(8);
   }
 
   @Test

@@ -118,18 +118,18 @@ the change below. Of seeds 1 to 200 at `997b87dd`, those ran that draw the theme
 | Fault | Change | Seeds that fail | As |
 |---|---|---|---|
 | The relay commits entries that it did not judge | `Plan` keeps its first verdict for the answer to an offer, and `JudgedRun` checks nothing | 13 of 44: 8, 31, 43, 53, 62, 70, 77, 82, 100, 101, 113, 146, 161 | `VALID`, `NO_FALSE_ALARM`, `SAVED_STAYS` |
-| A send lands in both parts of a ward | `SendOutcomes.giveUpThoseThatLeft` finds none | 12 of 41: 30, 34, 38, 44, 48, 52, 55, 64, 66, 126, 137, 166 | `EXACTLY_ONCE` |
+| A send lands in both parts of a ward | `SendOutcomes` moves those that have left | 12 of 41: 30, 34, 38, 44, 48, 52, 55, 64, 66, 126, 137, 166 | `EXACTLY_ONCE` |
 | A send that moves loses its mark | `inSuccessor(false)` | 16 of 41: 30, 37, 38, 44, 51, 52, 55, 66, 78, 85, 100, 111, 118, 126, 131, 193 | `CROSSED` |
 | A legal hold ends with a restore | `Losses` ignores `hasLostHold` | 1 of 41: 85 | `CARRIES_OVER` |
-| Only the founder applies the witness's removals | `OldChain.witnessed` is empty on other devices | **0 of 127** | |
+| Only the founder applies the witness's removals | `OldChain.witnessed` is empty on other devices | **0 of 127**, and [later](#a-second-reading) 5 of 217 | `CONFIDENTIAL` |
 | A removed admin takes the successor over | `LostRights` replays nothing | 3 of the adversary's 40: 13, 16, 19 | A leak |
 | A revoked phone seats a role | `Cutoffs` upholds every role | 3 of 30: 32, 84, 87. The adversary's 6, 22, 40 | `CONFIDENTIAL` |
 | A revoked phone makes an heir | `Cutoffs` never doubts heirs | 3 of 30: 68, 115, 116 | `CONFIDENTIAL` |
 
-The fifth is a gap. The removal must be lost, be known to a witness that stays up, and stay with an absent device for longer than the 15 s that a founder waits.
+The fifth was a gap. The removal must be lost, be known to a witness that stays up, and stay with an absent device for longer than the 15 s that a founder waits.
 Then another device must seal before the founder has repeated it. `6a130b29` makes one restore in three outlast that wait. With it the lost hold fails 3 seeds of 41.
 A grosser change, by which no device applies the witness's removals, is found by one of 100 restore seeds (227, just before that commit).
-For the race itself we rely on `SuccessorIntrusionTest`, which fails with the change.
+`SuccessorIntrusionTest` also fails with the change.
 
 ### What the new draws found
 
@@ -169,9 +169,7 @@ We did not make every read that finds the relay behind start a hand-back: a hand
 
 With only these two fixes on that code, 999 of the 1,000 seeds pass. The other is 20496, whose fix came in `a623e29f`.
 
-Seed 656 still fails there, and the rules do not excuse it. A user who is unconfirmed at a restore is left out of the successor, as designed. We had thought that all her sends then expire, but only those do that were queued since her device last started.
-An older one may also be in a copy of the folder, so it is refused only after a void, and a closed chain takes none. Fifteen such sends were still pending when the run ended, and the oldest was 34 s past its expiry.
-An excuse would hide that. They should probably end as unknown.
+Seed 656 still failed there. [A second reading](#a-second-reading) mended it.
 
 ### What no seed reaches
 
@@ -210,3 +208,82 @@ We judged that from the code, and built no merged version.
 
 - We took a restore at a random moment for a hard one. Devices hand entries back so fast that almost nothing stayed lost.
 - When no seed found the witness's removals put back, we suspected the rule. A count showed that only about 8 restore seeds in 100 made a witnessed removal outlast the founding.
+
+## A second reading
+
+A model that had written neither the fixes nor the rules read both against the manual, narrowed the rules, and ran about 6,000 seeds that restore the relay.
+
+### The send that stayed pending
+
+In seed 656 a member was left out of a successor. A send that has stopped used to move to the successor to be voided there, and hers had nowhere to go.
+
+| Option | |
+|---|---|
+| End it as unknown | It is never false. But each command is a new process, so nearly every send that expired during a disaster would be called unknown, though it had never left |
+| Move it when it can, and otherwise end it as unknown | It keeps two paths for one case |
+| **Refuse it where it is** | Chosen, and a stopped send no longer moves. The void in the successor had protected nothing: a disk that is rolled back holds the send in the old part, where no void is seen |
+
+### Excuses
+
+| Excuse | Now |
+|---|---|
+| Any send or change might end unknown after a restore | Only one that the device had handed to a socket for a closed chain, or that a copy held. If it is handed back, it must turn out saved |
+| Anyone might hold a key once some entry was lost | Only someone whom a lost entry seats |
+| A change of rights counted as adding someone again | Only an admission does |
+| Any message might be refused as `RESTORED` | Only in a ward with two rival successors |
+| A witness's knowledge counted only if the witness never stopped | It counts if the witness lasted until the message left |
+| Nothing asked whether a lost addition is repeated | `CARRIES_OVER` does |
+
+We kept the others that came with restores, since each matches a stated limit. One is wider than it need be: whoever has ever been named keeper may keep a seat.
+We tried to excuse from idleness only the device that lacks a lost key. That was wrong, because its colleagues look it up each time that it asks.
+
+Some rules asked for more than is promised, and now excuse these cases. Each is in [the manual](../docs/restore.md#limits), except the last two.
+
+- The sends of someone who is left out of a successor, or in a ward with no key left, wait until they expire. Someone who is unconfirmed in a closed part gets no more of its keys.
+- A key is lost if its only holder has left.
+- A device that alone knows of a removal waits for an admin. The simulated admin now acts when asked.
+- An erasure that a late entry voids raises an alarm.
+- A removal that was lost for good still explains a refusal, and one in a rival successor keeps keys from its subject.
+- A device lists a role among the members until it has the rota.
+
+### What failed
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading, then 2006404, 2007443 | Members who differed on a revoked device's last additions refuted each other's successor for good, with nobody lying | See below |
+| 1000074 | A send waited for ever when a second restore took the founding of its successor, since nothing woke the old part | A send that waits in a closed part looks again twice a second. No story reproduced the order of events, so only the seed showed it |
+| 2000349 and 11 more | A founding that had never left was called unknown after a restart | Only a copy's founding may have left |
+| 2000730, 2001944 | Someone who was removed from a long ward and added again after a restore could never write from a new device. It waited for a proof of the old roster, which only members get | It does not wait for that |
+| 2005124 | Every new device and sign-in waited 15 s for an entry that had been lost long before | Nobody waits once the ward has gone on |
+| 2003864 | A ward could not go on after a second restore if the only holder of the last part's key had left | The founder takes the title from the part before |
+| 2015306 | One false "not found" kept a device from ever founding | It asks again |
+| 2012987 | A demotion that was handed back voided an order to erase that had been obeyed. New devices stopped at the first missing body, and so could never write in the successor | They raise the alarm and go on. To accept an order from anyone who had once been an admin would have let a lying relay erase in silence |
+| 2003285 | Two distant sign-ins under one spare key replaced each other's offers, and neither got into a busy ward | The relay tells racers apart by their whole certificate. We first blamed the size of their runs |
+| 2008615 | An urgent message that came while the clock was ahead was escalated that much later | Its patience starts no later than now |
+| 2040962 | A device that was left out repeated its rejected founding every 5 s for ever | Once that has expired it does so about once a minute |
+
+`FoundAfterRestoresTest` and `FoundBySimulationTest` have stories for all but 1000074 and 2015306. Three of our own fixes were wrong at first, and seeds showed each:
+a founder went in circles (2012749), a device with an old list of revocations never judged a successor (2019714), and a doubted seat could not be confirmed after a second restore (2037704).
+
+### Members who doubt different seats
+
+A closed chain takes no claims, so devices cannot settle there what a revoked device did too late. Each used to demand that the successor have exactly the seats that it believed in.
+
+| Option | |
+|---|---|
+| The founder leaves out everyone whom a revoked device added | All would agree, but a quiet ward whose admin had lost her phone would lose its members |
+| Accept any founder's seats | A thief's accomplice, or a new device that doubts nothing, could seat an outsider for good |
+| Refute a successor unless its founder vouches | Built first. It failed in 2 of 1,100 seeds, where the founder was the revoked device or the person in doubt |
+| **Accept any seats that some honest device could hold, and treat those that this device doubts as it does a lost removal** | Chosen. An early entry in the successor, by a confirmed member who has not recorded the revocation, lifts the doubt as it would on one chain |
+
+The price is that a modified founder can leave out people whom a revoked device added and for whom nobody has vouched on the chain. An admin can add them again.
+
+### The fault that no seed found
+
+Cutting each founder off as its founding leaves was not enough: 0 of 124 seeds found that only the founder applies the witness's removals. The absent device must also remove a present member
+in each of its wards, and the rules must be as narrow as above. With that, 5 of the 217 restore seeds up to 1,000 find it: 126, 355, 559, 647 and 810. The suite runs the first, and all five pass without the fault.
+
+### The size of the device
+
+The device was expected to shrink. Its sources had 26,092 lines in 0.2.0 and 27,894 before this reading, which added about 180 more. Two pieces that were written twice went.
+`HeldBackSends` could go if a send kept its place in the store's order as it moves. That needs a change to all three stores, and we did not try it.

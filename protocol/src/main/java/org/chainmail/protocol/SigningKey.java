@@ -1,6 +1,7 @@
 package org.chainmail.protocol;
 
 import java.security.SecureRandom;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.chainmail.protocol.crypto.Ed25519Library;
 
@@ -17,6 +18,22 @@ public final class SigningKey {
     }
     this.seed = seed.clone();
     this.signer = ed25519.signerFor(seed);
+  }
+
+  private SigningKey(byte[] seed, UnaryOperator<byte[]> signer) {
+    this.seed = seed;
+    this.signer = signer;
+  }
+
+  /** The same key, which shows a listener each message that it signs, and the signature. */
+  public SigningKey telling(BiConsumer<byte[], byte[]> listener) {
+    return new SigningKey(
+        seed,
+        message -> {
+          byte[] signature = signer.apply(message);
+          listener.accept(message, signature);
+          return signature;
+        });
   }
 
   public static SigningKey generate(Ed25519 ed25519) {

@@ -30,9 +30,8 @@ import org.chainmail.lab.bench.control.Progress;
 import org.chainmail.lab.bench.control.Tally;
 import org.chainmail.lab.workload.Event;
 import org.chainmail.lab.workload.Population;
-import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.SignatureCheck;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 
 /** A worker's devices, and the TLS contexts and checked signatures that they share. */
@@ -59,6 +58,7 @@ final class Fleet {
   private final WorkerContext stage;
   private final Path disks;
   private final Servers servers;
+  private final SharedSignatures signatures;
   private final DeviceHost sharedHost;
   private final List<Lane> lanes;
   private final Map<Integer, FullDevice> fullDevices = new HashMap<>();
@@ -69,7 +69,13 @@ final class Fleet {
   private final AtomicInteger connected = new AtomicInteger();
 
   /** Full devices keep their files in {@code disks}. */
-  Fleet(WorkerContext stage, EventLoopGroup group, Path disks, Servers servers) {
+  Fleet(
+      WorkerContext stage,
+      EventLoopGroup group,
+      Path disks,
+      Servers servers,
+      SharedSignatures signatures) {
+    this.signatures = signatures;
     this.stage = stage;
     this.disks = disks;
     this.servers = servers;
@@ -80,7 +86,6 @@ final class Fleet {
     Set<Hash> certified = ConcurrentHashMap.newKeySet(population.devices());
     IntStream.range(0, population.devices())
         .forEach(d -> certified.add(stage.cast.certificateId(d)));
-    SignatureCheck signatures = new SharedSignatures(Ed25519.fastest());
     sharedHost =
         new DeviceHost(group, anchor, new Trust(anchor.authorityKey(), signatures, certified))
             .sharingChecks();
@@ -102,7 +107,8 @@ final class Fleet {
     }
     actor.open(
         new Credentials(
-            stage.cast.signer(device),
+            new Signer(
+                stage.cast.certificate(device), signatures.vouchingFor(stage.cast.key(device))),
             stage.cast.wrappingKey(device),
             servers.anchor(),
             servers.relays(),

@@ -1,60 +1,71 @@
 package org.chainmail.lab.bench.worker;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.SignatureCheck;
-import org.jspecify.annotations.Nullable;
+import org.chainmail.protocol.SigningKey;
 
 /**
- * Remembers checks, since a message's recipients all get one signature. They get it at the same
- * moment, too, so a thread waits for a check that another has begun.
+ * Remembers the signatures that are known to be valid on this machine, because one of its workers
+ * has checked or made them. Any other bytes are checked in full. Thread-safe.
  *
- * <p>Successes are remembered for a minute or so of heavy traffic. With a shorter memory, devices
- * that fall behind each repeat the check, and so fall further behind.
+ * <p>It holds a minute or so of heavy traffic. With a shorter memory, devices that fall behind each
+ * repeat the check, and so fall further behind.
  */
 final class SharedSignatures implements SignatureCheck {
-  private static final int SLOTS = 1 << 8;
-  private static final int REMEMBERED = 1 << 21;
-
-  private record Check(Hash subject, CompletableFuture<Boolean> valid) {}
+  private static final int REMEMBERED = 1 << 20;
 
   private final SignatureCheck verifier;
-  private final AtomicReferenceArray<@Nullable Check> checks = new AtomicReferenceArray<>(SLOTS);
 
-  /** Two words of each subject's digest, which cost the collector nothing. */
-  private final AtomicLongArray passed = new AtomicLongArray(2 * REMEMBERED);
+  /** One word of each digest, at a place that another gives. A lost write only costs a check. */
+  private final LongBuffer valid;
 
-  SharedSignatures(SignatureCheck verifier) {
+  /** The workers of one machine give the same file. */
+  SharedSignatures(SignatureCheck verifier, Path file) throws IOException {
     this.verifier = verifier;
+    try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+      long bytes = (long) Long.BYTES * REMEMBERED;
+      valid = channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes).load().asLongBuffer();
+    }
+  }
+
+  /** The same key, whose signatures nobody here need check. */
+  SigningKey vouchingFor(SigningKey key) {
+    byte[] publicKey = key.publicKey();
+    return key.telling((message, signature) -> remember(digest(publicKey, message, signature)));
   }
 
   @Override
   public boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
-    Hash subject =
-        Hash.digest(new Encoder().blob(publicKey).blob(message).blob(signature).toBytes());
-    int place = 2 * ((int) subject.a() & (REMEMBERED - 1));
-    if (passed.get(place) == subject.b() && passed.get(place + 1) == subject.c()) {
+    Hash digest = digest(publicKey, message, signature);
+    if (valid.get(placeOf(digest)) == digest.b()) {
       return true;
     }
-    int slot = (int) subject.a() & (SLOTS - 1);
-    Check known = checks.get(slot);
-    if (known != null && known.subject.equals(subject)) {
-      return known.valid.join();
+    boolean passed = verifier.verify(publicKey, message, signature);
+    if (passed) {
+      remember(digest);
     }
-    Check check = new Check(subject, new CompletableFuture<>());
-    checks.set(slot, check);
-    boolean valid =
-        check
-            .valid
-            .completeAsync(() -> verifier.verify(publicKey, message, signature), Runnable::run)
-            .join();
-    if (valid) {
-      passed.set(place, subject.b());
-      passed.set(place + 1, subject.c());
-    }
-    return valid;
+    return passed;
+  }
+
+  private void remember(Hash digest) {
+    valid.put(placeOf(digest), digest.b());
+  }
+
+  private static int placeOf(Hash digest) {
+    return (int) digest.a() & (REMEMBERED - 1);
+  }
+
+  private static Hash digest(byte[] publicKey, byte[] message, byte[] signature) {
+    int bytes = 3 * Integer.BYTES + publicKey.length + message.length + signature.length;
+    return Hash.digest(new Encoder(bytes).blob(publicKey).blob(message).blob(signature).toBytes());
   }
 }

@@ -34,6 +34,7 @@ import org.chainmail.lab.bench.preload.Library;
 import org.chainmail.lab.bench.preload.Loader;
 import org.chainmail.lab.bench.preload.WitnessFiller;
 import org.chainmail.lab.link.Ticker;
+import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Transport;
@@ -110,8 +111,11 @@ public final class Worker {
     List<HostAndPort> nodes = cluster.nodes().stream().map(Server::address).toList();
     WorkerContext stage = load(run, relays, nodes);
     var _ = stage.crashed.thenAccept(this::crash);
-    Path disks = Files.createTempDirectory(cluster.dir().resolve("bench"), "devices-");
-    Fleet fleet = new Fleet(stage, group, disks, Fleet.Servers.of(cluster));
+    Path folder = cluster.dir().resolve("bench");
+    Path disks = Files.createTempDirectory(folder, "devices-");
+    SharedSignatures signatures =
+        new SharedSignatures(Ed25519.fastest(), folder.resolve("valid-signatures"));
+    Fleet fleet = new Fleet(stage, group, disks, Fleet.Servers.of(cluster), signatures);
     Joins joins = new Joins(stage, fleet);
     joins.invite(cluster);
     Performance performance = new Performance(stage, fleet, joins);

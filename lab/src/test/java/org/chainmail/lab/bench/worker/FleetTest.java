@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.stream.IntStream;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FleetTest {
   @Test
-  void everyLoopGetsItsShareWhicheverUsersAreSeatedHere(@TempDir Path disks) {
+  void everyLoopGetsItsShareWhicheverUsersAreSeatedHere(@TempDir Path disks) throws IOException {
     Assignment.Builder everyEighth = OfflineWorker.assignment("dense").setScale(0.4).setWorkers(8);
     IntStream.range(0, 400).forEach(user -> everyEighth.addWorkerOfUser(user % 8));
 

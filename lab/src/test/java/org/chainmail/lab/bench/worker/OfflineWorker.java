@@ -2,6 +2,7 @@ package org.chainmail.lab.bench.worker;
 
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.chainmail.lab.bench.preload.Cast;
 import org.chainmail.lab.bench.preload.Genesis;
 import org.chainmail.lab.bench.preload.Library;
 import org.chainmail.lab.workload.Workloads;
+import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.transport.Transport;
@@ -23,7 +25,7 @@ final class OfflineWorker implements AutoCloseable {
   final WorkerContext stage;
   final Fleet fleet;
 
-  OfflineWorker(Assignment.Builder assignment, int threads, Path disks) {
+  OfflineWorker(Assignment.Builder assignment, int threads, Path disks) throws IOException {
     RunPlan run = RunPlan.of(assignment.build());
     Cast cast = new Cast(run, issuer.newIdentity(Role.OPERATOR, "op").signer());
     cast.certify(
@@ -36,7 +38,13 @@ final class OfflineWorker implements AutoCloseable {
     stage =
         new WorkerContext(run, Script.of(run), cast, library, new RunClock(() -> 5_000_000_000L));
     List<HostAndPort> nowhere = List.of(HostAndPort.fromParts("127.0.0.1", 1));
-    fleet = new Fleet(stage, group, disks, new Fleet.Servers(issuer.anchor(), nowhere, List.of()));
+    fleet =
+        new Fleet(
+            stage,
+            group,
+            disks,
+            new Fleet.Servers(issuer.anchor(), nowhere, List.of()),
+            new SharedSignatures(Ed25519.fastest(), disks.resolve("signatures")));
   }
 
   static Assignment.Builder assignment(String workload) {

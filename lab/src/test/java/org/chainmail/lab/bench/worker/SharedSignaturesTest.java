@@ -3,6 +3,8 @@ package org.chainmail.lab.bench.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,16 +13,23 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.SigningKey;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SharedSignaturesTest {
+  private final AtomicInteger checks = new AtomicInteger();
+  private final SigningKey key = SigningKey.generate(Ed25519.fastest());
+  @TempDir Path folder;
+
+  private SharedSignatures worker() throws IOException {
+    return new SharedSignatures(
+        (publicKey, message, signature) ->
+            checks.incrementAndGet() > 0 && Ed25519.fastest().verify(publicKey, message, signature),
+        folder.resolve("signatures"));
+  }
+
   @Test
-  void onlyIdenticalBytesShareAResult() {
-    AtomicInteger checks = new AtomicInteger();
-    SharedSignatures shared =
-        new SharedSignatures(
-            (key, message, signature) ->
-                checks.incrementAndGet() > 0 && Ed25519.fastest().verify(key, message, signature));
-    SigningKey key = SigningKey.generate(Ed25519.fastest());
+  void onlyIdenticalBytesShareAResult() throws IOException {
+    SharedSignatures shared = worker();
     byte[] signature = key.sign(Purpose.ENTRY, Hash.ZERO);
     byte[] message = Purpose.ENTRY.message(Hash.ZERO);
     assertThat(shared.verify(key.publicKey(), message, signature)).isTrue();
@@ -34,9 +43,23 @@ class SharedSignaturesTest {
   }
 
   @Test
-  void deviceThatIsFarBehindStillFindsItsCheck() {
+  void signatureMadeInOneWorkerNeedsNoCheckInAnotherUnlessItWasAltered() throws IOException {
+    SharedSignatures recipient = worker();
+    byte[] signature = worker().vouchingFor(key).sign(Purpose.ENTRY, Hash.ZERO);
+    byte[] message = Purpose.ENTRY.message(Hash.ZERO);
+    assertThat(recipient.verify(key.publicKey(), message, signature)).isTrue();
+    assertThat(checks).hasValue(0);
+
+    signature[40] ^= 1;
+    assertThat(recipient.verify(key.publicKey(), message, signature)).isFalse();
+    assertThat(recipient.verify(key.publicKey(), message, signature)).isFalse();
+  }
+
+  @Test
+  void deviceThatIsFarBehindStillFindsItsCheck() throws IOException {
     List<byte[]> checked = new ArrayList<>();
-    SharedSignatures patient = new SharedSignatures((_, message, _) -> checked.add(message));
+    SharedSignatures patient =
+        new SharedSignatures((_, message, _) -> checked.add(message), folder.resolve("signatures"));
     for (int pass = 0; pass < 2; pass++) {
       for (int i = 0; i < 20_000; i++) {
         patient.verify(new byte[32], Ints.toByteArray(i), new byte[64]);

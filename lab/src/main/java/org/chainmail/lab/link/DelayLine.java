@@ -30,6 +30,7 @@ abstract class DelayLine<T> implements Runnable {
   private final Ticker ticker;
   private @Nullable Held<T> first;
   private @Nullable Held<T> last;
+  private int heldBytes;
   private boolean waking;
   private boolean awaitingTurn;
 
@@ -53,6 +54,10 @@ abstract class DelayLine<T> implements Runnable {
     return awaitingTurn;
   }
 
+  int heldBytes() {
+    return heldBytes;
+  }
+
   void hold(long dueNanos, T item) {
     hold(dueNanos, 0, item);
   }
@@ -65,6 +70,7 @@ abstract class DelayLine<T> implements Runnable {
       last.next = added;
     }
     last = added;
+    heldBytes += bytes;
     if (!waking) {
       waking = true;
       ticker.at(dueNanos, this);
@@ -108,6 +114,7 @@ abstract class DelayLine<T> implements Runnable {
     Held<T> removed = Objects.requireNonNull(first);
     first = removed.next;
     last = first == null ? null : last;
+    heldBytes -= removed.bytes;
     return removed.item;
   }
 

@@ -11,6 +11,8 @@ import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
@@ -19,7 +21,7 @@ import org.chainmail.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decrypts what an emulated link lets out and cuts it into frames, past the pipeline. Nearly every
+ * Decrypts what enters an emulated link and cuts it into frames, past the pipeline. Nearly every
  * frame comes alone to a connection that has been idle, where each handler on the way costs cache
  * misses. All but whole binary messages still go to Netty's decoder.
  */
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class DirectReader extends ChannelInboundHandlerAdapter {
   /** Takes what the handlers after the decoder would have been given. */
   public interface Receiver {
-    void onFrame(byte[] frame);
+    /** The buffer is lent for the call. The result is run once the link lets the frame out. */
+    Runnable arrivalOf(ByteBuffer frame);
 
     void onReadComplete();
   }
@@ -40,7 +43,7 @@ public final class DirectReader extends ChannelInboundHandlerAdapter {
   private static final int RECORD_BYTES = 16 << 10;
 
   private static final class Scratch {
-    final ByteBuffer[] sealed = {ByteBuffer.allocateDirect(SharedReads.BYTES)};
+    final ByteBuffer[] sealed = new ByteBuffer[1];
 
     /** Never full, even if a read ends a record that an earlier one began. */
     final ByteBuffer[] plain = {ByteBuffer.allocateDirect(SharedReads.BYTES + 2 * RECORD_BYTES)};
@@ -96,34 +99,41 @@ public final class DirectReader extends ChannelInboundHandlerAdapter {
   /** What the pipeline had already taken in when this was installed. */
   @Override
   public void channelRead(ChannelHandlerContext unused, Object message) {
-    take(ByteBuffer.wrap(SharedReads.take((ByteBuf) message)));
+    ByteBuf plain = (ByteBuf) message;
+    List<Runnable> arrivals = new ArrayList<>();
+    take(plain.nioBuffer(), arrivals);
+    plain.release();
+    arrivals.forEach(Runnable::run);
   }
 
-  void read(byte[] bytes) {
+  /** Nothing is passed on until the result is run. */
+  Runnable decrypt(ByteBuffer sealed) {
     Scratch scratch = SCRATCH.get();
-    ByteBuffer sealed = scratch.sealed[0].clear().put(bytes).flip();
+    scratch.sealed[0] = sealed;
     ByteBuffer plain = scratch.plain[0].clear();
+    List<Runnable> arrivals = new ArrayList<>(1);
     try {
       SSLEngineResult result;
       do {
         result = engine.unwrap(scratch.sealed, scratch.plain);
       } while (sealed.hasRemaining() && result.bytesConsumed() > 0);
-      take(plain.flip());
+      take(plain.flip(), arrivals);
       if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
-        context().close();
+        arrivals.add(() -> context().close());
       }
     } catch (SSLException | MalformedException e) {
-      context().fireExceptionCaught(e);
+      arrivals.add(() -> context().fireExceptionCaught(e));
     }
+    return arrivals.size() == 1 ? arrivals.getFirst() : () -> arrivals.forEach(Runnable::run);
   }
 
   void completeRead() {
     receiver.onReadComplete();
   }
 
-  private void take(ByteBuffer plain) {
+  private void take(ByteBuffer plain, List<Runnable> arrivals) {
     ByteBuffer in = unfinished == null ? plain : append(unfinished, plain).flip();
-    while (takeFrame(in)) {}
+    while (takeFrame(in, arrivals)) {}
     if (!in.hasRemaining()) {
       unfinished = null;
     } else if (unfinished != null && in.position() == 0) {
@@ -142,7 +152,7 @@ public final class DirectReader extends ChannelInboundHandlerAdapter {
   }
 
   /** False, having taken nothing, if the frame is not all there. */
-  private boolean takeFrame(ByteBuffer in) {
+  private boolean takeFrame(ByteBuffer in, List<Runnable> arrivals) {
     int start = in.position();
     byte code = in.remaining() < 2 ? 0 : in.get(start + 1);
     int header = code == EIGHT_BYTE_LENGTH ? 10 : code == TWO_BYTE_LENGTH ? 4 : 2;
@@ -159,18 +169,15 @@ public final class DirectReader extends ChannelInboundHandlerAdapter {
     if (in.remaining() < header + length) {
       return false;
     }
+    int size = header + (int) length;
     if (in.get(start) == WHOLE_BINARY_MESSAGE) {
-      receiver.onFrame(copy(in.position(start + header), (int) length));
+      arrivals.add(receiver.arrivalOf(in.slice(start + header, (int) length)));
     } else {
-      context().fireChannelRead(Unpooled.wrappedBuffer(copy(in, header + (int) length)));
+      ByteBuf other = Unpooled.copiedBuffer(in.slice(start, size));
+      arrivals.add(() -> context().fireChannelRead(other));
     }
+    in.position(start + size);
     return true;
-  }
-
-  private static byte[] copy(ByteBuffer in, int length) {
-    byte[] bytes = new byte[length];
-    in.get(bytes);
-    return bytes;
   }
 
   private ChannelHandlerContext context() {

@@ -1,6 +1,7 @@
 package org.chainmail.lab.link;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,6 +10,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.net.SocketAddress;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +30,11 @@ final class LinkHandler extends ChannelDuplexHandler {
   private final Channel channel;
   private final DelayLine<Runnable> up;
 
-  /** Bytes, or a {@link Runnable} for the connection's end. */
-  private final DelayLine<Object> down;
+  private final DelayLine<Runnable> down;
 
   private @Nullable ChannelHandlerContext context;
   private @Nullable DirectReader direct;
-  private int bytesComing;
+  private int sealedReadsComing;
   private int handshakeTurns;
   private boolean paused;
   private boolean silent;
@@ -67,8 +68,8 @@ final class LinkHandler extends ChannelDuplexHandler {
           }
 
           @Override
-          void release(Object item) {
-            arrive(item);
+          void release(Runnable arrival) {
+            arrival.run();
           }
 
           @Override
@@ -155,25 +156,42 @@ final class LinkHandler extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext ctx, Object message) {
-    byte[] bytes = SharedReads.take((ByteBuf) message);
-    if (silent) {
-      return;
+    ByteBuf bytes = (ByteBuf) message;
+    if (!silent) {
+      int length = bytes.readableBytes();
+      long now = System.nanoTime();
+      long due = link.arrivalDown(now, length);
+      // Decrypting now, while the bytes are in the cache, leaves less to copy and to hold.
+      Runnable arrival =
+          direct != null && sealedReadsComing == 0
+              ? direct.decrypt(bytes.internalNioBuffer(bytes.readerIndex(), length))
+              : sealedArrival(ByteBufUtil.getBytes(bytes));
+      if (down.isClear(due, now)) {
+        handshakeTurns = HANDSHAKE_TURNS; // Without a delay there are no turns to count.
+        arrival.run();
+      } else {
+        down.hold(due, length, arrival);
+      }
     }
-    long now = System.nanoTime();
-    long due = link.arrivalDown(now, bytes.length);
-    bytesComing += bytes.length;
-    if (down.isClear(due, now)) {
-      handshakeTurns = HANDSHAKE_TURNS; // Without a delay there are no turns to count.
-      arrive(bytes);
-    } else {
-      down.hold(due, bytes.length, bytes);
-    }
+    bytes.release();
+  }
+
+  private Runnable sealedArrival(byte[] bytes) {
+    sealedReadsComing++;
+    return () -> {
+      sealedReadsComing--;
+      if (direct != null) {
+        direct.decrypt(ByteBuffer.wrap(bytes)).run();
+      } else {
+        context().fireChannelRead(channel.alloc().ioBuffer(bytes.length).writeBytes(bytes));
+      }
+    };
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext ctx) {
     // A device that waits for its turn must not take that for the silence of its node.
-    if (bytesComing == 0 || down.isAwaitingTurn()) {
+    if (down.heldBytes() == 0 || down.isAwaitingTurn()) {
       completeRead();
     }
     readOn();
@@ -196,7 +214,7 @@ final class LinkHandler extends ChannelDuplexHandler {
   @Override
   public void channelInactive(ChannelHandlerContext ctx) {
     ended = true;
-    down.drainTo(this::arrive);
+    down.drainTo(Runnable::run);
     up.drainTo(Runnable::run); // The writes fail, which releases them.
     ctx.fireChannelInactive();
   }
@@ -220,19 +238,6 @@ final class LinkHandler extends ChannelDuplexHandler {
     return ordinary != Turn.BRIEF && link.isAwaited() ? Turn.AWAITED : ordinary;
   }
 
-  private void arrive(Object item) {
-    if (item instanceof byte[] bytes) {
-      bytesComing -= bytes.length;
-      if (direct != null) {
-        direct.read(bytes);
-      } else {
-        context().fireChannelRead(channel.alloc().ioBuffer(bytes.length).writeBytes(bytes));
-      }
-    } else {
-      ((Runnable) item).run();
-    }
-  }
-
   private void completeRead() {
     if (direct != null) {
       direct.completeRead();
@@ -251,7 +256,7 @@ final class LinkHandler extends ChannelDuplexHandler {
   }
 
   private void readOn() {
-    paused = silent || bytesComing > WINDOW_BYTES;
+    paused = silent || down.heldBytes() > WINDOW_BYTES;
     if (!paused) {
       context().read();
     }

@@ -2,7 +2,6 @@ package org.chainmail.lab.link;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -16,13 +15,6 @@ final class SharedReads extends DefaultMaxMessagesRecvByteBufAllocator {
 
   private final ByteBuf buffer =
       Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(BYTES)));
-
-  /** Call it before the next read. */
-  static byte[] take(ByteBuf read) {
-    byte[] bytes = ByteBufUtil.getBytes(read);
-    read.release();
-    return bytes;
-  }
 
   @Override
   public ExtendedHandle newHandle() {

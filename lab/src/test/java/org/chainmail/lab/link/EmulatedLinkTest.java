@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,8 +126,10 @@ class EmulatedLinkTest {
     DirectReader.Receiver receiver =
         new DirectReader.Receiver() {
           @Override
-          public void onFrame(byte[] frame) {
-            read.add(frame);
+          public Runnable arrivalOf(ByteBuffer frame) {
+            byte[] bytes = new byte[frame.remaining()];
+            frame.get(bytes);
+            return () -> read.add(bytes);
           }
 
           @Override

@@ -110,8 +110,7 @@ final class Actor implements DeviceListener, Route {
             .open();
     if (store instanceof SeededStore seeded) {
       PushShortcut own =
-          new PushShortcut(
-              seeded, opened.thread(), stage.pushes, host.sharedChecks().orElseThrow());
+          new PushShortcut(seeded, opened.thread(), host.sharedChecks().orElseThrow());
       loop.execute(
           () -> {
             shortcut = own;
@@ -133,15 +132,15 @@ final class Actor implements DeviceListener, Route {
       pipeline.addBefore(
           pipeline.lastContext().name(),
           null,
-          new FrameTap(server, frames, this, stage.run.isBrowser(number)));
+          new FrameTap(server, frames, stage.frames, this, stage.run.isBrowser(number)));
     }
   }
 
-  void onRelayFrame(byte[] frame, Runnable passToCore) {
+  void onRelayFrame(SharedFrames.Frame frame, Runnable passToCore) {
     if (shortcut == null) {
       passToCore.run();
-    } else if (FrameCounts.kindOf(frame) == RelayFrame.DELIVERY_FIELD_NUMBER) {
-      for (KnownPushes.Shown shown : shortcut.onDelivery(frame, passToCore)) {
+    } else if (frame.kind == RelayFrame.DELIVERY_FIELD_NUMBER) {
+      for (Shown shown : shortcut.onDelivery(frame, passToCore)) {
         onShown(shown, ++turns, stage.clock.nowMicros());
       }
     } else {
@@ -296,7 +295,7 @@ final class Actor implements DeviceListener, Route {
     }
     Stamp stamp = stage.checkContent(message);
     if (stamp != null) {
-      KnownPushes.Shown shown = new KnownPushes.Shown(message, stamp, place);
+      Shown shown = new Shown(message, stamp, place);
       if (shortcut != null) {
         shortcut.onShown(shown);
       }
@@ -312,11 +311,11 @@ final class Actor implements DeviceListener, Route {
     long now = stage.clock.nowMicros();
     Stamp stamp = turn == null || stage.isOver(now) ? null : stage.checkContent(message);
     if (turn != null && stamp != null) {
-      onShown(new KnownPushes.Shown(message, stamp, place), turn, now);
+      onShown(new Shown(message, stamp, place), turn, now);
     }
   }
 
-  private void onShown(KnownPushes.Shown shown, int turn, long nowMicros) {
+  private void onShown(Shown shown, int turn, long nowMicros) {
     if (stage.isOver(nowMicros)) {
       return;
     }

@@ -28,17 +28,17 @@ final class FrameCounts {
   }
 
   void onSent(ServerRole server, byte[] frame) {
-    count(server == ServerRole.RELAY ? kindOf(frame) : TO_WITNESS, frame);
+    count(server == ServerRole.RELAY ? kindOf(frame) : TO_WITNESS, frame.length);
   }
 
-  void onReceived(ServerRole server, byte[] frame) {
-    count(server == ServerRole.RELAY ? KINDS + kindOf(frame) : FROM_WITNESS, frame);
+  void onReceived(ServerRole server, SharedFrames.Frame frame) {
+    count(server == ServerRole.RELAY ? KINDS + frame.kind : FROM_WITNESS, frame.bytes.length);
   }
 
-  private void count(int slot, byte[] frame) {
+  private void count(int slot, int length) {
     if (counting) {
       frames[slot]++;
-      bytes[slot] += frame.length;
+      bytes[slot] += length;
     }
   }
 

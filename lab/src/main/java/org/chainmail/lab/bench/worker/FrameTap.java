@@ -6,6 +6,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.link.DirectReader;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiver {
   private final ServerRole server;
   private final FrameCounts counts;
+  private final SharedFrames shared;
   private final Actor actor;
 
   /** Whether the device has had frames of this read, and its core none. */
@@ -25,10 +27,12 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
   private boolean mayReadDirectly;
   private @Nullable ChannelHandlerContext context;
 
-  FrameTap(ServerRole server, FrameCounts counts, Actor actor, boolean sealed) {
+  FrameTap(
+      ServerRole server, FrameCounts counts, SharedFrames shared, Actor actor, boolean sealed) {
     mayReadDirectly = !sealed;
     this.server = server;
     this.counts = counts;
+    this.shared = shared;
     this.actor = actor;
   }
 
@@ -43,9 +47,9 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
       ctx.fireChannelRead(message);
       return;
     }
-    byte[] bytes = ByteBufUtil.getBytes(frame.content());
+    Runnable arrival = arrivalOf(frame.content().nioBuffer());
     frame.release();
-    onFrame(bytes);
+    arrival.run();
     if (mayReadDirectly) {
       mayReadDirectly = false;
       DirectReader.install(ctx.pipeline(), this);
@@ -53,11 +57,17 @@ final class FrameTap extends ChannelDuplexHandler implements DirectReader.Receiv
   }
 
   @Override
-  public void onFrame(byte[] frame) {
+  public Runnable arrivalOf(ByteBuffer content) {
+    SharedFrames.Frame frame =
+        server == ServerRole.RELAY ? shared.share(content) : new SharedFrames.Frame(content);
+    return () -> onFrame(frame);
+  }
+
+  private void onFrame(SharedFrames.Frame frame) {
     Runnable passToCore =
         () -> {
           reachedCore = true;
-          context().fireChannelRead(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame)));
+          context().fireChannelRead(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.bytes)));
         };
     counts.onReceived(server, frame);
     if (server == ServerRole.RELAY) {

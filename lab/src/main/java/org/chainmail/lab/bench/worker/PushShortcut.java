@@ -12,8 +12,8 @@ import org.chainmail.device.chain.VerifiedDeliveries;
 import org.chainmail.frames.Protos;
 import org.chainmail.lab.bench.preload.Advance;
 import org.chainmail.lab.bench.preload.SeededStore;
-import org.chainmail.lab.bench.worker.KnownPushes.Push;
-import org.chainmail.lab.bench.worker.KnownPushes.Shown;
+import org.chainmail.lab.bench.worker.SharedFrames.Frame;
+import org.chainmail.lab.bench.worker.SharedFrames.Push;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.relay.Delivery;
@@ -37,7 +37,6 @@ final class PushShortcut implements SeededStore.StepWatcher {
 
   private final SeededStore store;
   private final CoreThread thread;
-  private final KnownPushes known;
   private final VerifiedDeliveries verified;
   private @Nullable Untold untold;
   private int untoldCount;
@@ -45,19 +44,17 @@ final class PushShortcut implements SeededStore.StepWatcher {
   private boolean coreHasFrames;
   private @Nullable List<Shown> showing;
 
-  PushShortcut(
-      SeededStore store, CoreThread thread, KnownPushes known, VerifiedDeliveries verified) {
+  PushShortcut(SeededStore store, CoreThread thread, VerifiedDeliveries verified) {
     this.store = store;
     this.thread = thread;
-    this.known = known;
     this.verified = verified;
   }
 
   /**
    * Gives the messages that the device is to be shown, which are none if its core got the frame.
    */
-  List<Shown> onDelivery(byte[] frame, Runnable passToCore) {
-    Push push = known.find(frame);
+  List<Shown> onDelivery(Frame frame, Runnable passToCore) {
+    Push push = frame.push;
     if (atRest && push == null) {
       passAndLearn(frame, passToCore);
     } else if (push != null
@@ -99,10 +96,10 @@ final class PushShortcut implements SeededStore.StepWatcher {
   }
 
   /** Only at rest: a busy core must get the frames of one read in one step, as a real one does. */
-  private void passAndLearn(byte[] frame, Runnable passToCore) {
+  private void passAndLearn(Frame frame, Runnable passToCore) {
     onFrameForCore();
     passToCore.run();
-    Delivery delivery = pushIn(frame);
+    Delivery delivery = pushIn(frame.bytes);
     View before =
         delivery == null
             ? null
@@ -121,7 +118,7 @@ final class PushShortcut implements SeededStore.StepWatcher {
             ? null
             : Advance.of(epoch, before, Objects.requireNonNull(store.view(before.id())));
     if (advance != null && advance.after().head().hash().equals(shown.getLast().message().hash())) {
-      known.add(new Push(frame, advance, shown));
+      frame.push = new Push(advance, shown);
     }
   }
 

@@ -24,7 +24,7 @@ final class WorkerContext {
   final Landings landings;
   final OpenedEpochs epochs;
   final Cohorts cohorts;
-  final KnownPushes pushes = new KnownPushes();
+  final SharedFrames frames = new SharedFrames();
   final Findings findings = new Findings();
 
   final LongAdder readingFailures = new LongAdder();

@@ -1,6 +1,6 @@
 # What a delivery costs a device
 
-Two rounds of work are described here. [The second](#the-second-round) has today's figures, and names the yardstick for changes to the relay.
+Two rounds of work are described here. [The second](#the-second-round) names the yardstick for changes to the relay, and [generator-stalls.md](generator-stalls.md) has today's figures.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 `bench` has to run 150,000 real devices, which hold 21 million views of 3 million conversations and
 are shown 586,000 messages a second, and still leave the relay as the thing that is measured.
 [Benchmarking](../docs/benchmarking.md) describes the method. This file gives the reasons, and
-[trusting-the-bench.md](trusting-the-bench.md) what an independent run later showed to be wrong. [delivery-cost.md](delivery-cost.md) has today's costs.
+[trusting-the-bench.md](trusting-the-bench.md) what an independent run later showed to be wrong. [delivery-cost.md](delivery-cost.md) and [generator-stalls.md](generator-stalls.md) have its costs.
 
 ## Nothing is sent that can be derived
 

@@ -51,7 +51,7 @@ final class Report {
       List.of(
           "Every device runs the client library on TLS connections of its own.",
           "Full devices have their own thread, checks and SQLite file, and run the app's content"
-              + " layer. The rest keep their store in memory. Those in one process share the result of verifying identical bytes at the same head, and of decrypting them under the same key.",
+              + " layer. The rest keep their store in memory. Those in one process share the result of verifying identical bytes at the same head, and of decrypting them under the same key. They check no signature that a worker on their machine has made or checked.",
           "A user's devices are in one process. All but full devices take turns on its threads:"
               + " brief work first, then that of senders. None is ever faster than on a thread of"
               + " its own.",

@@ -283,6 +283,19 @@ The price is that a modified founder can leave out people whom a revoked device 
 Cutting each founder off as its founding leaves was not enough: 0 of 124 seeds found that only the founder applies the witness's removals. The absent device must also remove a present member
 in each of its wards, and the rules must be as narrow as above. With that, 5 of the 217 restore seeds up to 1,000 find it: 126, 355, 559, 647 and 810. The suite runs the first, and all five pass without the fault.
 
+With the final rules the faults by which a send lands in both parts, a revoked phone seats a role, and one makes an heir were put back again. They failed 5 of 23, 4 of 29 and 2 of 29 seeds that draw their theme.
+
+### Fresh seeds after that
+
+5,865 unused seeds from 5,000,000 ran with every kind of draw, on the code of `7283b772` just before it was rebased. Five failed, all under `SETTLES`, and none is mended or excused.
+None lost, repeated, reordered or leaked a message.
+
+| Seeds | What happened |
+|---|---|
+| 5004465, 5005635 | It appears that the sender had been removed by an entry that a restore took for good. Her send was refused only when it expired |
+| 5003574 | A clock that was 89 minutes slow was set right while the authority was out of reach. The device kept its correction, took its list of revocations for old, and let a founding expire |
+| 5003634, 5005558 | In runs with a backlog of thousands of messages, a send took 5.2 s and 7.7 s against the bound of 5. The first was from a new device, and we did not trace the second |
+
 ### The size of the device
 
 The device was expected to shrink. Its sources had 26,092 lines in 0.2.0 and 27,894 before this reading, which added about 180 more. Two pieces that were written twice went.

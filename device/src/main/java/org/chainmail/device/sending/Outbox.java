@@ -378,7 +378,16 @@ public final class Outbox {
     waiters.setSending(false);
     membershipCheck = 0;
     nextExpiryMillis = Long.MAX_VALUE;
-    busy = outcomes.hasTickets();
+    busy = outcomes.hasTickets() || awaitsOwnEpoch();
+  }
+
+  /** Only {@link #opening} knows whom that epoch's wraps left out. */
+  private boolean awaitsOwnEpoch() {
+    Run run = opening;
+    long head = state.view().head().index();
+    return run != null
+        && state.view().access().openEpochs().isEmpty()
+        && state.entries(head, head).stream().anyMatch(stored -> run.holds(stored.entry()));
   }
 
   private boolean isStillWanted(Run run) {

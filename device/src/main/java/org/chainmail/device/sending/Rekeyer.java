@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -39,7 +40,8 @@ final class Rekeyer {
   private static final int SMALL_MEMBERS = 32;
   private static final long DEVICES_FRESH_MILLIS = 2000;
 
-  private record Devices(Set<UserId> of, List<Certificate> found, long atMillis) {}
+  private record Devices(
+      Set<UserId> of, List<Certificate> found, long askedAtIndex, long atMillis) {}
 
   private final ConversationState state;
   private final Task task;
@@ -242,7 +244,7 @@ final class Rekeyer {
   }
 
   private boolean openEpoch(Run run) {
-    List<Certificate> found = devicesOf(run.access().members().keySet());
+    List<Certificate> found = devicesOfMembers(run.access().members().keySet());
     return found != null && addEpoch(run, found);
   }
 
@@ -318,25 +320,42 @@ final class Rekeyer {
     return current;
   }
 
+  /**
+   * As {@link #devicesOf}, but may lack those whom others have added since the question. Asking
+   * again for each could go on for ever, so they are granted their keys once the run has landed.
+   */
+  @Nullable List<Certificate> devicesOfMembers(Set<UserId> users) {
+    Map<UserId, Access.Member> members = state.view().access().members();
+    long asked = devices == null ? Long.MAX_VALUE : devices.askedAtIndex;
+    return devicesOf(
+        users, user -> members.containsKey(user) && members.get(user).admittedAt() > asked);
+  }
+
   /** Null until the directory has answered. */
-  @Nullable List<Certificate> devicesOf(Set<UserId> users) {
+  private @Nullable List<Certificate> devicesOf(Set<UserId> users) {
+    return devicesOf(users, _ -> false);
+  }
+
+  private @Nullable List<Certificate> devicesOf(Set<UserId> users, Predicate<UserId> mayLack) {
     if (devices != null
-        && devices.of.containsAll(users)
+        && users.stream().allMatch(mayLack.or(devices.of::contains))
         && state.steps().nowMillis() - devices.atMillis < DEVICES_FRESH_MILLIS) {
       return devices.found;
     }
     if (!lookingUp && lookups.isReady()) {
       lookingUp = true;
       Set<UserId> asked = ImmutableSet.copyOf(users);
-      services.directory().lookUp(asked, task.after(found -> onDevices(asked, found)));
+      long index = state.view().head().index();
+      services.directory().lookUp(asked, task.after(found -> onDevices(asked, index, found)));
     }
     return null;
   }
 
-  private void onDevices(Set<UserId> asked, Optional<List<Certificate>> found) {
+  private void onDevices(Set<UserId> asked, long index, Optional<List<Certificate>> found) {
     lookingUp = false;
     found.ifPresentOrElse(
-        list -> devices = new Devices(asked, list, state.steps().nowMillis()), lookups::fail);
+        list -> devices = new Devices(asked, list, index, state.steps().nowMillis()),
+        lookups::fail);
   }
 
   /** Gives how many answers have been found wanting. */

@@ -88,9 +88,11 @@ final class Run {
 
   /** Whether this run holds the entry, and nothing from the outbox. */
   boolean isChore(Entry landed) {
-    return sends.isEmpty()
-        && victims.isEmpty()
-        && entries.stream().anyMatch(entry -> entry.headerDigest().equals(landed.headerDigest()));
+    return sends.isEmpty() && victims.isEmpty() && holds(landed);
+  }
+
+  boolean holds(Entry landed) {
+    return entries.stream().anyMatch(entry -> entry.headerDigest().equals(landed.headerDigest()));
   }
 
   boolean hasRoomFor(int bytes) {

@@ -88,7 +88,7 @@ final class Sealer {
         (closes && rekeyer.needsDevicesFor(send.id())) || before.members().isEmpty()
             ? run.access().members().keySet()
             : check.concerned();
-    List<Certificate> devices = wanted.isEmpty() ? List.of() : rekeyer.devicesOf(wanted);
+    List<Certificate> devices = wanted.isEmpty() ? List.of() : rekeyer.devicesOfMembers(wanted);
     if (devices == null
         || !passes(send, check.objection(devices, services.directory()::isAwaited))) {
       run.entries.clear();

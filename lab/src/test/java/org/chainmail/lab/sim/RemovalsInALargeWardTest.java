@@ -20,6 +20,7 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
@@ -73,17 +74,54 @@ class RemovalsInALargeWardTest {
         .hasSize(MESSAGES)
         .allSatisfy(millis -> assertThat(millis).isLessThan(UPLOAD_MILLIS));
 
+    assertReadsAlone(sleeper, wake, MESSAGES);
+  }
+
+  @Test
+  void aRemovalDoesNotStartAgainForEachMemberWhomAnotherAdminAddsMeanwhile() {
+    List<SimulatedDevice> newcomers =
+        IntStream.range(0, 20).mapToObj(i -> enrol("student" + i, WIFI)).toList();
+    world.runFor(Duration.ofSeconds(5));
+    List<Long> removals = new ArrayList<>();
+    List<UserId> leaver = porters.subList(0, 1);
+    admins
+        .getFirst()
+        .run(
+            it ->
+                it.conversation(ward)
+                    .changeMembers(leaver, List.of(), it.newSendId(), timed(removals)));
+    for (SimulatedDevice newcomer : newcomers) {
+      List<Control.Seat> seat = List.of(new Control.Seat(newcomer.user(), false));
+      nurse.run(
+          it ->
+              it.conversation(ward)
+                  .changeMembers(List.of(), seat, it.newSendId(), SendWatcher.NONE));
+      world.runFor(Duration.ofMillis(250));
+    }
+    assertThat(removals).hasSize(1);
+
+    nurse.run(
+        it ->
+            it.conversation(ward)
+                .send(Payload.ofText("obs"), SendOptions.DEFAULT, SendWatcher.NONE));
+    world.runFor(Duration.ofSeconds(10));
+    sleeper.machine().unplug();
+    assertReadsAlone(newcomers.getFirst(), newcomers.getFirst()::start, 1);
+  }
+
+  /** With nobody online who could grant it a key. */
+  private void assertReadsAlone(SimulatedDevice reader, Runnable wake, int messages) {
     nurse.machine().unplug();
     admins.forEach(admin -> admin.machine().unplug());
     wake.run();
     world.runFor(Duration.ofSeconds(30));
     List<Item> items = new ArrayList<>();
-    sleeper.run(
+    reader.run(
         it -> it.conversation(ward).history().from(0, 100, Callback.of(items::addAll, _ -> {})));
     world.runFor(Duration.ofSeconds(10));
     assertThat(Item.messagesIn(items))
         .map(Message::legibility)
-        .hasSize(MESSAGES)
+        .hasSize(messages)
         .containsOnly(Message.Legibility.READABLE);
   }
 

@@ -52,7 +52,7 @@ final class PendingChain implements Tail, History {
 
   void onRun(ProposedRun run, long nowNanos) {
     if (contention == null) {
-      if (attempt(run) != Attempt.LOST) {
+      if (!run.replacesEpochs() && attempt(run) != Attempt.LOST) {
         return;
       }
       contention = contentions.apply(state.conversation());
@@ -73,10 +73,6 @@ final class PendingChain implements Tail, History {
   /** The conversation as frames name it. */
   ByteString id() {
     return id;
-  }
-
-  boolean hasRaced() {
-    return contention != null;
   }
 
   boolean isContended() {

@@ -1,7 +1,9 @@
 package org.chainmail.device.keys;
 
-import java.util.ArrayList;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.protobuf.ByteString;
 import java.util.List;
+import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Hash;
 import org.chainmail.wire.relay.Wrap;
 
@@ -9,19 +11,19 @@ import org.chainmail.wire.relay.Wrap;
 public final class PushedWraps {
   private static final int KEPT = 128;
 
-  private final List<Wrap> newest = new ArrayList<>(0);
+  private final LinkedListMultimap<ByteString, Wrap> byEpoch = LinkedListMultimap.create(0);
 
   public void add(List<Wrap> wraps) {
-    newest.addAll(wraps);
-    newest.subList(0, Math.max(0, newest.size() - KEPT)).clear();
+    wraps.forEach(wrap -> byEpoch.put(wrap.getEpoch(), wrap));
+    byEpoch.values().subList(0, Math.max(0, byEpoch.size() - KEPT)).clear();
   }
 
   List<Wrap> naming(Hash epoch) {
-    return Unwrapper.naming(epoch, newest);
+    return byEpoch.get(Protos.bytes(epoch));
   }
 
   /** So that a bad one costs one try. */
   void forget(Hash epoch) {
-    newest.removeAll(naming(epoch));
+    naming(epoch).clear();
   }
 }

@@ -216,9 +216,7 @@ final class Flight {
       signedAfter = previous;
       run.sends.forEach(send -> outcomes.countSignature(send.id()));
     }
-
     Append.Builder append = signed.toBuilder().setUnprompted(beforeOffer);
-    append.setPushWraps(run.pushesWraps && transmissions == 0);
     state.relay().send(DeviceFrame.newBuilder().setAppend(append));
     transmissions++;
     unanswered = true;

@@ -163,6 +163,7 @@ final class Run {
             .setIndex(previous.index() + 1)
             .setPrevious(Protos.bytes(previous.hash()))
             .addAllWraps(wraps)
+            .setPushWraps(pushesWraps)
             .setStrict(strict)
             .setRoundTripMs((int) roundTripMillis);
     Head head = previous;

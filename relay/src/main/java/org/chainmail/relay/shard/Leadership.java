@@ -114,9 +114,6 @@ final class Leadership {
   void serve(Caller caller, DeviceFrame frame) {
     try {
       if (frame.hasAppend()) {
-        if (frame.getAppend().getPushWraps()) {
-          push(caller, frame.getAppend().getConversation(), frame.getAppend().getWrapsList());
-        }
         sequencer.append(
             frame.getAppend(),
             caller.unchecked()
@@ -261,7 +258,7 @@ final class Leadership {
         stored(
             () -> {
               Access access = reads.asMember(caller.user(), conversation).access();
-              new WrapPushes(feed, services.directory()).push(wraps, access.members().keySet());
+              feed.pushWraps(wraps, access.members().keySet());
               return DONE;
             });
   }

@@ -23,6 +23,7 @@ import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.Landed;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.wire.relay.RelayFrame;
+import org.chainmail.wire.relay.Wrap;
 
 /**
  * Pushes a shard's committed entries to the gateways that follow it. Every replica remembers what
@@ -46,6 +47,7 @@ final class Publisher {
   private final ShardServices services;
   private final Whereabouts whereabouts;
   private final Audiences audiences;
+  private final WrapPushes wrapPushes;
   private final RecentPushes trails;
   private final Set<String> followers = new HashSet<>();
   private final Deque<Change> recent = new ArrayDeque<>();
@@ -57,6 +59,7 @@ final class Publisher {
     trails = new RecentPushes(memory, whereabouts);
     this.whereabouts = whereabouts;
     audiences = new Audiences(whereabouts);
+    wrapPushes = new WrapPushes(whereabouts, services.directory());
     cursorsSentNanos = services.scheduler().nanoTime();
     this.shard = shard;
     this.services = services;
@@ -112,6 +115,9 @@ final class Publisher {
           Reads.delivery(each.previous(), each.entries(), receipt, receipt.head().index())
               .toByteString();
       List<Whereabouts.User> recipients = audiences.of(each.state(), each.removed());
+      if (!each.wraps().isEmpty()) {
+        wrapPushes.addTo(dispatch, each.wraps(), each.state().access().members().keySet());
+      }
       dispatch.add(frame, recipients);
       trails.add(each, frame, recipients, afterPosition);
     }
@@ -131,6 +137,17 @@ final class Publisher {
   void notify(RelayFrame frame, Collection<UserId> users) {
     Dispatch dispatch = new Dispatch(whereabouts);
     dispatch.add(frame.toByteString(), whereabouts.find(users));
+    send(dispatch);
+  }
+
+  /** As {@link #notify}, for wraps that no run carries. */
+  void pushWraps(List<Wrap> wraps, Set<UserId> members) {
+    Dispatch dispatch = new Dispatch(whereabouts);
+    wrapPushes.addTo(dispatch, wraps, members);
+    send(dispatch);
+  }
+
+  private void send(Dispatch dispatch) {
     for (String gateway : whereabouts.gateways()) {
       if (dispatch.concerns(gateway)) {
         services.cluster().send(gateway, dispatch.messageFor(gateway, shard, 0));

@@ -17,12 +17,12 @@ import org.chainmail.wire.relay.Wrap;
  * Sends wraps to a conversation's members ahead of their epoch, so that none has to fetch its key
  * before it can read or write again. A device that misses this fetches as usual.
  */
-record WrapPushes(Publisher feed, DirectoryState directory) {
-  void push(List<Wrap> wraps, Set<UserId> members) {
+record WrapPushes(Whereabouts whereabouts, DirectoryState directory) {
+  void addTo(Dispatch dispatch, List<Wrap> wraps, Set<UserId> members) {
     ListMultimap<ByteString, Wrap> byDevice = Multimaps.index(wraps, Wrap::getDevice);
     List<Wrap> forAll = byDevice.get(Protos.bytes(Hash.ZERO));
     // A second would only be a way to make the relay send a lot.
-    send(forAll.stream().limit(1).toList(), members);
+    add(dispatch, forAll.stream().limit(1).toList(), members);
     if (forAll.size() < wraps.size()) {
       for (UserId user : members) {
         List<Wrap> own =
@@ -30,15 +30,16 @@ record WrapPushes(Publisher feed, DirectoryState directory) {
                 .filter(device -> !device.isSpareKey())
                 .flatMap(device -> byDevice.get(Protos.bytes(device.id())).stream().limit(1))
                 .toList();
-        send(own, Set.of(user));
+        add(dispatch, own, Set.of(user));
       }
     }
   }
 
-  private void send(List<Wrap> wraps, Set<UserId> users) {
+  private void add(Dispatch dispatch, List<Wrap> wraps, Set<UserId> users) {
     if (!wraps.isEmpty()) {
-      feed.notify(
-          RelayFrame.newBuilder().setKeys(Keys.newBuilder().addAllWraps(wraps)).build(), users);
+      RelayFrame frame =
+          RelayFrame.newBuilder().setKeys(Keys.newBuilder().addAllWraps(wraps)).build();
+      dispatch.add(frame.toByteString(), whereabouts.find(users));
     }
   }
 }

@@ -8,15 +8,18 @@ import java.util.Map;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Verdict;
+import org.chainmail.wire.relay.Wrap;
 
 /** Gathers the entries that land in one transaction into as few pushes as it can. */
 final class Deliveries {
   private static final class Delivery {
     final Head previous;
     final List<ByteString> entries = new ArrayList<>(1);
+    final List<Wrap> wraps = new ArrayList<>(0);
     long bytes;
     ChainState state;
     List<UserId> removed = List.of();
@@ -49,10 +52,15 @@ final class Deliveries {
     delivery.bytes += run.frame().getEntries(place).size();
     delivery.state = state;
     delivery.removed = removed;
+    if (run.frame().getPushWraps() && run.entries().get(place).header().kind() == Kind.EPOCH) {
+      delivery.wraps.addAll(run.frame().getWrapsList());
+    }
   }
 
   void drainTo(List<Landed> landed) {
     all.forEach(
-        each -> landed.add(new Landed(each.previous, each.entries, each.state, each.removed)));
+        each ->
+            landed.add(
+                new Landed(each.previous, each.entries, each.state, each.removed, each.wraps)));
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Wrap;
 
 /**
  * Consecutive entries that one command committed, and that the same users may read.
@@ -12,6 +13,11 @@ import org.chainmail.protocol.UserId;
  * @param previous the head before them
  * @param state the state after them
  * @param removed users whom the last of them removed, and who are owed it all the same
+ * @param wraps those that their senders asked to have pushed ahead of them
  */
 public record Landed(
-    Head previous, List<ByteString> entries, ChainState state, List<UserId> removed) {}
+    Head previous,
+    List<ByteString> entries,
+    ChainState state,
+    List<UserId> removed,
+    List<Wrap> wraps) {}

@@ -97,3 +97,48 @@ One run each at `5c6aeab9`, on a quiet machine of 32 cores, with `--light --no-r
 | `hot-churn.json` | 664, and 4,719 at p99.9 | 0.54 s / 10.6 s |
 
 So the simulation flattered the design: both targets are missed, and in the hot channel a few changes and sends took seconds. That was not traced.
+
+## Starvation in the hot channel
+
+Traces of real devices in simulated time showed two kinds of starvation, and no timer covering for a lost answer. The change that took 10.6 s on real
+processes was not itself reproduced, so these are its likely causes and not proven ones.
+
+- **A remover started again for each newcomer.** Its list of certificates had to cover every member, so each rival's addition made it fetch all 920 again, which takes 220 ms on a
+  mobile link. Its own messages waited behind that. It now keeps the list, and grants the key to newcomers once the run has landed. The test for this found that such a grant was
+  lost whenever the epoch arrived in a later step than the removal.
+- **The furthest senders were voided again and again.** They are the last to be back after a removal, so the next one often came first. The leader now holds a removal until
+  the last epoch is as old as an answer may take, and then takes the oldest first. No removal is held for more than 500 ms in all. A removal's place is loose only where nobody waits yet.
+
+These are from `RemovalsBenchmark` in `0827de6d` with 160 writers, at 130 messages a second for 20 s. Each is one seed, in ms.
+
+| | Delivery p99 | p99.9 | Slowest removal |
+|---|---|---|---|
+| No changes of members | 222 | 297 | |
+| Four changes a second, at `749bfdab` | 342 | 585 | 937 |
+| The list is kept | 334 | 571 | 1,047 |
+| And removals are held | 270 | 432 | 741 |
+
+Keeping the list gains nothing measurable in so short a run, where computing is free. It removes a wait that had no bound. The variants below ran in the
+`SimulatedWard` of `ContentionTest`, with 15% of the members 70 ms away, for two or three seeds of a minute each.
+
+| | Saved p99 | Removal p99 | Removal p99 at 8 changes a second |
+|---|---|---|---|
+| No changes of members | 153 | | |
+| No hold | 323 | 721 | 2,441 |
+| A hold, and every try of a removal starts loose | 259 | 2,579 | 13,610 |
+| A hold of up to 1 s, and only the first try is loose | 259 | 843 | 1,455 |
+| **A hold of up to 500 ms, loose only in an empty plan** | 261 | 653 | 951 |
+
+The hold raises a removal's median from 99 to 162 ms there. In the quiet channel it changes nothing for messages: 194 ms against 192.
+
+**The target of 250 ms is about the floor.** A sender 70 ms away who meets one removal pays a round trip to lose, up to one while the removal is signed, one to seal again and one for its
+offer. That is 210 to 280 ms, and none of it can go while a message must be sealed under the new key and signed for its position.
+
+A run's wraps are now pushed when it lands, in the same message as its delivery. Before, each try of a removal sent 2 KB to every member. That gain was not measured by itself.
+**None of this has been timed on real processes on a quiet machine.**
+
+## Where 300 racers' time goes
+
+Six races of `ward-race.json` were traced on a loaded machine, so the times only show the order of things. Nearly every racer signed twice. The last answer reached the leader after 61 to 92 ms, and
+one push of 299 entries and 190 KB left after 82 to 113. That push takes 51 ms on the workload's Wi-Fi, after 10 ms of travel, so the last receipt cannot come much before 150 ms.
+It came after 235 to 676. The rest is writing 190 MB to 1,000 connections, and the generator's reading of it on six threads. So shorter entries would help, and a different plan would not. Nothing was changed.

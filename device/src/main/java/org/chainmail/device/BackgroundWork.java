@@ -115,7 +115,7 @@ final class BackgroundWork implements ActiveConversation.Features {
   void sweep() {
     if (parts.readiness.hasCaughtUp() && parts.revocations.isCurrent(parts.clock.nowMillis())) {
       warrantSweep.review();
-      if (BodyEraser.isNeeded(parts.store)) {
+      if (BodyEraser.isNeeded(parts.store) && parts.readiness.isListening()) {
         erasureSweep().review();
       }
     }

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** What an admin's order to erase does to the members' own copies. */
 class ErasingTest {
+  private static final Duration WAKING = Duration.ofSeconds(20);
+
   private final TestWard ward = new TestWard(1);
   private final TestDevice admin = ward.enrol("doctor");
   private final TestDevice nurse = ward.enrol("nurse");
@@ -81,6 +83,26 @@ class ErasingTest {
   }
 
   @Test
+  void aDeviceThatWasAwayLooksForAHoldBeforeItErases() {
+    say(2);
+    order(new Control.Erase(3));
+    order(ward.authority.naming(nurse.user()).change(viewOf(admin).access()));
+    passDays(1);
+    admin.cutOff();
+    post(nurse, new Control.Hold(true));
+    passDays(17);
+
+    admin.onTheWay = frame -> Optional.of(frame).filter(it -> !it.hasDelivery());
+    admin.reachable = true;
+    ward.pass(Duration.ofMinutes(1));
+    ward.pushHead(ward.authorityMillis());
+    ward.pass(Duration.ofMinutes(1));
+
+    assertThat(viewOf(admin).access().charter().held()).isFalse();
+    assertThat(erasedOn(admin)).isEmpty();
+  }
+
+  @Test
   void anOrderThatIsDisownedErasesNothing() {
     say(2);
     admin.onTheWay = frame -> Optional.of(frame).filter(it -> !it.hasDirectory());
@@ -117,7 +139,8 @@ class ErasingTest {
 
   private void passDays(int days) {
     for (int day = 0; day < days; day++) {
-      ward.skip(Duration.ofDays(1));
+      ward.skip(Duration.ofDays(1).minus(WAKING));
+      ward.pass(WAKING);
       ward.pushHead(ward.authorityMillis());
     }
   }

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Control;
@@ -124,10 +126,15 @@ public record BodyEraser(
     }
   }
 
-  /** The messages of a fork are evidence. */
+  /**
+   * What the device lacks may be a hold. A fork is never current, and its messages are evidence.
+   */
   private boolean mustKeep(ConversationId id) {
-    return conversations.get(id).state.view().standing().isForked()
-        || conversations.get(successors.line(id).getLast()).state.view().access().charter().held();
+    List<ConversationId> line = successors.line(id);
+    View newest = conversations.get(line.getLast()).state.view();
+    return !line.stream().allMatch(part -> conversations.get(part).gap.isCurrent())
+        || newest.access().charter().held()
+        || OldChain.of(newest, store).filter(OldChain::hasLostHold).isPresent();
   }
 
   private boolean isUpheld(Order order) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -409,6 +410,51 @@ class FoundAfterRestoresTest extends SimulatedWard {
 
     assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
     assertThat(tablet.view(ward).orElseThrow().standing().alarms()).isNotEmpty();
+  }
+
+  @Test
+  void aSuccessorsOrderErasesDevicesCopiesOfTheOldPartWeeksLater() {
+    send(doctor, "to be erased");
+    send(doctor, "to be kept");
+    restore(relay.backUp());
+    announce();
+    change(nurse, new Control.Erase(2));
+    passDays(1);
+    assertThat(texts(messagesOn(doctor))).containsExactly("to be erased", "to be kept");
+
+    passDays(16);
+
+    assertThat(texts(messagesOn(doctor))).containsExactly("to be kept");
+  }
+
+  @Test
+  void aHoldThatComesBackAfterASuccessorsOrderKeepsDevicesCopies() {
+    send(doctor, "evidence");
+    SimulatedDevice keeper = enrol("records");
+    site.authority().nameKeeper(Optional.of(keeper.user()));
+    world.runFor(Duration.ofMinutes(2));
+    List<Long> backup = relay.backUp();
+    List.of(sister, nurse, doctor).forEach(other -> other.run(DeviceCore::suspend));
+    change(keeper, new Control.Hold(true));
+    keeper.machine().kill();
+    restore(backup);
+    announce();
+    change(nurse, new Control.Erase(2));
+    passDays(1);
+    keeper.start();
+    settle();
+
+    passDays(16);
+
+    assertThat(texts(messagesOn(sister))).containsExactly("evidence");
+  }
+
+  private void passDays(int days) {
+    Stream.of(site.authority().machine(), sister.machine(), doctor.machine(), nurse.machine())
+        .forEach(machine -> machine.shiftClock(Duration.ofDays(days).toMillis()));
+    world.runFor(Duration.ofSeconds(30));
+    enrol("porter").revoke(); // Only then does this authority sign a new head.
+    world.runFor(Duration.ofSeconds(30));
   }
 
   @Test

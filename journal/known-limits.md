@@ -96,7 +96,10 @@ has never met an order does nothing. Days are counted by the authority's clock, 
 Chunks that a device keeps for a restore stay in their ring, but their key was in the body.
 
 There is a price. If a backup is over two weeks old, and messages from after it have been erased everywhere, nothing past them can be handed back. The relay would have to take them without bodies,
-on a proof of the order, and that was not built. No test covers a successor's order on a device, or the bytes in a browser's file.
+on a proof of the order, and that was not built. No test covers the bytes in a browser's file.
+
+A second reading found that a device which came back after the grace erased before it had fetched a hold, since it needed only to have caught up once since it was opened.
+It now erases only while it is listening and knows of no entry that it lacks. A relay that hides a hold, and is not yet exposed by the witness, can still bring the erasure about.
 
 A wrong guess: turning on SQLite's `secure_delete` just before erasing would do. The test still found its text in the file, presumably left behind when pages had split. It is now always on, but a store from an earlier
 release may hold such scraps.

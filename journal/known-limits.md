@@ -62,7 +62,8 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | Files other than photos and videos keep positions | **Fixed** wherever a photo's metadata lies uncompressed in the file, as it does in a PDF or JPEG XL (`PhotosTest`). The rest is inherent: a position can be compressed, encrypted, or in the picture itself |
 | A newcomer with a colleague's login and name inherits, if the list has no staff numbers | Inherent. The two rows are the same bytes. A staff number, a sync between the two, or signing in each tells them apart |
 | After a restore, a removed person reads on if neither the witness nor any online device holds the removal | Inherent. Nothing that can be reached knows of it |
-| The witness gives only the newest 128 removals, and keeps no legal hold | *Not done.* It could page the removals, and keep holds as it keeps those. A hold that comes back within two weeks now saves the devices' copies |
+| The witness gives only the newest 128 removals | **Fixed.** A device asks for page after page, until it reaches entries that it holds (`RemovalFloodTest`). It stops after 100 pages, so that a witness cannot keep it asking |
+| The witness keeps no legal hold | *Not done.* It could keep holds as it keeps removals. A hold that comes back within two weeks now saves the devices' copies |
 | A shared PC has the spare key's decryption secret in memory | *Not done.* The user's phone could hand over its epoch keys instead, but would be needed at every unlocking. [That entry](spare-keys.md#what-is-not-met) has four designs |
 | A copy of a browser's profile is the device, and so is a stolen disk with no passphrase | Inherent for a device that opens unattended and offline, where the platform offers no key that is bound to hardware. A passkey at each start, or the desktop's keychain, is *not done* |
 | There is no forward secrecy, and a newcomer reads all history | Inherent in the product, which gives a new phone and a new nurse the ward's history |

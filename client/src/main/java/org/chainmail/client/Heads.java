@@ -49,7 +49,7 @@ public final class Heads {
    * among entries that the relay has lost. Empty if no witness answers.
    */
   public CompletableFuture<Optional<List<RosterChange>>> removals(ConversationId conversation) {
-    return thread.ask((core, result) -> core.heads().removals(conversation, result::accept));
+    return thread.ask((core, result) -> core.heads().removals(conversation, 0, result::accept));
   }
 
   /** As {@link #check}, for every conversation in which the witness has said that it is ahead. */

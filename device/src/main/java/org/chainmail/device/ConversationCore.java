@@ -269,7 +269,7 @@ public final class ConversationCore {
             successor -> parts.founder().found(successor, send, watcher),
             why -> steps.afterCommit(() -> watcher.onFailed(why)));
     // The witness first: it may show that entries are missing, and the relay then gets its turn.
-    parts.findings.heads().removals(id, removals -> describeSuccessor(removals, found));
+    parts.findings.heads().removals(id, 0, removals -> describeSuccessor(removals, found));
   }
 
   private void describeSuccessor(

@@ -26,6 +26,7 @@ import org.chainmail.storage.Database;
 import org.chainmail.storage.Folder;
 import org.chainmail.storage.Records;
 import org.chainmail.storage.StorageException;
+import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.RosterProof;
 
 /**
@@ -131,16 +132,28 @@ final class ConversationStore implements AutoCloseable {
         proof.toByteArray());
   }
 
-  /** The newest that a dossier holds. Doubted ones come last, so that they crowd out no others. */
-  List<RosterProof> removals(ConversationId conversation) {
-    List<RosterProof> found = new ArrayList<>();
+  /**
+   * As many as a dossier holds, newest first, after skipping some. Doubted ones come last, so that
+   * they crowd out no others. None is ever deleted, so one that is added between two asks can only
+   * cause a repeat.
+   */
+  void addRemovalsTo(Dossier.Builder dossier, ConversationId conversation, int skipped) {
+    int[] passed = {0};
     for (int kind : new int[] {REMOVAL, DOUBTED_REMOVAL}) {
       facts.scan(
           RECORDS,
           removalPrefix(kind, conversation).toBytes(),
-          (_, value) -> hasRoom(found) && found.add(parse(value)));
+          (_, value) -> {
+            if (!hasRoom(dossier.getRemovalsList())) {
+              dossier.setRemovalsNext(passed[0]);
+              return false;
+            }
+            if (passed[0]++ >= skipped) {
+              dossier.addRemovals(parse(value));
+            }
+            return true;
+          });
     }
-    return found;
   }
 
   private static boolean hasRoom(List<RosterProof> removals) {

@@ -124,6 +124,7 @@ final class DeviceSession implements FrameHandler {
               .setAsk(ask)
               .setLag(post.getLagsList().contains(ask))
               .setLosses(post.getLossesList().contains(ask))
+              .setRemovalsFrom(removalsFrom(post, ask))
               .build());
     }
   }
@@ -145,6 +146,11 @@ final class DeviceSession implements FrameHandler {
     if (!within) {
       throw new MalformedException("the post is past a limit");
     }
+  }
+
+  private static int removalsFrom(Post post, ByteString ask) {
+    int place = post.getLossesList().indexOf(ask);
+    return place >= 0 && place < post.getRemovalsFromCount() ? post.getRemovalsFrom(place) : 0;
   }
 
   private void forwardReports(Post post) {

@@ -363,7 +363,7 @@ final class PartitionOwner {
       store.rosterProof(conversation, seat.index()).ifPresent(dossier::setSeat);
     }
     if (seat != null && ask.getLosses()) {
-      dossier.addAllRemovals(store.removals(conversation));
+      store.addRemovalsTo(dossier, conversation, ask.getRemovalsFrom());
     }
     if (seat != null && !seat.removed() && ask.getLag()) {
       held.addReceiptsTo(dossier); // Slow devices come in crowds, and signatures are dear.

@@ -2,8 +2,11 @@ package org.chainmail.device.heads;
 
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.heads.Compared;
@@ -15,6 +18,7 @@ import org.chainmail.device.host.Host;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
@@ -34,6 +38,9 @@ public final class HeadChecks {
 
   /** Longer, because to go on without the answer may admit someone who was removed. */
   private static final Duration REMOVALS_PATIENCE = Duration.ofSeconds(12);
+
+  /** A witness that never stops must not hold up a successor for ever. */
+  private static final int MOST_REMOVAL_PAGES = 100;
 
   private final Steps steps;
   private final Chains chains;
@@ -83,30 +90,66 @@ public final class HeadChecks {
 
   /** Exchanges this conversation's head with the witness now. It ends within five seconds. */
   public void check(ConversationId conversation, Callback<Optional<Confirmation>> result) {
-    dossier(conversation, false, PATIENCE, _ -> result.accept(confirmation(conversation)));
+    dossier(
+        conversation,
+        OptionalInt.empty(),
+        PATIENCE,
+        _ -> result.accept(confirmation(conversation)));
   }
 
   /**
    * As {@link #check}, and gives the removals and demotions that the witness holds: on any branch
-   * of a fork, and among entries that the relay has lost. Empty if no witness answers. {@code then}
-   * runs in a step.
+   * of a fork, and among entries that the relay has lost. Those up to {@code knownThrough} may be
+   * left out. Empty if no witness answers. {@code then} runs in a step.
    */
-  public void removals(ConversationId conversation, Consumer<Optional<List<RosterChange>>> then) {
-    dossier(
-        conversation,
-        true,
-        REMOVALS_PATIENCE,
-        dossier ->
-            then.accept(
-                dossier.getConversation().isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(examiner.removalsIn(conversation, dossier))));
+  public void removals(
+      ConversationId conversation, long knownThrough, Consumer<Optional<List<RosterChange>>> then) {
+    new RemovalPages(conversation, knownThrough, then).ask(0);
+  }
+
+  private final class RemovalPages {
+    private final ConversationId conversation;
+    private final long knownThrough;
+    private final Consumer<Optional<List<RosterChange>>> then;
+    private final Map<Head, RosterChange> found = new LinkedHashMap<>();
+    private int pages;
+
+    RemovalPages(
+        ConversationId conversation,
+        long knownThrough,
+        Consumer<Optional<List<RosterChange>>> then) {
+      this.conversation = conversation;
+      this.knownThrough = knownThrough;
+      this.then = then;
+    }
+
+    void ask(int from) {
+      dossier(conversation, OptionalInt.of(from), REMOVALS_PATIENCE, this::take);
+    }
+
+    private void take(Dossier dossier) {
+      if (dossier.getConversation().isEmpty()) {
+        then.accept(Optional.empty());
+        return;
+      }
+      List<RosterChange> page = examiner.removalsIn(conversation, dossier);
+      page.forEach(change -> found.put(change.head(), change));
+      boolean reachedKnown = !page.isEmpty() && page.getLast().index() <= knownThrough;
+      if (dossier.getRemovalsNext() > 0 && !reachedKnown && ++pages < MOST_REMOVAL_PAGES) {
+        ask(dossier.getRemovalsNext());
+      } else {
+        then.accept(Optional.of(List.copyOf(found.values())));
+      }
+    }
   }
 
   private void dossier(
-      ConversationId conversation, boolean withLosses, Duration patience, Consumer<Dossier> then) {
+      ConversationId conversation,
+      OptionalInt removalsFrom,
+      Duration patience,
+      Consumer<Dossier> then) {
     rounds.check(
-        conversation, withLosses, steps.within(patience, Dossier.getDefaultInstance(), then));
+        conversation, removalsFrom, steps.within(patience, Dossier.getDefaultInstance(), then));
   }
 
   /** As {@link #check}, for every conversation in which the witness has said that it is ahead. */

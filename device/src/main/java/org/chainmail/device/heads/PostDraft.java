@@ -2,6 +2,7 @@ package org.chainmail.device.heads;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.protocol.ConversationId;
@@ -48,9 +49,9 @@ final class PostDraft {
     items++;
   }
 
-  void ask(ConversationId conversation, boolean onlyForLag, boolean withLosses) {
-    if (withLosses) {
-      post.addLosses(Protos.bytes(conversation));
+  void ask(ConversationId conversation, boolean onlyForLag, OptionalInt removalsFrom) {
+    if (removalsFrom.isPresent()) {
+      post.addLosses(Protos.bytes(conversation)).addRemovalsFrom(removalsFrom.getAsInt());
     }
     if (onlyForLag) {
       post.addLags(Protos.bytes(conversation));

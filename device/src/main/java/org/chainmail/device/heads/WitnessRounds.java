@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.store.StoreFailure;
@@ -141,14 +142,14 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   }
 
   /** Gives an empty dossier if the witness is out of reach. */
-  void check(ConversationId conversation, boolean withLosses, Consumer<Dossier> then) {
+  void check(ConversationId conversation, OptionalInt removalsFrom, Consumer<Dossier> then) {
     if (connector.isUnreachable()) {
       then.accept(Dossier.getDefaultInstance());
       return;
     }
     reconciler.promote(conversation);
     hurry();
-    asks.await(conversation, withLosses, then);
+    asks.await(conversation, removalsFrom, then);
   }
 
   void flush(Runnable then) {
@@ -160,7 +161,8 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   }
 
   private void checkAll(List<ConversationId> conversations, Runnable then) {
-    Countdown.forEach(conversations, (each, done) -> check(each, false, _ -> done.run()), then);
+    Countdown.forEach(
+        conversations, (each, done) -> check(each, OptionalInt.empty(), _ -> done.run()), then);
   }
 
   private void hurry() {

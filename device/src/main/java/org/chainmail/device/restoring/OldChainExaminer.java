@@ -67,7 +67,8 @@ final class OldChainExaminer {
     boolean begun = waiting.containsKey(old);
     waiting.put(old, waiter);
     if (!begun) {
-      heads.removals(old, shown -> onWitnessed(old, shown));
+      long held = conversations.get(old).state.view().head().index();
+      heads.removals(old, held, shown -> onWitnessed(old, shown));
     }
   }
 

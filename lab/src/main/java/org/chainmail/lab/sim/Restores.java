@@ -157,6 +157,7 @@ final class Restores {
     core.heads()
         .removals(
             id,
+            0,
             held ->
                 held.filter(_ -> relay.shardCount() == shards)
                     .orElse(List.of())

@@ -39,18 +39,26 @@ class RemovalFloodTest extends Story {
 
   @Test
   void removalsThatHeSignsDoNotCrowdOutHisOwn() {
-    postRemovalsOf(new UserId("nobody"), PostLimits.REMOVALS);
+    postRemovalsOf(removed, new UserId("nobody"), PostLimits.REMOVALS);
 
     assertThat(membersOfTheSuccessor()).doesNotContain(bob.user());
   }
 
-  private void postRemovalsOf(UserId user, int count) {
-    Outpost outpost = new Outpost(hospital, removed.keys().signer());
+  @Test
+  void moreLaterRemovalsThanADossierHoldsDoNotHideHis() {
+    Forger admin = new Forger(hospital.credentialsOf(alice));
+    postRemovalsOf(admin, new UserId("locum"), 2 * PostLimits.REMOVALS);
+
+    assertThat(membersOfTheSuccessor()).doesNotContain(bob.user());
+  }
+
+  private void postRemovalsOf(Forger signer, UserId user, int count) {
+    Outpost outpost = new Outpost(hospital, signer.keys().signer());
     Branch forged = relay.trunk(ward);
     for (int left = count; left > 0; ) {
       long from = forged.head() + 1;
       for (int room = PostLimits.ROSTER_ENTRIES; room > 0 && left > 0; room--, left--) {
-        forged = removed.post(forged, new Control.Members(List.of(user), List.of()));
+        forged = signer.post(forged, new Control.Members(List.of(user), List.of()));
       }
       Report.Builder report = Outpost.reportOf(relay.receiptFor(forged));
       for (long index = from; index <= forged.head(); index++) {

@@ -280,7 +280,7 @@ class BrowserSpeedTest extends BrowserTest {
         .put("history", HISTORY)
         .withArray("members")
         .set(0, workload.arrayNode().add(members).add(members).add(1));
-    ((ObjectNode) workload.at("/phases/1")).put("seconds", FULL ? 30 : 10);
+    ((ObjectNode) workload.at("/phases/1")).put("seconds", FULL ? 90 : 10);
     Path file = Files.writeString(dir.resolve("channel.json"), workload.toString());
     BackgroundBench colleagues =
         new BackgroundBench(hospital, List.of(file.toString(), "--workers", FULL ? "4" : "1"));

@@ -41,3 +41,32 @@ The rule looks at the 90th percentile, because the histogram is a sample and its
 
 Debian's nginx allows a worker 768 connections, and a proxied WebSocket takes two, so a worker held 190 browsers. A file in `conf.d` cannot change that, so the
 sample is now a whole `nginx.conf`. A proxy also needs a port of its own for each connection to one witness, and Linux has about 28,000 by default.
+
+## As a newcomer
+
+A user who was not root, with an empty Maven cache, followed the README from a fresh clone: `up`, a browser's join, the terminal's commands, `demo` and `down`. `./chainmail test` began its checks, and we stopped it after 100 s.
+With three tools off the `PATH`, it named them and the line that installs them within a second.
+
+That user then followed the operations page from the archive, on loopback. Plain processes stood in for systemd, so the units and the encrypted credential were not tried. Everything else worked as written, from the install to a restore, but for two things.
+
+| Found | Now |
+|---|---|
+| `cluster resume` still made one open shard for each node, so a restore tripled a default cluster's shards for good | It makes as many as a new cluster has, or as were closed |
+| Writing the page again fails unless the folder is new | The page says so |
+
+A checkout also stopped compiling when a message left a schema, because protoc leaves the old classes. The launcher now drops a module's build folder when its schemas change.
+The plugin's own cleaning works only without incremental builds.
+
+## Upgrading
+
+Each row is one run of three nodes with 100,000 messages, on a machine that was busy with other work, so take the times as rough. All the messages were there afterwards, in order, and the old export passed `audit`.
+
+| From | Converting | From `down` to the next receipt | An old device that sent five a second throughout |
+|---|---|---|---|
+| 0.2.0 | 1.4 s | 10 s | All 350 saved, once and in order. The longest gap was 7.9 s |
+| 0.1.0 | 2.4 s | 17 s, with the device's own upgrade | Cannot connect |
+
+Converting grows with the store, so a large hospital is without service for hours. The changelog gives the rate.
+
+No fixture held a restore that 0.1.0 had made, so `record-continued` now records one. It showed a fault that is still there. If an admin has continued a ward by hand and the operator then runs `cluster resume`,
+a send to the old id founds a second successor with the same title. Sends by title go to the admin's.

@@ -12,15 +12,18 @@ import java.nio.file.Path;
 import java.util.List;
 import org.chainmail.wire.Ports;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A hospital that an earlier release ran and restored, as fixtures/record-restored left it. */
+/** Hospitals that earlier releases ran and restored, as the scripts in fixtures left them. */
 @Tag("release")
 class UpgradeIT {
   /** The replicas have stored each other's addresses. No other test uses these ports. */
   private static final int RECORDED_FIRST_PORT = 15_440;
+
+  private static final int CONTINUED_FIRST_PORT = 15_460;
 
   private static final int PORTS = 15;
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -58,6 +61,35 @@ class UpgradeIT {
       // A copied folder sends nothing that was waiting, but its author can still see it.
       assertThat(ward.as("alice", "outbox", chat).exitsWith(Exit.REFUSED).out())
           .contains("written in an outage");
+    }
+  }
+
+  /** In 0.1.0 an admin founded each successor by hand, and the authority announced no restore. */
+  @Test
+  void aWardThatAnAdminContinuedGoesOnThere() throws IOException {
+    Fixtures.unpack(Path.of("src/test/fixtures/continued/0.1.0.zip"), folder);
+    String old = Files.readString(folder.resolve("old")).strip();
+    String successor = Files.readString(folder.resolve("new")).strip();
+    await().atMost(Typed.PATIENCE).until(() -> Ports.areFree(CONTINUED_FIRST_PORT, PORTS));
+    try (Ward ward = new Ward(folder)) {
+      ward.onCluster("up", "--detach", "--no-demo").succeeds();
+
+      for (String device : List.of("alice", "bob")) {
+        Typed closed = ward.as(device, "read", old, "--json").exitsWith(Exit.PENDING);
+        assertShownAs(device + ".old", closed.lines());
+        assertShownAs(device + ".new", ward.read(device, successor));
+      }
+      for (String file : List.of("before.export", "after.export")) {
+        assertThat(ward.onCluster("audit", file).succeeds().out()).contains("SOUND");
+      }
+      ward.as("bob", "send", "Ward 7", "after the upgrade").succeeds();
+      ward.onCluster("cluster", "resume").succeeds();
+      // One open shard is what three nodes are given anew, and none can ever be removed.
+      assertThat(ward.status().get("shards")).hasSize(2);
+      ward.as("alice", "send", "Ward 7", "after the resume").succeeds();
+
+      assertThat(Ward.texts(ward.read("bob", "Ward 7")))
+          .containsExactly("after the restore", "after the upgrade", "after the resume");
     }
   }
 

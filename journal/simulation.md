@@ -200,7 +200,10 @@ The simulation had a liar of its own beside the scripted one. Every lie about a 
 The scripted relay stays, since the real relay's code cannot serve a forged chain.
 
 We did not merge the benchmark's judge into the checker. It counts tens of millions of deliveries in arrays, across worker processes. The checker keeps every event in one process, since its rules look back and ahead.
-We judged that from the code, and built no merged version.
+We then measured the checker on made-up records of 1 and 4 million deliveries, to 25 devices each, with every string shared. It held 71 and 80 bytes for each delivery, and took 4.0 and 3.1 µs of processor time, on a busy machine.
+The benchmark's arrays take 12 bytes. The peak of `shift-change` has 70 million deliveries, so the checker would need over 5 GB and about four minutes. That alone would be bearable.
+What decided it is how little would go. The two share three rules: one order, no gaps, and no reading after a removal. Those take about 70 lines in the benchmark's `Judge`, and the rest of it times deliveries.
+In their place the workers would have to send every delivery to the coordinator, and read each chain back from the relay, as the checker judges against the final chains. We built no merged version.
 
 `DetectionTimeTest` used to print wall-clock times, and allowed more than the promise. It now asserts on the simulated clock, for 20 seeds each, that a fork or a withheld entry is exposed within 15 s.
 

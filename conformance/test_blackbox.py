@@ -99,6 +99,10 @@ class JudgeTest(unittest.TestCase):
         self.give_up_on_a_message_that_lands()["sender"] = "ada"
         self.assertEqual(["given_up_for_cause"], self.broken())
 
+    def test_words_in_a_remark(self) -> None:
+        self.give_up_on_a_message_that_lands()["body"] = "forged"
+        self.assertEqual(["given_up_for_cause"], self.broken())
+
     def test_a_remark_that_marks_nothing(self) -> None:
         self.give_up_on_a_message_that_lands()
         del self.final.printed[2][1]["despite"]

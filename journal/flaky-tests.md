@@ -40,3 +40,17 @@ The product has timeouts, and a machine that stalls for longer at the wrong mome
 A node that is silent for 0.8 s loses its lead, which a few tests of `consensus` assume does not happen within
 some milliseconds of looking. A closing device waits 2 s for the keys that it owes, which one test of
 `KeysTest` relies on.
+
+## Tests that had become less strict
+
+A model that had written none of these changes reviewed each.
+
+| Test | What had gone | Now |
+|---|---|---|
+| `HandoverRuleTest` | That a slow follower is passed over, and what happens when two of three nodes are slow | Both are tested. With two slow nodes the lead stays, unlike in 0.2.0, since every majority has a slow disk |
+| `InboxTest` | Overflow by many messages, and that a frame for many recipients counts once | The first is back, and `DispatchTest` has the second |
+| `ChainStoreTest`, the kill | The later write never reached the disk, so nothing had to be dropped | The store is killed with that write in its logs, whole, altered or shortened. It must drop it, and then take it again |
+| `LongBacklogTest` | Every message in order after a backlog, a chain that does not extend the device's, and a send that landed unheard | All three are back. The other cases were about sending ahead, which is gone |
+| The adversary's `Secrets` | Two excuses took any entry of a removed member for her word, even one from before what she was said to vouch for | Her entry must be at or after it |
+| `AppRoutesTest` | It waits for a refusal that it used to see at once | Kept. The file is read in a later step |
+| The second judge | It passed over the remark that a message had expired | Its new rule is sound, and now also refuses words or urgency in such a remark |

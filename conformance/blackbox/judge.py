@@ -131,6 +131,8 @@ def given_up_for_cause(history: History) -> Faults:
             not send
             or "--expiry" not in send.call.args
             or remark["sender"] != cited["sender"]
+            or remark["body"]
+            or remark["urgent"]
             or remark["index"] != history.given_up[conversation, remark["cites"]]
         ):
             yield f"nothing called for {remark}"

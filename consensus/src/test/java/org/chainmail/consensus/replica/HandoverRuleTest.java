@@ -40,6 +40,20 @@ class HandoverRuleTest {
     assertThat(after(Duration.ofMillis(100))).contains("c");
   }
 
+  /** Every majority then has a slow disk, whoever leads. */
+  @Test
+  void twoSlowNodesOfThreeKeepTheirLeader() {
+    delays(SLOW, SLOW, FAST);
+    assertThat(after(Duration.ofMinutes(1))).isEmpty();
+  }
+
+  @Test
+  void leaderThatIsBeingMovedPassesOverASlowNode() {
+    delays(FAST, SLOW, FAST);
+    placement.addAllTarget(List.of("b", "c", "d"));
+    assertThat(after(Duration.ofMillis(100))).contains("c");
+  }
+
   @Test
   void hiccupOrEquallySlowNodesChangeNothing() {
     delays(SLOW, FAST, FAST);

@@ -62,7 +62,10 @@ record Secrets(Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices
     return !oldDevices.contains(sender)
         && forged.stream().anyMatch(this::isChangeByAFormerAdmin)
         && (forged.stream().noneMatch(this::isClaimByAnOldDevice)
-            || (holdsHerTrueSeat(view) && forged.stream().anyMatch(this::isEvesWord)));
+            || (holdsHerTrueSeat(view)
+                && forged.stream()
+                    .dropWhile(entry -> !isChangeByAFormerAdmin(entry))
+                    .anyMatch(this::isEvesWord)));
   }
 
   /** On a branch from before her removal she is a member like any other, whose word counts. */
@@ -80,9 +83,10 @@ record Secrets(Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices
   /** As an admin, or by vouching for the thief. The role's rota may then have taken her place. */
   private boolean seatedTheRoleInHerTime(Branch view) {
     long shared = lastShared(view);
-    return view.state().access().isMember(gang.role())
+    Access.Member role = view.state().access().members().get(gang.role());
+    return role != null
         && trunk.stateAt(shared).access().isMember(gang.eve().user())
-        && LongStream.rangeClosed(shared + 1, view.head())
+        && LongStream.rangeClosed(Math.max(shared + 1, role.admittedAt()), view.head())
             .mapToObj(view::entryAt)
             .anyMatch(
                 entry ->

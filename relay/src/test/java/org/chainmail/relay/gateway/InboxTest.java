@@ -3,6 +3,7 @@ package org.chainmail.relay.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
@@ -18,9 +19,9 @@ class InboxTest {
 
   @Test
   void whatDoesNotFitIsDroppedAndTheLoopIsToldOnce() {
-    inbox.add("large", (int) Inbox.MOST_BYTES, 1);
-    inbox.add("dropped", 1, 2);
-    assertThat(inbox.take()).isEqualTo(new Inbox.Taken<>(List.of("large"), false, 1));
+    List<String> sent = IntStream.range(0, 70).mapToObj(String::valueOf).toList();
+    sent.forEach(message -> inbox.add(message, 1 << 20, 1));
+    assertThat(inbox.take()).isEqualTo(new Inbox.Taken<>(sent.subList(0, 64), false, 1));
 
     inbox.add("next", 1, 3);
     assertThat(inbox.take()).isEqualTo(new Inbox.Taken<>(List.of("next"), true, 3));

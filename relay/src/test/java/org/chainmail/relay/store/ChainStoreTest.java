@@ -14,7 +14,6 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -158,24 +157,45 @@ class ChainStoreTest {
     assertThat(state().head().index()).isZero();
   }
 
-  @Test
-  void aKilledStoreIsBackAtItsLastSync(@TempDir Path killed) throws IOException {
+  /** The kill comes during a sync: the logs are written, and the record of their ends is not. */
+  @ParameterizedTest
+  @ValueSource(strings = {"stop dose", "stop dosd", "stop"})
+  void aKilledStoreIsBackAtItsLastSyncWhateverBecameOfLaterWrites(
+      String onDisk, @TempDir Path killed) throws IOException {
     found(List.of("alice"));
     append(staff.message("alice", state(), "give dose"));
     store.sync();
-    append(staff.message("alice", state(), "stop dose"));
+    ChainState synced = state();
     Path copy = Files.createDirectory(killed.resolve("db"));
-    try (Stream<Path> files = Files.list(folder.resolve("db"))) {
-      for (Path file : files.toList()) {
-        Path copied = Files.copy(file, copy.resolve(file.getFileName()));
-        if (file.toString().endsWith(".segment")) {
-          Files.writeString(copied, "a torn write", StandardOpenOption.APPEND);
-        }
+    for (Path file : storeFiles()) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    Entry later = staff.message("alice", state(), "stop dose");
+    append(later);
+    store.sync();
+    for (Path file : storeFiles()) {
+      if (file.toString().endsWith(".segment")) {
+        String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            copy.resolve(file.getFileName()),
+            bytes.replace("stop dose", onDisk),
+            StandardCharsets.ISO_8859_1);
       }
     }
-    try (ChainStore restarted = new ChainStore(0, killed, TUNING)) {
-      assertThat(restarted.appliedPosition()).isEqualTo(2);
-      assertThat(restarted.chain(id).state().head().index()).isOne();
+    ChainState whole = state();
+    store.close();
+
+    store = new ChainStore(0, killed, TUNING);
+    assertThat(store.appliedPosition()).isEqualTo(2);
+    assertThat(replayed()).isEqualTo(state()).isEqualTo(synced);
+    append(later);
+    store.sync();
+    assertThat(replayed()).isEqualTo(state()).isEqualTo(whole);
+  }
+
+  private List<Path> storeFiles() throws IOException {
+    try (Stream<Path> files = Files.list(folder.resolve("db"))) {
+      return files.toList();
     }
   }
 

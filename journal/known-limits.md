@@ -26,7 +26,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A relay can hide a handover, so that the last holder is called | Inherent in effect, since that relay can also withhold the message. No acknowledgement comes, and the call goes on to the backup |
 | A revoked device's honest last entries are disowned if no member was online | Inherent. A signature proves that an entry came after something, and never before. Only a server could date it, and a lying one would then vouch for the thief |
 | A member can falsely doubt, or falsely vouch for, a revoked device's entries | Inherent, for the same reason: members are the only witnesses of when it came |
-| A correction in a successor does not mark its original in the old part, on a device that joined the successor at a checkpoint, or after 10,000 entries there | *Not done*, and the manual had not said so. The device would have to read the whole successor to show the old part |
+| A correction in a successor does not mark its original in the old part, on a device that joined the successor at a checkpoint, or after 10,000 entries there | **Fixed** once the device holds the successor. Showing the old part now fetches all of the successor, and reads it (`RestoreTest`). The library and `read` wait for that. The page and a transcript do not, and mark from what is held so far: making them wait is *not done*. Another member's false correction there also no longer hides the author's |
 | A majority that is rolled back beside a replica that lags reuses an index, although a witness knows better | **Fixed**, and the manual had promised otherwise (`RolledBackTest`) |
 | Disks that are rolled back go unnoticed with no witness, or within a fifth of a second | Inherent unless every commit waits for a witness, and chat must go on without one. A reused index is still exposed |
 | A device over 1.2 s away gets into a busy channel only at a quiet moment | Inherent. A signature over the exact position needs the channel to stand still for a round trip. The send expires, and says so |

@@ -50,7 +50,9 @@ final class Readings {
     Summary summary = Routes.summaryOf(conversation);
     Kept state = kept(conversation.id());
     long from = Math.min(state.readFrom, summary.shown()) - ENTRIES_PER_STEP;
-    if (from <= index) {
+    if (state.reading.readOnInSuccessor(summary)) {
+      call.later(() -> readBackTo(index, conversation, call, next));
+    } else if (from <= index) {
       next.run();
     } else {
       state.reading.annotationsSince(from, summary);

@@ -4,7 +4,6 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,7 +28,7 @@ public final class Annotations {
   private final NavigableMap<Long, Message> urgent = new TreeMap<>();
   private final NavigableMap<Long, MembershipChange> changes = new TreeMap<>();
   private Map<UserId, Access.Member> members = Map.of();
-  private final Map<Citation, Message> correctedInSuccessor = new HashMap<>(0);
+  private final ListMultimap<Citation, Message> correctedInSuccessor = ArrayListMultimap.create();
   private long oldThrough = -1;
   private long knownToSuccessor = Long.MAX_VALUE;
   private Optional<Duty> duty = Optional.empty();
@@ -59,7 +58,7 @@ public final class Annotations {
     }
   }
 
-  /** For each message, in order, of the conversation that continues this one after a restore. */
+  /** For each message of the conversation that continues this one after a restore. */
   public synchronized void addFromSuccessor(Message message) {
     Citation cited =
         message.content().flatMap(Content::cites).filter(_ -> !message.disowned()).orElse(null);
@@ -105,8 +104,10 @@ public final class Annotations {
   public synchronized Optional<Message> successorOf(Message message) {
     Optional<Message> here = corrections.successorOf(message);
     return Stream.concat(here.stream(), Stream.of(message))
-        .map(version -> correctedInSuccessor.get(Citation.of(Citation.Kind.CORRECTION, version)))
-        .filter(later -> later != null && later.author().equals(message.author()))
+        .flatMap(
+            version ->
+                correctedInSuccessor.get(Citation.of(Citation.Kind.CORRECTION, version)).stream())
+        .filter(later -> later.author().equals(message.author()))
         .max(Comparator.comparingLong(Message::index))
         .or(() -> here);
   }

@@ -5,6 +5,7 @@ import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
+import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Citation;
@@ -31,7 +32,11 @@ final class Annotator {
   private int disowning;
   private long lackedOriginal = -1;
   private long awaitingKey = -1;
-  private long successorThrough;
+  private Spans readInSuccessor = Spans.NONE;
+  private long awaitingKeyInSuccessor = -1;
+
+  /** A list of conversations makes do with the start of a successor, where most answers are. */
+  private long wantedInSuccessor = DeviceListener.LOOK_BACK;
 
   Annotator(MessageSource source, UserId me) {
     this.source = source;
@@ -63,11 +68,13 @@ final class Annotator {
   /** Takes in what is new, or starts again if what was read may now read differently. */
   void advance(Summary summary) {
     oldest = summary.oldest();
+    Optional<MessageSource> successor = summary.successor().map(source::of);
     if (through < 0
         || through + 1 < oldest
         || lackedOriginal >= oldest
         || disowning != summary.disowning()
-        || isUnlocked()) {
+        || isUnlocked(source, awaitingKey)
+        || successor.filter(next -> isUnlocked(next, awaitingKeyInSuccessor)).isPresent()) {
       annotations = new Annotations(this::stored);
       recent = new RecentMessages(me);
       // From the clock, so that a page which outlives the process sees a new revision.
@@ -76,7 +83,8 @@ final class Annotator {
       from = through + 1;
       disowning = summary.disowning();
       last = null;
-      successorThrough = 0;
+      readInSuccessor = Spans.NONE;
+      awaitingKeyInSuccessor = -1;
       lackedOriginal = -1;
       awaitingKey = -1;
     }
@@ -90,24 +98,40 @@ final class Annotator {
       }
       through = end;
     }
-    summary.successor().map(source::of).ifPresent(this::advanceSuccessor);
+    successor.ifPresent(this::advanceSuccessor);
   }
 
-  /** What was urgent or wrong before a restore is answered soon after it. */
   private void advanceSuccessor(MessageSource successor) {
     Summary next = successor.summary();
     next.charter()
         .restored()
         .ifPresent(from -> revision += annotations.onContinuedAfter(from.lastAgreed()) ? 1 : 0);
-    long last = next.oldest() > 0 ? 0 : Math.min(next.shown(), DeviceListener.LOOK_BACK);
-    while (successorThrough < last) {
-      long end = Math.min(last, successorThrough + MessageSource.PAGE_ENTRIES);
-      for (Message message : Item.messagesIn(successor.between(successorThrough + 1, end))) {
-        annotations.addFromSuccessor(message);
-        revision += bearsOnEarlier(message) ? 1 : 0;
+    Spans held = Spans.of(next.oldest(), Math.min(next.shown(), wantedInSuccessor));
+    for (Spans.Span unread : held.minus(readInSuccessor).list()) {
+      for (long at = unread.from(); at <= unread.through(); at += MessageSource.PAGE_ENTRIES) {
+        long end = Math.min(unread.through(), at + MessageSource.PAGE_ENTRIES - 1);
+        Item.messagesIn(successor.between(at, end)).forEach(this::takeFromSuccessor);
+        readInSuccessor = readInSuccessor.plus(Spans.of(at, end));
       }
-      successorThrough = end;
     }
+  }
+
+  private void takeFromSuccessor(Message message) {
+    annotations.addFromSuccessor(message);
+    revision += bearsOnEarlier(message) ? 1 : 0;
+    if (message.legibility() == Message.Legibility.AWAITING_KEY) {
+      awaitingKeyInSuccessor = Math.max(awaitingKeyInSuccessor, message.index());
+    }
+  }
+
+  /** Has each later {@link #advance} read another page of it. False once that is all of it. */
+  boolean extendInto(Summary successor) {
+    boolean hasMore = wantedInSuccessor < successor.shown();
+    wantedInSuccessor =
+        hasMore
+            ? Math.max(wantedInSuccessor, successor.oldest()) + MessageSource.PAGE_ENTRIES
+            : Long.MAX_VALUE;
+    return hasMore;
   }
 
   void extendBack(long index) {
@@ -115,7 +139,7 @@ final class Annotator {
     from = Math.min(from, index);
   }
 
-  private boolean isUnlocked() {
+  private static boolean isUnlocked(MessageSource source, long awaitingKey) {
     return source
         .messageAt(awaitingKey)
         .filter(message -> message.legibility() != Message.Legibility.AWAITING_KEY)

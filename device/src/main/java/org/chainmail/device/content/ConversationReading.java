@@ -54,11 +54,23 @@ public class ConversationReading {
     return annotator.revision();
   }
 
-  /** Complete from an index on. Other calls get in between pages, so a long read delays none. */
+  /**
+   * Complete from an index on, and for as much of a successor as the device holds. The rest of that
+   * is fetched, in time if the source waits. Other calls get in between pages, so a long read
+   * delays none.
+   */
   public Annotations annotationsSince(long index, Summary summary) {
     long nowMillis = source.nowMillis();
+    summary
+        .successor()
+        .map(source::of)
+        .filter(next -> next.summary().oldest() > 0)
+        .ifPresent(next -> next.tryBetween(0, 0));
     while (true) {
       synchronized (this) {
+        if (readOnInSuccessor(summary)) {
+          continue;
+        }
         annotator.advance(summary);
         if (annotator.from() <= index) {
           return annotations(summary, nowMillis);
@@ -66,6 +78,16 @@ public class ConversationReading {
         annotator.extendBack(Math.max(index, annotator.from() - MessageSource.PAGE_ENTRIES));
       }
     }
+  }
+
+  /** Reads one more page, since a correction can lie anywhere there. False if none was left. */
+  public synchronized boolean readOnInSuccessor(Summary summary) {
+    boolean hadMore =
+        summary.successor().filter(id -> annotator.extendInto(source.of(id).summary())).isPresent();
+    if (hadMore) {
+      annotator.advance(summary);
+    }
+    return hadMore;
   }
 
   /**

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
+import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -51,6 +52,7 @@ import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -196,6 +198,31 @@ class RestoreTest {
               .conversation(ward.id())
               .send("again", PATIENT.withId(sends.getFirst().id()));
       assertThat(saved(again).hash()).isEqualTo(saved(sends.getFirst()).hash());
+
+      aNewDeviceReadsAllOfALongSuccessor(urgent, successor(admin, ward));
+    }
+
+    private void aNewDeviceReadsAllOfALongSuccessor(Message urgent, Conversation next) {
+      saved(
+          IntStream.range(0, DeviceListener.LOOK_BACK + 2 * Limits.CHECKPOINT_INTERVAL)
+              .mapToObj(i -> next.send("result " + i, PATIENT.withSeen(0)))
+              .toList()
+              .getLast());
+      Outcome.Saved correction =
+          saved(Content.of("no dose").correcting(urgent).sendTo(ward, PATIENT));
+      Conversation anothers = nurses.getFirst().conversation(ward.id());
+      saved(Content.of("not hers to correct").correcting(urgent).sendTo(anothers, PATIENT));
+
+      Device joiner = hospital.device("absentee");
+      get(joiner.catchUp());
+      get(successor(joiner, ward).catchUp());
+      Annotations said =
+          new Reading(joiner, joiner.conversation(ward.id()))
+              .annotationsSince(0, summary(joiner, ward));
+      assertThat(said.successorOf(urgent).map(Message::hash)).contains(correction.hash());
+      assertThat(said.acknowledgementsOf(urgent).given())
+          .map(Message::author)
+          .containsExactly(joiner.user());
     }
   }
 

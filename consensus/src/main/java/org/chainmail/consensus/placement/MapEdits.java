@@ -56,10 +56,11 @@ public final class MapEdits {
   }
 
   /**
-   * Each shard pays for its own proposals, so there are no more than give every store a replica.
+   * Each shard pays for its own proposals, so a small cluster has one. In a large one every store
+   * leads, since a leader does five times a follower's work and a busy one sets the tail.
    */
   public static int usualShards(int nodesThatStore) {
-    return Math.ceilDiv(nodesThatStore, usualReplicas(nodesThatStore));
+    return nodesThatStore <= 3 ? 1 : nodesThatStore;
   }
 
   public static int usualReplicas(int nodesThatStore) {

@@ -15,6 +15,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.chainmail.cluster.Launch;
 import org.chainmail.consensus.machine.ShardMachine;
@@ -39,6 +40,8 @@ enum Sabotage {
       case DEDUPLICATION_OFF -> {
         rewrite(classes, "org.chainmail.protocol.ChainRules", "headerFault", allowRepeatedSeqs());
         rewrite(classes, "org.chainmail.relay.shard.Sequencer", "route", forgetLastSeq());
+        // A replayed push could tell the sender that its run has landed, before the retry does.
+        rewrite(classes, "org.chainmail.relay.shard.RecentPushes", "between", returnEmpty());
       }
     }
     return Rig.LIGHT.withClassPathPrefix(classes);
@@ -66,6 +69,14 @@ enum Sabotage {
   private static CodeTransform returnTrue() {
     CodeTransform dropBody = (_, _) -> {};
     return dropBody.andThen(CodeTransform.endHandler(code -> code.iconst_1().ireturn()));
+  }
+
+  private static CodeTransform returnEmpty() {
+    ClassDesc optional = ClassDesc.of(Optional.class.getName());
+    CodeTransform dropBody = (_, _) -> {};
+    return dropBody.andThen(
+        CodeTransform.endHandler(
+            code -> code.invokestatic(optional, "empty", MethodTypeDesc.of(optional)).areturn()));
   }
 
   /** Begins the method with {@code machines = EagerMachine.wrap(machines)}. */

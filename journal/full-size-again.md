@@ -1,6 +1,6 @@
 # Full size again
 
-These are all the runs of `shift-change.json` at scale 1 that were made for 0.3.0. The first found a fault that no smaller run had shown.
+These are the early runs of `shift-change.json` at scale 1 for 0.3.0, and [later ones](a-shard-for-every-store.md) followed. The first found a fault that no smaller run had shown.
 **None is clean:** `bench` named starved machines in each, so their tails say little about the relay.
 
 ## Method

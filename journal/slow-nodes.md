@@ -60,7 +60,7 @@ one was named 7 s into the peak. Its 9,400 devices shook hands and synced at the
 the *next slowest* is named, one of each job at a time, and a different one only after a rest that triples each time. The price is that of two slow gateways, neither may be named.
 
 That ended the collapse, but two gateways were still named in each of the next two runs, and had recovered within 6 s. Those runs had a p99 of 1.1 and 1.3 s, against 0.6 s with no node
-named. So a node must now stand out for a second for each node past the third, and 10 s at most. That leaves a cluster of three as it was measured. **It has not been run at full size.**
+named. So a node must now stand out for a second for each node past the third, and 10 s at most. That leaves a cluster of three as it was measured. In [three later runs at full size](a-shard-for-every-store.md#what-the-threads-showed) it moved no devices.
 
 ## False alarms
 

@@ -18,7 +18,7 @@ rows below). With a shard on every node there were three streams of proposals to
 | Leaders knew users' gateways | They know connections. A connection's number holds its loop and its place in an array |
 | Handshakes ran on the loops that deliver | They have their own threads, and Netty moves the channel afterwards |
 | A pace of 12 ms, with exceptions | One gap for all: 3 ms, times the root of the number of shards |
-| A shard for each store | One for every three, so each store holds one replica |
+| A shard for each store | One for three stores. Larger clusters [went back to one each](a-shard-for-every-store.md) |
 | Followers applied in bunches | One way to apply, since [a follower only copies](log-store.md) |
 
 The work of a cluster grows with its shards over their gap, and the delay with the gap. Their sum is least when the gap grows with the root of the shards.

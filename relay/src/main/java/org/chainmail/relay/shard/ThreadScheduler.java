@@ -11,9 +11,12 @@ import java.util.random.RandomGenerator;
 
 /** The machine's own clock and threads. */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
-  /** After a storm every device syncs with the leader, whose cores are then its limit. */
+  /**
+   * After a storm every device syncs with the leader, whose cores are then its limit. Each reader
+   * can add a megabyte to a link that has just filled, so more would double the link's bound.
+   */
   private static final int READERS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 12);
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 7);
 
   private static final int QUEUED_READS = 16_384;
 

@@ -177,3 +177,14 @@ A last argument, `known`, first uses every conversation once, which makes a reco
 
 One in 500 is, and a larger share in a small run, up to 300 besides the joiners. A full device's message counts as delivered once the conversation's line in the list is worked out.
 Who is owed a message, and who may hold a key, follows from the indexes at which changes of members landed. Workers measure their clocks against the coordinator's.
+
+## Drills
+
+`lab/drills dist NEW_FOLDER restart` kills one of three nodes, then kills and restarts a second, and times the next send.
+`lab/drills dist NEW_FOLDER flood` has one device send as fast as it may against a budget of 1 GiB, while a colleague writes.
+
+`lab/capped` runs a workload through one gateway whose network carries only so many packets a second:
+
+```sh
+lab/capped dist NEW_FOLDER 33000 workloads/short-surge.json --scale 0.02 --light --no-rehearsal --history-cap 100
+```

@@ -60,7 +60,7 @@ slope. One run at a fifth of the size showed devices 50 s behind beside an idle 
 We first held pushes only while sends queued at the turnstiles. But when another gateway died at full size, the one that collapsed had a ping of 75 ms, at which a
 window still keeps room for its usual rate, so nothing need queue there. Probes now also give their time in transit, and the least of those over 400 ms is the standing queue.
 
-`lab/capped` reproduces the collapse with 3,000 devices, as [Benchmarking](../docs/benchmarking.md#drills) shows. The surge offers 1,600 sends a second. These ran on
+`lab/capped` reproduces the collapse with 3,000 devices, as [a drill](load-generator.md#drills) shows. The surge offers 1,600 sends a second. These ran on
 a shared machine with a load of 50 or more on 32 cores, once each, so only large differences count. *Before* is the parent of `6c23be1a`.
 
 | | Saves a second in the surge | Its delivery p99 | p99 in the next 20 s | Repeats that reached a leader | The generator's lateness, p99 |

@@ -94,11 +94,6 @@ public final class FinalChain {
         .toList();
   }
 
-  /** Whether any later entry is no message. */
-  boolean hasChangeAfter(long index) {
-    return entries.stream().anyMatch(entry -> entry.index() > index && !entry.message());
-  }
-
   public boolean isAddedAfter(String user, long index) {
     return admissionsOf(user).anyMatch(admission -> admission > index);
   }

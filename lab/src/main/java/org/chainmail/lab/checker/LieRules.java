@@ -26,17 +26,13 @@ final class LieRules {
         .map(Observation::toString);
   }
 
-  /** A change that is handed back late can show that an order to erase should have been refused. */
+  /** A hold or a loss of rights that is handed back after an erasure cannot undo it. */
   private static boolean mayBeOfAVoidedOrder(EventIndex ledger, Alarm alarm) {
-    FinalChain chain = ledger.chain(alarm.conversation());
     return alarm.detail().contains("its body is missing")
         && ledger
-            .all(Observation.Erased.class)
-            .anyMatch(it -> it.conversation().equals(alarm.conversation()))
-        && ledger
-            .all(Observation.Continues.class)
-            .filter(next -> next.predecessor().equals(alarm.conversation()))
-            .anyMatch(next -> chain.hasChangeAfter(next.cited()));
+            .all(Observation.ForbidsErasure.class)
+            .filter(it -> it.conversation().equals(alarm.conversation()))
+            .anyMatch(it -> ledger.cameLate(it.conversation(), it.index()));
   }
 
   static Stream<String> liesExposed(EventIndex ledger) {

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -103,12 +102,20 @@ final class LivenessRules {
     return violations.build();
   }
 
-  /** The record does not say in which ward a change was made. */
   private static boolean waitsToExpire(EventIndex ledger, Undertaking undertaking) {
-    Optional<String> ward = ledger.send(undertaking.id).map(it -> ledger.wardOf(it.conversation()));
+    Set<String> wards =
+        Stream.concat(
+                ledger.send(undertaking.id).map(Sending::conversation).stream(),
+                ledger
+                    .all(Observation.ChangingIn.class)
+                    .filter(it -> it.id().equals(undertaking.id))
+                    .map(Observation.ChangingIn::conversation))
+            .map(ledger::wardOf)
+            .collect(toSet());
     return ledger
         .partsThatLeaveOut(ledger.userOf(undertaking.device))
-        .anyMatch(part -> ward.map(ledger.wardOf(part)::equals).orElse(true));
+        .map(ledger::wardOf)
+        .anyMatch(wards::contains);
   }
 
   /**

@@ -59,6 +59,9 @@ public sealed interface Observation {
   /** The library has a founding or a change of members on disk, under this send id. */
   record Changing(long at, String device, String id) implements Observation {}
 
+  /** The conversation in which that change was made. */
+  record ChangingIn(long at, String id, String conversation) implements Observation {}
+
   /**
    * A device's answer when asked which of its sends, of any kind, may still land.
    *
@@ -155,6 +158,11 @@ public sealed interface Observation {
 
   /** An admin has ordered this message's body erased. */
   record Erased(long at, String conversation, long index) implements Observation {}
+
+  /**
+   * This entry is a hold or a loss of rights, and so stands against a successor's order to erase.
+   */
+  record ForbidsErasure(long at, String conversation, long index) implements Observation {}
 
   /** The relay holds an entry that the chain's rules do not allow there. */
   record Invalid(long at, String conversation, long index, String fault) implements Observation {}

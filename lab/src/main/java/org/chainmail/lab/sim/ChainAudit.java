@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.lab.chaos.devices.Auditor;
@@ -22,6 +25,7 @@ import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainRules;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
@@ -50,6 +54,7 @@ final class ChainAudit implements FrameHandler {
   private final Queue<ConversationId> unread;
   private final Map<ConversationId, List<Entry>> chains = new LinkedHashMap<>();
   private final Map<ConversationId, Access> outcomes = new LinkedHashMap<>();
+  private final ListMultimap<ConversationId, Charter> charters = ArrayListMultimap.create();
   private @Nullable Connection connection;
   private Head head = Head.NONE;
 
@@ -128,6 +133,7 @@ final class ChainAudit implements FrameHandler {
         };
     ChainState state = ChainState.empty(id);
     for (Entry entry : entries) {
+      Access before = state.access();
       switch (ChainRules.extend(state, entry, history, trust)) {
         case Verdict.Extends next -> state = next.state();
         case Verdict.BrokenLink(long index, Fault fault) -> {
@@ -140,6 +146,11 @@ final class ChainAudit implements FrameHandler {
       }
       hashes.add(state.head().hash());
       long index = state.head().index();
+      charters.put(id, state.access().charter());
+      if (forbidsErasure(id, before, state.access())) {
+        site.world()
+            .record(new Observation.ForbidsErasure(site.world().millis(), Texts.prefix(id), index));
+      }
       if (entry.header().kind() == Kind.MESSAGE && index < erasedBefore) {
         site.world().record(new Observation.Erased(site.world().millis(), Texts.prefix(id), index));
       }
@@ -147,11 +158,30 @@ final class ChainAudit implements FrameHandler {
     outcomes.put(id, state.access());
   }
 
-  /** After a restore, the order is in a successor. */
-  private long erasedBefore(ConversationId id) {
+  private boolean forbidsErasure(ConversationId id, Access before, Access after) {
+    if (before.equals(after)) {
+      return false;
+    }
+    boolean holds = after.charter().held() && !before.charter().held();
+    // An order also falls with the rights of the admin who appointed its author.
+    boolean demotes =
+        before.members().keySet().stream().anyMatch(it -> before.isAdmin(it) && !after.isAdmin(it));
+    return ordersToErase()
+        .filter(
+            entry ->
+                Control.of(entry) instanceof Control.EraseEarlier order && order.part().equals(id))
+        .anyMatch(order -> holds || (demotes && !after.isAdmin(order.sender().subject())));
+  }
+
+  private Stream<Entry> ordersToErase() {
     return chains.values().stream()
         .flatMap(List::stream)
-        .filter(entry -> entry.header().kind() == Kind.ERASE && !entry.isErased())
+        .filter(entry -> entry.header().kind() == Kind.ERASE && !entry.isErased());
+  }
+
+  /** After a restore, the order is in a successor. */
+  private long erasedBefore(ConversationId id) {
+    return ordersToErase()
         .mapToLong(
             entry ->
                 switch (Control.of(entry)) {
@@ -162,6 +192,11 @@ final class ChainAudit implements FrameHandler {
                 })
         .max()
         .orElse(0);
+  }
+
+  /** As it stands after each entry. */
+  List<Charter> charters(ConversationId id) {
+    return charters.get(id);
   }
 
   /** Who belongs at the head of each chain that is sound. */

@@ -60,7 +60,7 @@ final class Lapses {
     List<String> lapses = new ArrayList<>();
     for (UserId user : now.members().keySet()) {
       if (since.stream().noneMatch(control -> seats(control, user))
-          && !site.authority().hasNamedKeeper(user)) {
+          && !now.charter().isKeeper(user)) {
         if (!old.isMember(user)) {
           lapses.add("the removal of " + user);
         } else if (now.isAdmin(user) && !old.isAdmin(user)) {
@@ -70,7 +70,7 @@ final class Lapses {
     }
     for (UserId user : old.members().keySet()) {
       if (!now.isMember(user)
-          && !site.authority().hasNamedKeeper(user)
+          && old.charter().guest().filter(user::equals).isEmpty()
           && since.stream().noneMatch(control -> names(control, user))
           && lastToSeat(user, lost).filter(entry -> stillCounts(entry, now)).isPresent()) {
         lapses.add("the addition of " + user);

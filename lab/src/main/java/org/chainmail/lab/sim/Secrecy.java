@@ -17,6 +17,7 @@ import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
@@ -107,7 +108,12 @@ final class Secrecy {
     outsiders.add(device);
   }
 
-  void findLeaks(ConversationId id, List<Entry> entries, EventIndex ledger) {
+  void findLeaks(ChainAudit audit, EventIndex ledger) {
+    audit.chains().forEach((id, entries) -> findLeaks(id, entries, audit.charters(id), ledger));
+  }
+
+  private void findLeaks(
+      ConversationId id, List<Entry> entries, List<Charter> charters, EventIndex ledger) {
     String where = Texts.prefix(id);
     Map<Long, Barred> barredAt = new HashMap<>();
     barred.forEach(
@@ -117,12 +123,12 @@ final class Secrecy {
                 .filter(landing -> landing.conversation().equals(where))
                 .ifPresent(landing -> barredAt.put(landing.index(), bar)));
     findKeysOfOutsiders(where, entries);
-    findKeysOfTheRemoved(id, ledger);
+    findKeysOfTheRemoved(id, charters, ledger);
     FinalChain chain = ledger.chain(where);
     for (SimulatedDevice device : staff.devices()) {
       Hash holder = device.certificate().id();
       String user = device.user().name();
-      long admittedAt = lostAdmissionAt(id, device.user(), ledger);
+      long admittedAt = lostAdmissionAt(id, device.user(), 0, ledger);
       for (long index = 0; index < entries.size(); index++) {
         Header header = entries.get((int) index).header();
         SentWraps.Sent wrap = staff.wraps().first(header.epoch(), holder).orElse(null);
@@ -147,12 +153,13 @@ final class Secrecy {
   /**
    * When an entry was saved that added the user and that a restore took for good, or else never.
    */
-  private long lostAdmissionAt(ConversationId id, UserId user, EventIndex ledger) {
+  private long lostAdmissionAt(ConversationId id, UserId user, long fromIndex, EventIndex ledger) {
     String where = Texts.prefix(id);
     long index =
         staff.wraps().admissionsTo(id).stream()
             .filter(it -> it.user().equals(user) && it.index() > ledger.chain(where).headIndex())
             .mapToLong(SentWraps.Admission::index)
+            .filter(it -> it >= fromIndex)
             .min()
             .orElse(Long.MAX_VALUE);
     return ledger.closedAt(where).isEmpty()
@@ -179,7 +186,7 @@ final class Secrecy {
   }
 
   /** In a successor, of those whom an earlier part removed, as the sender or the witness knew. */
-  private void findKeysOfTheRemoved(ConversationId id, EventIndex ledger) {
+  private void findKeysOfTheRemoved(ConversationId id, List<Charter> charters, EventIndex ledger) {
     String where = Texts.prefix(id);
     List<String> parts = ledger.partsThrough(where);
     if (parts.size() == 1) {
@@ -188,22 +195,27 @@ final class Secrecy {
     for (SentWraps.Sealed message : staff.wraps().sealedFor(id)) {
       Knowledge known =
           Objects.requireNonNull(knowledge.get(message.send())).stillTrueAt(message.atMillis());
-      staff.devices().stream()
-          .filter(
-              device -> staff.wraps().first(message.epoch(), device.certificate().id()).isPresent())
-          .filter(device -> !site.authority().hasNamedKeeper(device.user()))
-          .filter(device -> wasRemoved(device.user().name(), parts, known, ledger))
-          .filter(device -> !mayHaveBeenAddedAgain(id, device.user(), ledger))
-          .forEach(
-              device ->
-                  world.record(
-                      new Observation.KeyLeak(
-                          world.millis(), device.name(), where, message.base() + 1)));
+      for (SimulatedDevice device : staff.devices()) {
+        SentWraps.Sent wrap =
+            staff.wraps().first(message.epoch(), device.certificate().id()).orElse(null);
+        if (wrap == null || !wasRemoved(device.user().name(), parts, known, ledger)) {
+          continue;
+        }
+        long readableAt = Math.max(message.atMillis(), wrap.atMillis());
+        boolean isAddedAgain = lostAdmissionAt(id, device.user(), 1, ledger) <= readableAt;
+        // A keeper belongs in every ward, until the chain has applied the policy that replaces
+        // them.
+        boolean isKeeper =
+            site.authority().wasKeeperAt(device.user(), readableAt)
+                || (message.base() >= 0
+                    && message.base() < charters.size()
+                    && charters.get((int) message.base()).isKeeper(device.user()));
+        if (!isAddedAgain && !isKeeper) {
+          world.record(
+              new Observation.KeyLeak(world.millis(), device.name(), where, message.base() + 1));
+        }
+      }
     }
-  }
-
-  private boolean mayHaveBeenAddedAgain(ConversationId id, UserId user, EventIndex ledger) {
-    return lostAdmissionAt(id, user, ledger) < Long.MAX_VALUE;
   }
 
   private boolean wasRemoved(String user, List<String> parts, Knowledge known, EventIndex ledger) {

@@ -217,7 +217,7 @@ final class Simulation {
         new Lapses(site, audit).record();
       }
       EventIndex ledger = new EventIndex(world.events());
-      audit.chains().forEach((id, entries) -> secrecy.findLeaks(id, entries, ledger));
+      secrecy.findLeaks(audit, ledger);
       world.record(new Observation.Ended(world.millis()));
     }
     return Judgement.of(new EventIndex(world.events()));

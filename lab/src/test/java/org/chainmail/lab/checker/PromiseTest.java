@@ -475,6 +475,31 @@ class PromiseTest {
     assertBroken();
   }
 
+  @Test
+  void onlyALateHoldOrLossOfRightsExplainsAMissingBody() {
+    events.add(new Observation.Continues(46, "next", WARD, 2));
+    events.add(new Observation.Erased(60, WARD, 1));
+    events.add(new Observation.Alarm(50, "bob-1", WARD, "its body is missing"));
+    events.add(new Observation.ForbidsErasure(60, WARD, 2));
+    assertBroken(Promise.NO_FALSE_ALARM);
+    events.add(new Observation.ForbidsErasure(60, WARD, 3));
+    assertBroken();
+  }
+
+  @Test
+  void aChangeMayWaitToExpireOnlyInTheWardThatLeftItsAuthorOut() {
+    events.add(new Observation.Healed(20, 5, 100));
+    events.add(new Observation.Doubted(25, "another", "bob"));
+    events.add(new Observation.Changing(30, "bob-1", "removal"));
+    events.add(new Observation.ChangingIn(30, "removal", WARD));
+    events.add(new Observation.Changed(120_030, "removal", "expired"));
+    assertBroken(Promise.SETTLES);
+    replace(
+        new Observation.ChangingIn(30, "removal", WARD),
+        new Observation.ChangingIn(30, "removal", "another"));
+    assertBroken();
+  }
+
   private void assertBroken(Promise... expected) {
     Judgement judgement = Judgement.of(new EventIndex(events));
     assertThat(judgement.broken()).as(judgement.report()).containsExactlyInAnyOrder(expected);

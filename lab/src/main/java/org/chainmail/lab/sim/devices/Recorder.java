@@ -76,6 +76,9 @@ public final class Recorder extends RecordingListener {
       public void onQueued(ConversationId conversation) {
         device.onceDurable(() -> undecided.add(name));
         record(event);
+        if (isChange.getOrDefault(name, false)) {
+          world().record(new Observation.ChangingIn(world().millis(), name, prefix(conversation)));
+        }
       }
 
       @Override

@@ -5,11 +5,10 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.chainmail.frames.Protos;
@@ -48,19 +47,22 @@ public final class SimulatedAuthority {
 
   private record Change(DirectoryChange change, long atMillis) {}
 
+  private final World world;
   private final Machine machine;
   private final Dice dice;
   private final SigningKey key;
   private final Trust trust;
   private final List<Change> changes = new ArrayList<>();
   private final DirectoryState directory = new DirectoryState();
-  private final Set<UserId> keepers = new HashSet<>();
+  private final NavigableMap<Long, Optional<UserId>> keeperSince =
+      new TreeMap<>(Map.of(Long.MIN_VALUE, Optional.empty()));
   private long lastSignIn;
 
   /** Every device checks the same signatures, and once is enough to know the answer. */
   private final Map<Hash, Boolean> checked = new HashMap<>();
 
   public SimulatedAuthority(World world) {
+    this.world = world;
     machine = new Machine(world, "authority", Machine.Uplink.DATA_CENTRE);
     dice = world.dice().split();
     key = newKey();
@@ -127,13 +129,12 @@ public final class SimulatedAuthority {
     decree(Decreed.newBuilder().addRotas(Protos.bytes(next.encode())), old.map(Rota::id), role);
   }
 
-  /** A keeper belongs in every ward, whoever removed them before. */
-  public boolean hasNamedKeeper(UserId user) {
-    return keepers.contains(user);
+  public boolean wasKeeperAt(UserId user, long millis) {
+    return keeperSince.headMap(millis, true).lastEntry().getValue().equals(Optional.of(user));
   }
 
   public void nameKeeper(Optional<UserId> keeper) {
-    keeper.ifPresent(keepers::add);
+    keeperSince.put(world.millis(), keeper);
     Optional<RecordsPolicy> old = directory.decrees().policy();
     RecordsPolicy next =
         RecordsPolicy.issue(old.map(RecordsPolicy::serial).orElse(0L) + 1, keeper, true, key);

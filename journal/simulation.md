@@ -237,7 +237,7 @@ In seed 656 a member was left out of a successor. A send that has stopped used t
 | A witness's knowledge counted only if the witness never stopped | It counts if the witness lasted until the message left |
 | Nothing asked whether a lost addition is repeated | `CARRIES_OVER` does |
 
-We kept the others that came with restores, since each matches a stated limit. One is wider than it need be: whoever has ever been named keeper may keep a seat.
+We kept the others that came with restores, since each matches a stated limit. Four were [still too wide](#a-third-reading).
 We tried to excuse from idleness only the device that lacks a lost key. That was wrong, because its colleagues look it up each time that it asks.
 
 Some rules asked for more than is promised, and now excuse these cases. Each is in [the manual](../docs/restore.md#limits), except the last two.
@@ -303,3 +303,37 @@ None lost, repeated, reordered or leaked a message.
 
 The device was expected to shrink. Its sources had 26,092 lines in 0.2.0 and 27,894 before this reading, which added about 180 more. Two pieces that were written twice went.
 `HeldBackSends` could go if a send kept its place in the store's order as it moves. That needs a change to all three stores, and we did not try it.
+
+## A third reading
+
+Another model narrowed four excuses to what the manual states, in `081aeba8`. The suite's 200 seeds still pass.
+
+| Excuse | Now |
+|---|---|
+| Any late entry but a message explained an alarm about a missing body | Only where a successor ordered the erasure, and the late entry is a hold, or takes an admin's rights and leaves the order's author without any |
+| A lost entry that added someone again let them hold every key of that part | Only if the message or its key left after that entry was saved. A founding does not count |
+| A change could wait to expire if any ward had left its author out | Only if its own ward has |
+| Whoever had ever been named keeper might keep a seat | They may read while the authority or the chain names them. At the end only the present keeper may keep a seat |
+
+An admission that stays on the chain still excuses all earlier keys, since whoever is added reads history.
+
+### Fresh seeds with these rules
+
+10,670 unused seeds from 6,000,000 ran on the product's code of `f5bc90b3`, and four failed. **One is a leak.** None lost, repeated or reordered a message.
+The product was not changed during this reading, and no rule excuses them.
+
+| Seed | Rule | What happened |
+|---|---|---|
+| 6001062 | `CONFIDENTIAL` | **A removed member stayed in the ward and was given its new keys.** A successor was founded without his removal, and he was named keeper there. A second restore closed it, and he was replaced as keeper. `LostRights` takes over the closed part's intruders less its keeper, whom no policy can replace there, so the third part forgot the removal. The old excuse for keepers passes this seed |
+| 6003160 | `NO_FALSE_ALARM` | A new sign-in had fetched erased messages, and was reading the chain a second time. A restore then took the order to erase. The device reported a missing body before anyone had handed the order back. The old rules fail it too |
+| 6006567 | `SETTLES` | A new device's send took 6.0 s against the bound of 5, while it fetched 8,400 older entries. It looks like 5003634 |
+| 6009653 | `STAYS_UP` | A device had not fallen idle after five minutes, in a run with a theft and a lying relay. It sent and received normally afterwards. We did not find what kept it busy. The old rules fail it too |
+
+### Tests that had changed
+
+| Change | Verdict |
+|---|---|
+| `f5bc90b3`, `Sabotage` | As strict, by reading. The assertion is the same, and only the sabotaged relay stops replaying pushes |
+| `2c13b87d` | Stricter, by reading. It adds cases and narrows excuses |
+| `9cda4fa5`, `ContentionTest` | Its model is kinder and its bounds are tighter. Five of its cases fail on the code before it. But the old test fails on the new code in one seed of four, with 1,010 ms against 1,000. The old model fetched each new key, which the leader now pushes, so no case bounds a sender that must fetch it |
+| `f9545765`, `ErasingTest` | The assertions are the same, and the new case fails on the code before it. Each day now ends with 20 s awake. Without them three cases fail, since a device that has just woken no longer erases |

@@ -324,7 +324,7 @@ The product was not changed during this reading, and no rule excuses them.
 
 | Seed | Rule | What happened |
 |---|---|---|
-| 6001062 | `CONFIDENTIAL` | **A removed member stayed in the ward and was given its new keys.** A successor was founded without his removal, and he was named keeper there. A second restore closed it, and he was replaced as keeper. `LostRights` takes over the closed part's intruders less its keeper, whom no policy can replace there, so the third part forgot the removal. The old excuse for keepers passes this seed |
+| 6001062 | `CONFIDENTIAL` | **A removed member stayed in the ward and was given its new keys.** A successor was founded without his removal, and he was named keeper there. A second restore closed it, and he was replaced as keeper. `LostRights` takes over the closed part's intruders less its keeper, whom no policy can replace there, so the third part forgot the removal. The old excuse for keepers passes this seed. **It has since been fixed:** the keeper is now taken over with the others, and `FoundAfterRestoresTest` has the story |
 | 6003160 | `NO_FALSE_ALARM` | A new sign-in had fetched erased messages, and was reading the chain a second time. A restore then took the order to erase. The device reported a missing body before anyone had handed the order back. The old rules fail it too |
 | 6006567 | `SETTLES` | A new device's send took 6.0 s against the bound of 5, while it fetched 8,400 older entries. It looks like 5003634 |
 | 6009653 | `STAYS_UP` | A device had not fallen idle after five minutes, in a run with a theft and a lying relay. It sent and received normally afterwards. We did not find what kept it busy. The old rules fail it too |

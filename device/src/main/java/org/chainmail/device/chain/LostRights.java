@@ -47,13 +47,15 @@ public final class LostRights {
    * unconfirmed are left out, as they get no key anyway.
    */
   public Set<UserId> intruders() {
-    Access access = successor.access();
+    return Sets.filter(seatedIntruders(), user -> !successor.access().charter().isKeeper(user));
+  }
+
+  /** With the keeper, who may stay only until replaced. A closed part never hears of that. */
+  private Set<UserId> seatedIntruders() {
     return Sets.filter(
         intruders,
         user ->
-            access.isMember(user)
-                && !successor.roster().cutoffs().isUnconfirmed(user)
-                && !access.charter().isKeeper(user));
+            successor.access().isMember(user) && !successor.roster().cutoffs().isUnconfirmed(user));
   }
 
   /** The admins who should be plain members. */
@@ -81,9 +83,9 @@ public final class LostRights {
   private void replay(OldChain chain) {
     LostRights earlier = in(chain.old(), chain.store());
     putOut.addAll(chain.putOut());
-    earlier.intruders().stream().filter(earlier.putOut::contains).forEach(putOut::add);
+    earlier.seatedIntruders().stream().filter(earlier.putOut::contains).forEach(putOut::add);
     intruders.addAll(putOut);
-    intruders.addAll(earlier.intruders());
+    intruders.addAll(earlier.seatedIntruders());
     demoted.addAll(chain.demoted());
     demoted.addAll(earlier.falseAdmins());
     Cutoffs doubts = chain.doubts();

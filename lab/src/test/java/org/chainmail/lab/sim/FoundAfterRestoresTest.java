@@ -187,6 +187,30 @@ class FoundAfterRestoresTest extends SimulatedWard {
   }
 
   @Test
+  void aLostRemovalOutlastsItsSubjectsTimeAsKeeperAndASecondRestore() {
+    List<Long> backup = relay.backUp();
+    List.of(sister, nurse).forEach(other -> other.run(DeviceCore::suspend));
+    site.witnesses().forEach(witness -> doctor.machine().cutWayTo(witness.machine()));
+    change(doctor, new Control.Members(List.of(nurse.user()), List.of()));
+    doctor.machine().kill();
+    restore(backup);
+    announce();
+    site.authority().nameKeeper(Optional.of(nurse.user()));
+    settle();
+    send(sister, "founds the successor");
+    int second = relay.shardCount() - 1;
+    restore(second, relay.backUp());
+    site.authority().nameKeeper(Optional.of(sister.user()));
+    announceSecond(second);
+    doctor.start();
+    settle();
+    send(sister, "after the removal has come back");
+    ConversationId last = ((Outcome.Saved) outcomes.getLast()).receipt().conversation();
+    assertThat(outcomes).hasSize(2);
+    assertThat(sister.view(last).orElseThrow().access().isMember(nurse.user())).isFalse();
+  }
+
+  @Test
   void aMemberWhoIsOutOfTheSuccessorStopsAskingForItsKey() {
     List<Long> backup = relay.backUp();
     saveOnlyOn(doctor, "lost for good");

@@ -106,8 +106,8 @@ processes was not itself reproduced, so these are its likely causes and not prov
 - **A remover started again for each newcomer.** Its list of certificates had to cover every member, so each rival's addition made it fetch all 920 again, which takes 220 ms on a
   mobile link. Its own messages waited behind that. It now keeps the list, and grants the key to newcomers once the run has landed. The test for this found that such a grant was
   lost whenever the epoch arrived in a later step than the removal.
-- **The furthest senders were voided again and again.** They are the last to be back after a removal, so the next one often came first. The leader now holds a removal until
-  the last epoch is as old as an answer may take, and then takes the oldest first. No removal is held for more than 500 ms in all. A removal's place is loose only where nobody waits yet.
+- **The furthest senders were voided again and again.** They are the last to be back after a removal, so the next one often came first. In `9cda4fa5` the leader held a removal until
+  the last epoch was as old as an answer may take, for 500 ms at most, and then took the oldest first. That was taken out again, as below.
 
 These are from `RemovalsBenchmark` in `0827de6d` with 160 writers, at 130 messages a second for 20 s. Each is one seed, in ms.
 
@@ -127,9 +127,12 @@ Keeping the list gains nothing measurable in so short a run, where computing is 
 | No hold | 323 | 721 | 2,441 |
 | A hold, and every try of a removal starts loose | 259 | 2,579 | 13,610 |
 | A hold of up to 1 s, and only the first try is loose | 259 | 843 | 1,455 |
-| **A hold of up to 500 ms, loose only in an empty plan** | 261 | 653 | 951 |
+| A hold of up to 500 ms, loose only in an empty plan | 261 | 653 | 951 |
 
 The hold raises a removal's median from 99 to 162 ms there. In the quiet channel it changes nothing for messages: 194 ms against 192.
+
+**The hold was not kept.** It came with a kinder model in `ContentionTest`, whose senders no longer fetched each new key. With the old model put back, mobile senders' p99 was 1,125 and 1,159 ms in two seeds of four,
+against a limit of 1,000 that the code without it meets. It also lets a removed member read for longer, and its gain had been seen only in simulated time. It is worth another try, with both models and on real processes.
 
 **The target of 250 ms is about the floor.** A sender 70 ms away who meets one removal pays a round trip to lose, up to one while the removal is signed, one to seal again and one for its
 offer. That is 210 to 280 ms, and none of it can go while a message must be sealed under the new key and signed for its position.

@@ -70,7 +70,6 @@ public final class Plan implements Contention {
   private final int maxEntries;
   private final Punctuality punctuality = new Punctuality();
   private final SlowTurns slowTurns = new SlowTurns();
-  private final RemovalTurns removalTurns = new RemovalTurns();
 
   /** By device, in chain order. Firm places come before the others. */
   private final LinkedHashMap<Hash, Place> places = new LinkedHashMap<>();
@@ -116,7 +115,6 @@ public final class Plan implements Contention {
       cutAt(place);
     }
     waiting.remove(run.device());
-    removalTurns.leave(run);
     admit(tail, run);
   }
 
@@ -129,7 +127,6 @@ public final class Plan implements Contention {
     for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && hasRoom(tail); left--) {
       admit(tail, waiting.pollFirstEntry().getValue());
     }
-    removalTurns.release(clockNanos).forEach(run -> admit(tail, run));
     for (ProposedRun run : slowTurns.start(patienceNanos(tail), clockNanos)) {
       dropLoosePlaces();
       if (!places.containsKey(run.device()) && place(tail, run, Hold.SLOW_TURN)) {
@@ -146,7 +143,7 @@ public final class Plan implements Contention {
   @Override
   public boolean isIdle() {
     // An idle plan is cached and gets no ticks, so it would never let go of a run that it held.
-    return places.isEmpty() && waiting.isEmpty() && slowTurns.isIdle() && removalTurns.isIdle();
+    return places.isEmpty() && waiting.isEmpty() && slowTurns.isIdle();
   }
 
   private void advanceClock(long nowNanos) {
@@ -156,9 +153,6 @@ public final class Plan implements Contention {
   }
 
   private void admit(Tail tail, ProposedRun run) {
-    if (removalTurns.hold(run, punctuality.of(run), clockNanos)) {
-      return;
-    }
     if (places.isEmpty() || !places.firstEntry().getValue().isFirm()) {
       Tail.Attempt attempt = tail.attempt(run);
       if (attempt == Tail.Attempt.APPENDED) {
@@ -173,8 +167,8 @@ public final class Plan implements Contention {
       return;
     }
     // A device drops its epoch when it sees a rival's. And no message can be planned behind a
-    // removal, so where nobody waits yet, that gets one try which holds nobody up.
-    if (run.repeatsEpochOf(plannedState(tail)) || (run.replacesEpochs() && places.isEmpty())) {
+    // removal, so that gets one try which holds nobody up.
+    if (run.repeatsEpochOf(plannedState(tail)) || run.replacesEpochs()) {
       punctuality.of(run).doubt();
     }
     boolean firm = punctuality.isReliable(run, graceNanos(tail), clockNanos);
@@ -255,9 +249,6 @@ public final class Plan implements Contention {
   private void onAppended(ProposedRun run) {
     punctuality.of(run).onAppended();
     slowTurns.leave(run);
-    if (run.replacesEpochs()) {
-      removalTurns.onLanded(punctuality.patienceNanos(), clockNanos);
-    }
   }
 
   private void cutOverdue(Tail tail) {

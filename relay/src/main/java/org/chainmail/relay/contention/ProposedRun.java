@@ -93,7 +93,7 @@ public record ProposedRun(
   }
 
   /** Whether it is a removal with the epoch that follows it. */
-  public boolean replacesEpochs() {
+  boolean replacesEpochs() {
     return firstHeader().kind() == Kind.MEMBERS && entries.getLast().header().kind() == Kind.EPOCH;
   }
 

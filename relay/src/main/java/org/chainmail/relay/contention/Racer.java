@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.EvictingQueue;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Queue;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
@@ -49,7 +48,6 @@ final class Racer {
   private boolean answered;
   private boolean doubted;
   private long seenAtNanos;
-  private OptionalLong tryingSinceNanos = OptionalLong.empty();
   private int misses;
   private long missedAtNanos;
   private int keptSinceMiss;
@@ -95,7 +93,6 @@ final class Racer {
     answerNanos = Math.clamp(answerNanos, 0, LONGEST_ANSWER_NANOS);
     offer = null;
     seenAtNanos = nowNanos;
-    tryingSinceNanos = OptionalLong.of(tryingSinceNanos.orElse(nowNanos));
   }
 
   /** Nobody waits for its run unless it has answered an offer. */
@@ -123,7 +120,6 @@ final class Racer {
   void onAppended() {
     offer = null;
     overtaken.clear();
-    tryingSinceNanos = OptionalLong.empty();
     keptSinceMiss = Math.min(keptSinceMiss + 1, MOST_MISSES * FORGIVING_ANSWERS);
   }
 
@@ -158,11 +154,6 @@ final class Racer {
 
   long seenAtNanos() {
     return seenAtNanos;
-  }
-
-  /** When the first of its runs came that have yet to land. */
-  long tryingSinceNanos() {
-    return tryingSinceNanos.orElse(seenAtNanos);
   }
 
   void onKeptTurn() {

@@ -52,7 +52,7 @@ final class PendingChain implements Tail, History {
 
   void onRun(ProposedRun run, long nowNanos) {
     if (contention == null) {
-      if (!run.replacesEpochs() && attempt(run) != Attempt.LOST) {
+      if (attempt(run) != Attempt.LOST) {
         return;
       }
       contention = contentions.apply(state.conversation());

@@ -48,7 +48,6 @@ final class SimulatedWard implements Tail {
     ByteString padding = ByteString.EMPTY;
     OptionalInt claimedRoundTripMs = OptionalInt.empty();
     private boolean insists;
-    private Runnable next;
     int signatures;
     int rejections;
     Entry entry;
@@ -56,7 +55,7 @@ final class SimulatedWard implements Tail {
     /** The epoch that follows its removal, in the same run. */
     private List<Entry> rest = List.of();
 
-    /** Seals its send again on seeing that the epochs have closed, if it is that kind of member. */
+    /** Starts its send again after a rejection, if it is that kind of member. */
     private Runnable again;
 
     long since;
@@ -81,9 +80,9 @@ final class SimulatedWard implements Tail {
       sign(delivered.floorEntry(now - oneWay()).getValue().head());
     }
 
-    /** As a real device does, seals again if its epoch closes. */
+    /** As a real device does, fetches the new key and seals again if its epoch closes. */
     void sendThroughRekeying() {
-      again = this::sendThroughRekeying;
+      again = () -> after(2 * oneWay(), this::sendThroughRekeying);
       long first = entry == null ? now : since;
       send();
       since = first;
@@ -117,14 +116,9 @@ final class SimulatedWard implements Tail {
 
     /** Sends again and again from now on. */
     void insist(Habits newHabits) {
-      insist(newHabits, this::send);
-    }
-
-    void insist(Habits newHabits, Runnable sending) {
       habits = newHabits;
       insists = true;
-      next = sending;
-      sending.run();
+      send();
     }
 
     private void sign(Head previous) {
@@ -147,9 +141,8 @@ final class SimulatedWard implements Tail {
 
     private void hear(RelayFrame answer) {
       if (answer.hasRejected() && again != null) {
-        return;
-      }
-      if (answer.hasRejected()) {
+        again.run();
+      } else if (answer.hasRejected()) {
         rejections++;
         entry = null;
       } else if (entry != null && baseIsAging()) {
@@ -159,16 +152,7 @@ final class SimulatedWard implements Tail {
       } else if (entry != null && habits.signsOffers) {
         sign(Protos.headBefore(answer.getOffer().getIndex(), answer.getOffer().getPrevious()));
       } else if (insists) {
-        after(60 * MS, next);
-      }
-    }
-
-    private void onClosing(long index) {
-      if (again != null
-          && entry != null
-          && entry.header().base().index() < index
-          && entry.header().seq() > state.lastSeq(entry.header().device())) {
-        again.run();
+        after(60 * MS, this::send);
       }
     }
 
@@ -180,7 +164,7 @@ final class SimulatedWard implements Tail {
       waitsMs.add((now - since) / (double) MS);
       entry = null;
       if (insists) {
-        next.run();
+        send();
       }
     }
 
@@ -319,10 +303,6 @@ final class SimulatedWard implements Tail {
   public boolean append(ProposedRun run, Extension.Fits fits) {
     if (!run.previous().equals(state.head()) || !judge(state, run).equals(fits)) {
       throw new AssertionError("appended without compare-and-swap");
-    }
-    if (fits.state().access().closings() > state.access().closings()) {
-      long index = fits.state().head().index();
-      members.forEach(each -> after(COMMIT + each.oneWay(), () -> each.onClosing(index)));
     }
     state = fits.state();
     fits.steps().forEach(step -> hashes.add(step.link().hash()));

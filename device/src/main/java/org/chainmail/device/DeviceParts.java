@@ -1,6 +1,7 @@
 package org.chainmail.device;
 
 import com.google.common.base.Suppliers;
+import java.util.List;
 import java.util.function.Supplier;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.DeviceListener;
@@ -230,7 +231,11 @@ final class DeviceParts {
   /** Another process may have settled this one's sends, or died and left its own. */
   private void pollSharedStore() {
     conversations.stream().forEach(each -> each.outboxInUse().ifPresent(Outbox::wake));
-    store.changedElsewhere().forEach(id -> conversations.review(id).state.onChangedElsewhere());
+    List<ConversationId> changed = store.changedElsewhere();
+    if (!changed.isEmpty()) {
+      decrees.learnFromOtherProcesses(); // A successor counts only with its restore notice.
+    }
+    changed.forEach(id -> conversations.review(id).state.onChangedElsewhere());
     store.withPendingSends().forEach(id -> conversations.get(id).outbox().adoptIfStuck());
     steps.task(this::pollSharedStore).in(SHARED_STORE_POLL_MILLIS);
   }

@@ -69,6 +69,10 @@ public final class KnownDecrees {
     var _ = take(keptIn(store));
   }
 
+  public void learnFromOtherProcesses() {
+    learn(keptIn(store));
+  }
+
   /** For a store on which no device is open. Each notice was authentic when it was kept. */
   public static List<Integer> restoredShards(DeviceStore store) {
     return keptIn(store).getRestoreNoticesList().stream()

@@ -148,7 +148,8 @@ public final class Restoration implements ActiveConversation.Restorer {
     known
         .judged(sound, known.claims().stream().filter(claim -> !ready.contains(claim)).toList())
         .save(old.state.id(), store);
-    old.state.markChanged();
+    // Other processes on this store notice a view that is written, and not a note.
+    old.state.put(old.state.view());
     old.waiters.wake();
     old.outboxInUse().ifPresent(Outbox::wake);
     sound.forEach(next -> conversations.get(next).state.markChanged());

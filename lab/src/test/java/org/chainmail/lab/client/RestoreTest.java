@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
+import org.chainmail.client.DeviceFolder;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
@@ -81,6 +82,7 @@ class RestoreTest {
             new RemovalAtTheWitness(),
             new SendInFlight(),
             new LostAltogether(),
+            new TwoProcesses(folder.resolve("device")),
             new LostFiles(),
             new Retention(),
             new FalseSuccessor(true),
@@ -408,6 +410,44 @@ class RestoreTest {
       eventually(
           () -> texts(late, ward).size() == 150 && texts(late, ward).getLast().equals("obs 149"));
       assertThat(texts(late, successor(late, ward))).containsExactly("we go on");
+    }
+  }
+
+  /** The process that follows is offline, so it has only the folder to learn from. */
+  private final class TwoProcesses implements Story {
+    private final Queue<String> followed = new ConcurrentLinkedQueue<>();
+    private final Queue<ConversationId> continued = new ConcurrentLinkedQueue<>();
+    private final Conversation ward;
+    private final Device follower;
+
+    TwoProcesses(Path home) throws IOException {
+      DeviceFolder.enrol(home, hospital.cluster().invite(hospital.user("two-ann").name()));
+      hospital.awaitDirectory();
+      ward = Hospital.found(hospital.open(Device.at(home)));
+      follower = hospital.open(Device.at(home).suspended());
+    }
+
+    @Override
+    public void afterTheBackup() {
+      Conversation own = follower.conversation(ward.id());
+      own.follow(0, message -> followed.add(message.text().orElseThrow()));
+      follower.listen(
+          new DeviceListener() {
+            @Override
+            public void onChanged(ConversationId changed) {
+              if (changed.equals(ward.id())) {
+                var _ = own.summary().thenAccept(now -> now.successor().ifPresent(continued::add));
+              }
+            }
+          });
+      saved(ward.send("stop dose"));
+    }
+
+    @Override
+    public void afterTheNotice() {
+      ConversationId next = saved(ward.send("we go on")).receipt().conversation();
+      eventually(() -> continued.contains(next) && followed.size() == 2);
+      assertThat(followed).containsExactly("stop dose", "we go on");
     }
   }
 

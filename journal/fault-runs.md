@@ -190,7 +190,7 @@ chain and makes no duplicate, and the delay that settles the race leaves every a
 ### On ten machines
 
 One run. Four stores, two gateways and a witness each had a 2-core virtual machine, with three shards of three replicas and no `tune`.
-Each load had an 8-core one. [`lab/fault-schedule.tsv`](../lab/fault-schedule.tsv) lists the faults: eight power cuts, two of them on
+Each load had an 8-core one. `lab/fault-schedule.tsv`, as it was in `a371d040`, lists the faults: eight power cuts, two of them on
 all servers; one-way and two-way partitions; slow, old and empty disks; a second restart beside a dead node; and a drain.
 
 ```sh
@@ -327,3 +327,88 @@ We read the tests that were reported as replaced against 0.2.0's, and searched t
 
 The checker's new excuses for restores apply only to runs that have one, and 0.2.0's simulation had none. Two are wider than the manual's limits. Any send that is given up after a
 restore is excused, even one that never left its device. And once an entry is lost for good, a key that goes to someone who was never a member is no longer a leak by that fact alone.
+
+## The last check for 0.3.0
+
+The runs above never showed a backlog clearing, left one pause unexplained, and tried no lying relay. A model that had written none of the product ran these to close those gaps,
+and judged them against the brief and [the guarantees](../docs/guarantees.md). It then wrote the one fix below, which nobody else has reviewed.
+
+### Method
+
+Four stores and three gateways each had a 4-core AMD EPYC virtual machine, and the witness a 2-core one. There were three shards, with default settings and heaps, after `tune`.
+`chaos record` had a 4-core machine, `blackbox` an 8-core one, and the bench's 3,011 devices two more. The bench sends 800 messages a second, and 8,000 for 15 s, and ends quietly so that every send must finish.
+All three loads change the members of conversations. [`lab/fault-schedule.tsv`](../lab/fault-schedule.tsv) lists the faults. Disks were synced after setting up and after a data folder was replaced, but not just before a power cut.
+
+```sh
+./chainmail cluster create --dir lab --hosts a,b,c,d,e,f,g,h --nodes 7 --stores 4 --shards 3   # then add browsers' certificates
+./chainmail chaos record --dir lab --out run1 --seconds 530 --seed 28001
+python3 -m blackbox.record ../chainmail lab run2 --seconds 520 --browsers 3 --page https://a:7001/
+./chainmail bench workloads/fault-backlog.json --dir lab --scale 0.02 --no-rehearsal --allow-starved --listen 0.0.0.0:6999 --workers 2
+```
+
+The first run was on `f5bc90b3`. The second was on `081aeba8` with the fix of `250dbe19`. For lack of time it had two browsers, and left out the 115 s of slow machines from the schedule and the workload.
+Later commits have not run on separate machines.
+
+### What was judged
+
+| | First run | Second run |
+|---|---|---|
+| `chaos`: saved, and refused | 44,316 and 1,882 | 32,830 and 2,068 |
+| Its changes of members | 192 | 132 |
+| `blackbox`: saved, and refused | 33,073 and 32 | 24,654 and 21 |
+| Its browsers' sends, and the times that one was killed | 3,105 and 41 | 1,782 and 21 |
+| Its urgent files, handovers and sign-ins at a shared PC | 30, 28 and 28 | 26, 25 and 25 |
+| Its sends that began with no majority | 642 | 650 |
+| The bench's saved messages, each found on the relay afterwards | 504,415 | 412,237 |
+| Its measured sends or deliveries that never finished | 0 | 0 |
+| Result | All 13 and all 17 rules kept, and no violation in the bench | The same |
+
+The refused sends were strict, cancelled or brief, waited behind a voided one, or came from someone who had been removed. No server's files held the second judge's text, and the Python verifier found all six exports sound.
+
+### How long it took
+
+The bench called both runs spoiled, because four machines in each were starved for some seconds, and its generator ran up to 5 s late in the surge. So these times are not the relay's alone.
+
+| After | Result |
+|---|---|
+| All servers lost power for 2 s, four times | Every shard gave receipts again 7 to 9 s after the cut. The bench's backlog was delivered 11 to 14 s after it, and the last waiting send of `chaos` was saved within 16 s |
+| A second store lost power beside a dead one | Its shards gave no receipt for 8 to 9 s |
+| The stores were cut from each other for 10 s | Receipts resumed 1 s after the cut ended |
+| The surge, during which a store lost power | Deliveries took up to 21 s, and the backlog was gone within 10 s of the surge's end |
+| A gateway lost power, or devices could not hear it | Delivery p99 in the worst second was 1.2 to 2.1 s |
+| Any other fault | No shard of `chaos` paused for over a second |
+
+| Slow machine | `cluster status` named it | Delivery p99 in the worst second as it began |
+|---|---|---|
+| A gateway's packets delayed by 150 ms | Within 5 s | 604 ms, and under 100 ms after 4 s |
+| A leader's packets delayed by 60 ms | Within 5 s | 421 ms, and under 100 ms after 4 s |
+| 5% of a gateway's packets lost | Within 5 s, but no longer during the last 6 s of the loss | 290 ms, and under 100 ms after 4 s |
+| A leader's disk limited to 20 operations a second | Within 5 s | 70 ms |
+
+`cluster status` also named a node six times when we had slowed none: during the bench's import, after a refill, in the surges, and after restarts. While nothing that n1 sent reached another node, it said
+"UNAVAILABLE: every gateway is down", as n1 saw it, although the cluster was serving. The slowest send of `blackbox` was a browser's, at 31 s. Its machine was nearly full, and it notes a browser's receipt only at the next read, but we did not trace that one.
+
+**The pause of 5.6 s did not come back, so it is still unexplained.** We gave one shard three 2-core stores, a gateway and a witness, and ran `workloads/fault-refill.json` with `chaos record` beside it.
+The leader lost power, and 50 s later lost it again and came back with the disk from the first cut. The longest stall was 182 ms, over 93,422 messages. The old and empty disks of the two runs above caused no pause either.
+
+### A follower stayed behind after a restore
+
+On that cluster, three members piped ten lines a second each into two wards, while two others followed both. Every store was backed up, a member was removed, and every store then lost power and was given its backup.
+A script, which is not in the repository, ran `cluster resume`, and compared every receipt and every read with what a new device read at the end.
+
+All 3,347 saved messages were there once and in one order, six sends were of unknown fate, and the removed member read nothing that followed. But **one `read --follow` never went on into the successor**, and another did so 15 s late.
+Each shared its device's folder with a second follower. Only the process that checked the successor's founding was woken, because it keeps its verdict in a note, and other processes watch only views.
+The simulation has no two processes on one device, so it could not see this.
+
+`250dbe19` writes the closed part's view as well, and has the other processes take the restore notice from the store. Its story in `RestoreTest` fails without that. We repeated the restore once with the fix.
+It saved 2,916 sends and left six of unknown fate, and each follower that was still a member went on within a second of the first receipt. The slowest sends took 27 and 29 s.
+
+### A lying relay
+
+On one machine and on `f5bc90b3`, `./chainmail demo` showed a swap as a broken link, and a fork to both sides in 1.4 s, with evidence that verified offline. All 245 tests of `org.chainmail.lab.liar` and `DetectionTimeTest` passed.
+Those are the authors' own scenarios. No new lie was tried.
+
+### Not checked
+
+These runs had no browser in a restore, no proxy, and no browser but Chromium. They had no skewed clock, full or damaged disk, lost zone, rollback of every disk, revocation, erasure or legal hold.
+The store that heard nothing led no shard, so no leader was tried that way. The load was a fiftieth of the hospital's.

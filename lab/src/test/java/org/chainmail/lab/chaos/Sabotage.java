@@ -29,6 +29,8 @@ enum Sabotage {
   RETURNING_REPLICA_RULE_OFF,
   DEDUPLICATION_OFF;
 
+  private static final long SLOW_READ_MILLIS = 2000;
+
   Launch launch(Path folder) throws IOException {
     Path classes = folder.resolve("sabotage");
     switch (this) {
@@ -40,8 +42,9 @@ enum Sabotage {
       case DEDUPLICATION_OFF -> {
         rewrite(classes, "org.chainmail.protocol.ChainRules", "headerFault", allowRepeatedSeqs());
         rewrite(classes, "org.chainmail.relay.shard.Sequencer", "route", forgetLastSeq());
-        // A replayed push could tell the sender that its run has landed, before the retry does.
+        // A replayed push or a read could show the sender its run before its retry is answered.
         rewrite(classes, "org.chainmail.relay.shard.RecentPushes", "between", returnEmpty());
+        rewrite(classes, "org.chainmail.relay.shard.Leadership", "read", sleepFirst());
       }
     }
     return Rig.LIGHT.withClassPathPrefix(classes);
@@ -77,6 +80,22 @@ enum Sabotage {
     return dropBody.andThen(
         CodeTransform.endHandler(
             code -> code.invokestatic(optional, "empty", MethodTypeDesc.of(optional)).areturn()));
+  }
+
+  private static CodeTransform sleepFirst() {
+    return new CodeTransform() {
+      @Override
+      public void atStart(CodeBuilder code) {
+        code.loadConstant(SLOW_READ_MILLIS)
+            .invokestatic(
+                ClassDesc.of(Thread.class.getName()), "sleep", MethodTypeDesc.ofDescriptor("(J)V"));
+      }
+
+      @Override
+      public void accept(CodeBuilder code, CodeElement element) {
+        code.with(element);
+      }
+    };
   }
 
   /** Begins the method with {@code machines = EagerMachine.wrap(machines)}. */

@@ -37,7 +37,7 @@ lasted 2 to 3 s, and the mean time to commit over all shards then went from 42 m
 
 With nine, no thread of a store passed 0.38 of a core. The median fell by 30 ms. Every witness then owns a shard too, and the busiest owner takes 0.28 of a core where it took 0.77 to 0.85.
 
-**So a cluster with more than three stores now has a shard for each.** The price is 5.5 cores, and the delay comes first. Six shards were not tried. The p99 is not shown to be better in every run:
+**So a cluster with more than six stores now has a shard for each.** Smaller ones keep what was measured on them. The price is 5.5 cores, and the delay comes first. Six shards were not tried. The p99 is not shown to be better in every run:
 run 4 was worse than both runs with three.
 
 The spells of a second or more that we traced, in run 2, were one gateway whose host took half a core from it. It repeated up to 1,800 segments a second, and its sixteenth of the devices waited.

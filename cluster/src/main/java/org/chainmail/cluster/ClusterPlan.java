@@ -30,7 +30,7 @@ public record ClusterPlan(
   public static final String STORES_HELP =
       "This many of the nodes only store, and the rest only serve devices. Default: all do both.";
   public static final String SHARDS_HELP =
-      "Default: one for each node that stores, or one in all if there are three or fewer.";
+      "Default: one for every three nodes that store, or for each if there are over six.";
   private static final int MAX_SERVERS = 1000;
 
   public ClusterPlan {

@@ -56,11 +56,11 @@ public final class MapEdits {
   }
 
   /**
-   * Each shard pays for its own proposals, so a small cluster has one. In a large one every store
+   * Each shard pays for its own proposals, so a small cluster has few. In a large one every store
    * leads, since a leader does five times a follower's work and a busy one sets the tail.
    */
   public static int usualShards(int nodesThatStore) {
-    return nodesThatStore <= 3 ? 1 : nodesThatStore;
+    return nodesThatStore <= 6 ? Math.ceilDiv(nodesThatStore, 3) : nodesThatStore;
   }
 
   public static int usualReplicas(int nodesThatStore) {

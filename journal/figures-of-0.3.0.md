@@ -8,7 +8,7 @@ No finished run found a violation or a missing delivery, and none reported a sta
 ## A quarter, against the yardstick
 
 `short-shift.json --scale 0.25 --worker-threads 3` ran alternately with the yardstick, `9bc1e11e`. At this size `bench` starts four nodes.
-The yardstick gave them four shards, and the new relay two. [The default has since become four](a-shard-for-every-store.md), which was not measured at this size, so add `--shards 2` to repeat these runs and the surge.
+The yardstick gave them four shards, and the new relay two.
 The last two columns are one more run of the new relay each.
 
 | | `9bc1e11e` | `02c46147` | Target | `--browsers 1` | `--keep-hot ward` |

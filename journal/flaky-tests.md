@@ -54,3 +54,8 @@ A model that had written none of these changes reviewed each.
 | The adversary's `Secrets` | Two excuses took any entry of a removed member for her word, even one from before what she was said to vouch for | Her entry must be at or after it |
 | `AppRoutesTest` | It waits for a refusal that it used to see at once | Kept. The file is read in a later step |
 | The second judge | It passed over the remark that a message had expired | Its new rule is sound, and now also refuses words or urgency in such a remark |
+
+## A retry that had to land twice
+
+`LeaderLossTest` sabotages deduplication, and needs a retry to land before its sender learns that the first try did. It failed in two whole runs of four. We first blamed the leader's replay of missed pushes, and
+took that out of the sabotaged relay, but it failed again. The kept records then showed the sender saved two round trips after it connected, which is a read. The sabotaged relay now takes 2 s over a read. The assertion is unchanged.

@@ -138,7 +138,16 @@ against a limit of 1,000 that the code without it meets. It also lets a removed 
 offer. That is 210 to 280 ms, and none of it can go while a message must be sealed under the new key and signed for its position.
 
 A run's wraps are now pushed when it lands, in the same message as its delivery. Before, each try of a removal sent 2 KB to every member. That gain was not measured by itself.
-**None of this has been timed on real processes on a quiet machine.**
+
+On a quiet machine of 32 cores, at `250dbe19`, which has no hold, with `--light --no-rehearsal`. The generator was late in every run with changes.
+
+| Workload | Delivery p99, ms | p99.9 | Slowest change of members |
+|---|---|---|---|
+| `quiet-channel.json` | 145, 146 | 168, 169 | |
+| `rekey-pauses.json` | 187, 171, 175 | 603, 544, 523 | 0.9 s |
+| `hot-churn.json` | 585, 514, 550 | 2,916, 2,953, 3,637 | 11.4 s, and in the other two runs one of 92 never finished |
+
+So a change of members can still starve in the hot channel. That is a fault of progress, and it is not mended.
 
 ## Where 300 racers' time goes
 

@@ -154,3 +154,5 @@ So a change of members can still starve in the hot channel. That is a fault of p
 Six races of `ward-race.json` were traced on a loaded machine, so the times only show the order of things. Nearly every racer signed twice. The last answer reached the leader after 61 to 92 ms, and
 one push of 299 entries and 190 KB left after 82 to 113. That push takes 51 ms on the workload's Wi-Fi, after 10 ms of travel, so the last receipt cannot come much before 150 ms.
 It came after 235 to 676. The rest is writing 190 MB to 1,000 connections, and the generator's reading of it on six threads. So shorter entries would help, and a different plan would not. Nothing was changed.
+The hold does not cure it. At `02c46147`, which has the hold, three runs on another idle machine of that size gave a p99 of 453, 422 and 477 ms. Their slowest changes took 1.3 s and 8.8 s, and in the third one never finished.
+The change that starves has not been traced.

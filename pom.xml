@@ -303,6 +303,11 @@
             <forkCount>${test.forks}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            <!-- A test that hangs is interrupted. One that ignores that loses its JVM. -->
+            <properties>
+              <configurationParameters>junit.jupiter.execution.timeout.default=15m</configurationParameters>
+            </properties>
+            <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
             <environmentVariables>
               <CHAINMAIL_ACCOUNT_KEY>${project.build.directory}/account-key</CHAINMAIL_ACCOUNT_KEY>
             </environmentVariables>

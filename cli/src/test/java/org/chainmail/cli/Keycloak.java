@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.chainmail.cluster.Processes;
 import org.chainmail.wire.Ports;
 
 /** A real Keycloak, started as the manual says, and a user's browser at its login form. */
@@ -123,7 +124,6 @@ final class Keycloak implements AutoCloseable {
 
   @Override
   public void close() {
-    process.descendants().forEach(ProcessHandle::destroyForcibly);
-    process.destroyForcibly().onExit().join();
+    Processes.killWithDescendants(process);
   }
 }

@@ -150,6 +150,16 @@ class ModuleRulesTest {
   }
 
   @Test
+  void nothingWaitsForAProcessByItsIdAlone() {
+    noClasses()
+        .should()
+        .callMethod(Process.class, "onExit")
+        .orShould()
+        .callMethod(ProcessHandle.class, "onExit")
+        .check(PRODUCT);
+  }
+
+  @Test
   void onlyConsensusKnowsTheRaftLibrary() {
     noClasses()
         .that()

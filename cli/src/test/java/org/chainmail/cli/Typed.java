@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.chainmail.cluster.Processes;
 
 /** One command, running as a process of its own. Its output goes to files, so it never blocks. */
 final class Typed {
@@ -68,7 +69,7 @@ final class Typed {
   }
 
   void kill() {
-    process.destroyForcibly().onExit().join();
+    Processes.kill(process);
   }
 
   String out() {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class TrackedProcess {
   private static final int LOG_TAIL_BYTES = 2000;
   private static final Duration STOP_GRACE = Duration.ofSeconds(30);
-  private static final Duration KILL_GRACE = Duration.ofSeconds(60);
+
   private static final Set<Process> ATTACHED = ConcurrentHashMap.newKeySet();
 
   static {
@@ -75,7 +75,7 @@ public final class TrackedProcess {
       Files.writeString(folder.resolve("pid"), process.pid() + "\n");
       if (!launch.detached()) {
         ATTACHED.add(process);
-        var _ = process.onExit().thenAccept(ATTACHED::remove);
+        var _ = Processes.whenEnded(process).thenRun(() -> ATTACHED.remove(process));
       }
     } catch (IOException e) {
       throw new ClusterException("Could not start the process in %s: %s".formatted(folder, e), e);
@@ -84,7 +84,7 @@ public final class TrackedProcess {
 
   /** Completes when the process that this object started has ended. */
   public CompletableFuture<Integer> exitStatus() {
-    return Objects.requireNonNull(child).onExit().thenApply(Process::exitValue);
+    return Processes.whenEnded(Objects.requireNonNull(child));
   }
 
   /** An error that ends with what the process last logged. */
@@ -107,16 +107,12 @@ public final class TrackedProcess {
   }
 
   void kill() {
-    handle()
-        .ifPresent(
-            process -> {
-              process.destroyForcibly();
-              if (!Waiting.until(KILL_GRACE, () -> hasEnded(process))) {
-                throw new ClusterException(
-                    "Process %d did not end. Does it belong to another user?"
-                        .formatted(process.pid()));
-              }
-            });
+    Process own = child;
+    if (own != null && own.isAlive()) {
+      Processes.kill(own);
+    } else {
+      handle().ifPresent(Processes::kill);
+    }
   }
 
   /** Java itself can send only TERM and KILL. */
@@ -125,11 +121,11 @@ public final class TrackedProcess {
         .ifPresent(
             process -> {
               try {
-                new ProcessBuilder("sh", "-c", "kill -s " + name + " " + process.pid())
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start()
-                    .onExit()
-                    .join();
+                Processes.exitStatus(
+                    new ProcessBuilder("sh", "-c", "kill -s " + name + " " + process.pid())
+                        .redirectError(ProcessBuilder.Redirect.DISCARD)
+                        .start(),
+                    STOP_GRACE);
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
@@ -173,17 +169,7 @@ public final class TrackedProcess {
     if (own != null && own.pid() == process.pid()) {
       return !own.isAlive();
     }
-    return !process.isAlive() || isZombie(process);
-  }
-
-  /** In a container nobody may ever collect an orphan, and Java then counts it as alive. */
-  private static boolean isZombie(ProcessHandle process) {
-    try {
-      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
-      return status.contains("State:\tZ") && status.contains("Threads:\t1\n");
-    } catch (IOException e) {
-      return false;
-    }
+    return Processes.hasEnded(process);
   }
 
   private Optional<Long> recordedPid() {

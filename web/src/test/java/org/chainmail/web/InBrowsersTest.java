@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,10 +85,12 @@ class InBrowsersTest {
             .redirectOutput(DIR.resolve("browser.log").toFile())
             .start();
     try {
-      var _ =
-          browser
-              .onExit()
-              .thenRun(() -> report.completeExceptionally(new IOException("no browser ran")));
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                browser.waitFor();
+                return report.completeExceptionally(new IOException("no browser ran"));
+              }));
       JsonArray failures = JsonParser.array().from(report.get(10, TimeUnit.MINUTES));
       return IntStream.range(0, TESTS.size())
           .mapToObj(

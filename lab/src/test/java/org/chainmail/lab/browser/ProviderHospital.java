@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.chainmail.client.Device;
 import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Processes;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Ports;
@@ -101,8 +102,7 @@ final class ProviderHospital implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    keycloak.descendants().forEach(ProcessHandle::destroyForcibly);
-    keycloak.destroyForcibly().onExit().join();
+    Processes.killWithDescendants(keycloak);
     pushService.stop(0);
     cluster.kill();
     MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);

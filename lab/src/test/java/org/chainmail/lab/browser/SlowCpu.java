@@ -84,7 +84,7 @@ final class SlowCpu implements AutoCloseable {
 
   private static boolean signal(ProcessHandle process, int signal) {
     try {
-      return (int) KILL.invokeExact((int) process.pid(), signal) == 0;
+      return process.isAlive() && (int) KILL.invokeExact((int) process.pid(), signal) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }

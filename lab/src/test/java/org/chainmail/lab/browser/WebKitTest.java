@@ -19,6 +19,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.RecoveryPhrase;
+import org.chainmail.cluster.Processes;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -68,10 +69,7 @@ class WebKitTest extends HospitalTest {
                 "From the next page",
                 "Back again");
       } finally {
-        List<ProcessHandle> all = webKit.descendants().toList();
-        all.forEach(ProcessHandle::destroy);
-        all.forEach(process -> process.onExit().join());
-        webKit.waitFor();
+        Processes.killWithDescendants(webKit);
       }
     }
   }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.chainmail.cluster.Processes;
 import org.chainmail.lab.checker.RecordFile;
 
 /**
@@ -53,7 +54,7 @@ final class HostProcess {
     process.toHandle().destroyForcibly(); // Process.destroyForcibly would close the pipe unread.
     writer.shutdownNow();
     Uninterruptibles.joinUninterruptibly(reader);
-    process.onExit().join();
+    Processes.kill(process);
   }
 
   private void recordEvents() {

@@ -8,10 +8,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.chainmail.cluster.Processes;
 
 /** What can go wrong with a folder. Its process must be stopped or frozen, unless noted. */
 public final class Disks {
@@ -62,12 +64,10 @@ public final class Disks {
    *
    * @return false if this system has no {@code prlimit} command, or the process has gone
    */
-  public static boolean fill(long pid) throws InterruptedException {
+  public static boolean fill(long pid) {
     try {
-      return new ProcessBuilder("prlimit", "--pid", Long.toString(pid), "--fsize=0")
-              .start()
-              .waitFor()
-          == 0;
+      var limit = new ProcessBuilder("prlimit", "--pid", Long.toString(pid), "--fsize=0");
+      return Processes.exitStatus(limit.start(), Duration.ofMinutes(1)) == 0;
     } catch (IOException notInstalled) {
       return false;
     }

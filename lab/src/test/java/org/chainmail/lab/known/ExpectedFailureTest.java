@@ -1,0 +1,44 @@
+package org.chainmail.lab.known;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.opentest4j.TestAbortedException;
+
+class ExpectedFailureTest {
+  @Test
+  void onlyTheNamedAssertionMayFail() {
+    assertThatThrownBy(() -> judge("always", () -> assertThat(1).as("the dose").isZero()))
+        .isInstanceOf(TestAbortedException.class);
+    assertThatThrownBy(() -> judge("always", () -> assertThat(1).as("the set-up").isZero()))
+        .isInstanceOf(AssertionError.class);
+    assertThatThrownBy(
+            () -> judge("always", () -> assertThat(Integer.parseInt("the dose")).isZero()))
+        .isInstanceOf(NumberFormatException.class);
+  }
+
+  @Test
+  void aPassIsAFailureUnlessTheBugShowsOnlyAtTimes() {
+    assertThatThrownBy(() -> judge("always", () -> {})).hasMessageContaining("passes now");
+    assertThatCode(() -> judge("atTimes", () -> {})).doesNotThrowAnyException();
+  }
+
+  private static void judge(String mark, Runnable test) throws Throwable {
+    ExpectedFailure.judge(
+        () -> {
+          test.run();
+          return null;
+        },
+        Marks.class.getDeclaredMethod(mark).getAnnotation(KnownIssue.class));
+  }
+
+  interface Marks {
+    @KnownIssue(failsAt = "the dose")
+    void always();
+
+    @KnownIssue(failsAt = "the dose", atTimes = true)
+    void atTimes();
+  }
+}

@@ -6,7 +6,7 @@
 Each line of the results is accession|patient|result|flag. The file may grow or be replaced while
 the bot runs. The bot may be killed at any moment and started again. It posts nothing twice, because
 each message's id follows from what caused it, and it misses no question, because its position
-passes one only once the answer is saved.
+passes one only once the answer is saved. Lines are best appended, or the file replaced in one move.
 """
 
 import hashlib
@@ -17,7 +17,8 @@ import subprocess
 import sys
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple, TypedDict
 
@@ -26,6 +27,8 @@ EXPIRY_SECONDS = 12 * 60 * 60
 POLL_SECONDS = 0.5
 # A last line with no newline may be half written, until the file has been still for this long.
 STILL_SECONDS = 2
+# A sample whose last lines have gone may be half rewritten, until it has stayed so for this long.
+REWRITE_SECONDS = 30
 
 
 class Event(TypedDict, total=False):
@@ -44,6 +47,7 @@ class Event(TypedDict, total=False):
     disowned: bool
     outcome: str
     reason: str
+    fate_unknown: bool
 
 
 class Result(NamedTuple):
@@ -107,17 +111,19 @@ class ResultsFile:
         self.file = file
         self.version: object = file.stat()
         self.reported: set[str] = set()
+        self.still_seconds = 0.0
 
-    def read_if_changed(self) -> list[Result]:
+    def read_if_changed(self) -> list[Result] | None:
         try:
             stat = self.file.stat()
-            still = abs(time.time() - stat.st_mtime) > STILL_SECONDS
+            self.still_seconds = abs(time.time() - stat.st_mtime)
+            still = self.still_seconds > STILL_SECONDS
             version = (stat.st_ino, stat.st_mtime_ns, stat.st_size, still)
             if version == self.version:
-                return []
+                return None
             lines = self.file.read_text(encoding="utf-8-sig", errors="replace").split("\n")
         except FileNotFoundError:
-            return []  # It is being replaced.
+            return None  # It is being replaced.
         self.version = version
         results = []
         for number, line in enumerate(lines if still else lines[:-1], 1):
@@ -133,50 +139,145 @@ class ResultsFile:
         return results
 
 
-class Posts:
-    """What has been posted of each sample, in order. A result may come back after an amendment."""
+class Journal:
+    """A list of records that outlasts a crash."""
 
-    def __init__(self, pipe: Pipe, journal: Path) -> None:
+    def __init__(self, file: Path) -> None:
+        self.out = file.open("a+", encoding="utf-8")
+        self.out.seek(0)
+        whole, newline, _ = self.out.read().rpartition("\n")
+        self.out.truncate(len(whole + newline))  # A crash may have cut the last line short.
+        self.earlier: list[str] = whole.splitlines()
+
+    def add(self, records: Iterable[object]) -> None:
+        self.out.writelines(json.dumps(record) + "\n" for record in records)
+        self.out.flush()
+        os.fsync(self.out.fileno())
+
+
+class Post(NamedTuple):
+    ref: str
+    result: Result
+
+
+class Posts:
+    """The results of each sample, in order. One may come back after an amendment.
+
+    Each is in the journal before it is sent, and waits for the outcome of its sample's last. So a
+    restart repeats the same ids, and can never put a result after the one that amended it.
+    """
+
+    def __init__(self, pipe: Pipe, position_file: str) -> None:
         self.pipe = pipe
-        self.journal = journal.open("a+", encoding="utf-8")
+        self.taken = Journal(Path(f"{position_file}.posted"))
+        self.outcomes = Journal(Path(f"{position_file}.outcomes"))
         self.history: defaultdict[str, list[Result]] = defaultdict(list)
-        self.unsettled: dict[str, Result] = {}
-        self.journal.seek(0)
-        whole, newline, _ = self.journal.read().rpartition("\n")
-        self.journal.truncate(len(whole + newline))  # A crash may have cut the last line short.
-        for line in whole.splitlines():
-            result = Result(*json.loads(line))
-            self.history[result.accession].append(result)
+        self.waiting: defaultdict[str, deque[Post]] = defaultdict(deque)
+        self.unsettled: dict[str, Post] = {}
+        outcomes = [(ref, saved) for ref, saved in map(json.loads, self.outcomes.earlier)]
+        self.failures = Counter(ref for ref, saved in outcomes if not saved)
+        done = {ref for ref, saved in outcomes if saved}
+        for accession, text, critical, *has_outcome in map(json.loads, self.taken.earlier):
+            waiting = self.waiting[accession]
+            if waiting and self.failures[waiting[-1].ref]:
+                waiting.pop()  # A result that failed is tried anew only while it is the latest.
+            post = self.take(Result(accession, text, critical))
+            # Earlier releases wrote a line only once its result had settled.
+            if has_outcome and post.ref not in done:
+                waiting.append(post)
+        for accession in self.waiting:
+            self.send_next(accession)
+
+    def take(self, result: Result) -> Post:
+        history = self.history[result.accession]
+        history.append(result)
+        return Post(f"result {result.accession} {len(history) - 1}", result)
 
     def post_what_is_new(self, results: list[Result]) -> None:
-        listed: defaultdict[str, list[Result]] = defaultdict(list)
-        for result in results:
-            listed[result.accession].append(result)
-        old = {sample: overlap(self.history[sample], lines) for sample, lines in listed.items()}
+        old = {sample: overlap(self.known(sample), lines) for sample, lines in by_sample(results).items()}
+        new = []
         for result in results:
             old[result.accession] -= 1
             if old[result.accession] < 0:
-                history = self.history[result.accession]
-                ref = f"result {result.accession} {len(history)}"
-                history.append(result)
-                self.unsettled[ref] = result
-                cause = json.dumps([ref, *result])
-                self.pipe.send(cause, ref, result.text, urgent=result.critical, feed=True)
+                new.append(result)
+        if new:
+            self.taken.add([*result, True] for result in new)
+        for result in new:
+            self.waiting[result.accession].append(self.take(result))
+            self.send_next(result.accession)
+
+    def send_next(self, accession: str) -> None:
+        if (waiting := self.waiting[accession]) and waiting[0].ref not in self.unsettled:
+            ref, result = self.unsettled[waiting[0].ref] = waiting[0]
+            # An id that was refused stays refused.
+            cause = json.dumps([ref, *result]) + "+" * self.failures[ref]
+            self.pipe.send(cause, ref, result.text, urgent=result.critical, feed=True)
 
     def on_settled(self, ref: str, saved: bool) -> None:
-        """A refused result only holds its place, so the next start posts it under a new id."""
-        result = self.unsettled.pop(ref)
-        print(json.dumps(result if saved else result._replace(text="")), file=self.journal, flush=True)
-        os.fsync(self.journal.fileno())
+        """One that failed is posted at the next start, unless it has been amended by then."""
+        accession = self.unsettled.pop(ref).result.accession
+        self.outcomes.add([[ref, saved]])
+        self.waiting[accession].popleft()
+        self.send_next(accession)
+
+    def known(self, accession: str) -> list[Result]:
+        return [result for result in self.history.get(accession, []) if result.text]
 
     def latest(self, accession: str) -> str:
         history = self.history.get(accession.upper())
         return (history[-1].text if history else "") or f"No result yet for {accession}"
 
 
+class Rewrites:
+    """Holds back a sample whose lines stop short of where they ended before.
+
+    A file that is being written anew looks just like one in which an amendment was withdrawn.
+    """
+
+    def __init__(self, posts: Posts) -> None:
+        self.whole = {sample: posts.known(sample) for sample in posts.history}
+        self.held: dict[str, tuple[list[Result], float]] = {}
+
+    def pass_on(self, results: list[Result], still_seconds: float) -> list[Result]:
+        before, self.held = self.held, {}
+        listed = by_sample(results)
+        for sample, lines in listed.items():
+            if stops_short(lines, self.whole.get(sample, [])):
+                unchanged = sample in before and before[sample][0] == lines
+                self.held[sample] = before[sample] if unchanged else (lines, time.monotonic() - still_seconds)
+            elif lines != self.whole.get(sample, [])[: len(lines)]:
+                self.whole[sample] = lines
+        for sample in before.keys() - listed.keys():
+            report(f"{sample} went back to an earlier result and then left the file, so that was not posted")
+        return [result for result in results if result.accession not in self.held]
+
+    def release(self) -> list[Result]:
+        due = [sample for sample, (_, since) in self.held.items() if time.monotonic() - since > REWRITE_SECONDS]
+        self.whole.update((sample, self.held.pop(sample)[0]) for sample in due)
+        return [result for sample in due for result in self.whole[sample]]
+
+
+def by_sample(results: list[Result]) -> dict[str, list[Result]]:
+    listed: defaultdict[str, list[Result]] = defaultdict(list)
+    for result in results:
+        listed[result.accession].append(result)
+    return listed
+
+
+def is_among(some: list[Result], results: list[Result]) -> bool:
+    """Whether they are all there, in that order."""
+    rest = iter(results)
+    return all(result in rest for result in some)
+
+
+def stops_short(lines: list[Result], before: list[Result]) -> bool:
+    return is_among(lines, before) and lines[-1] != before[-1]
+
+
 def overlap(posted: list[Result], listed: list[Result]) -> int:
-    """How many of the first that are listed are the last that were posted."""
-    return max(n for n in range(len(listed) + 1) if n == 0 or posted[-n:] == listed[:n])
+    """How many of the first that are listed were posted, and end with the last that was."""
+    ends = (n for n in range(1, len(listed) + 1) if listed[n - 1 : n] == posted[-1:])
+    return max((n for n in ends if is_among(listed[:n], posted)), default=0)
 
 
 def report(problem: str) -> None:
@@ -190,7 +291,7 @@ def answer(pipe: Pipe, message: Event, posts: Posts) -> bool:
         case [word, accession] if word.lower() == "result" and stands:
             where, index, text = message["conversation"], message["index"], posts.latest(accession)
             ref = f"answer {where} {index}"
-            pipe.send(message["hash"] + text, ref, text, conversation=where, reply=index)
+            pipe.send(message["hash"] + text, ref, text, conversation=where, reply=index, seen=index)
             return True
     return False
 
@@ -199,17 +300,21 @@ def main(conversation: str, results_file: str, position_file: str, *command: str
     results = ResultsFile(Path(results_file))
     positions = {conversation: Position(Path(position_file))}
     pipe = Pipe(command[0], list(command[1:]), conversation)
-    posts = Posts(pipe, Path(f"{position_file}.posted"))
+    posts = Posts(pipe, position_file)
+    rewrites = Rewrites(posts)
     pipe.ask("follow", "follow", **{"from": positions[conversation].next})
 
     while True:
-        posts.post_what_is_new(results.read_if_changed())
+        if (listed := results.read_if_changed()) is not None:
+            posts.post_what_is_new(rewrites.pass_on(listed, results.still_seconds))
+        posts.post_what_is_new(rewrites.release())
         try:
             event = pipe.events.get(timeout=POLL_SECONDS)
         except queue.Empty:
             continue
         ref, saved = event.get("ref") or "", event.get("outcome") == "saved"
-        if ref in posts.unsettled:
+        # One that is still pending as the pipe ends is repeated under its id at the next start.
+        if ref in posts.unsettled and (event.get("outcome") != "pending" or event.get("fate_unknown")):
             posts.on_settled(ref, saved)
         if event["event"] == "end":
             sys.exit(pipe.process.wait())

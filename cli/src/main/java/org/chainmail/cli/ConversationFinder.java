@@ -45,6 +45,40 @@ final class ConversationFinder {
     return find(name, true);
   }
 
+  /** From the device's disk alone, since a device that connects sends what is in its outbox. */
+  Conversation toCancelIn(String name) {
+    if (WHOLE_ID.matcher(name).matches()) {
+      return device.conversation(ConversationId.parse(name));
+    }
+    List<Summary> named = matching(name);
+    if (named.isEmpty()) {
+      named =
+          device.conversations().join().stream()
+              .filter(it -> it.duty().filter(duty -> isCalled(duty, name)).isPresent())
+              .toList();
+    }
+    List<Summary> waiting = named.stream().filter(it -> hasPending(it.id())).toList();
+    if (waiting.size() == 1) {
+      return device.conversation(waiting.getFirst().id());
+    }
+    List<ConversationId> elsewhere =
+        device.conversationIds().join().stream().filter(this::hasPending).toList();
+    if (waiting.isEmpty() && !elsewhere.isEmpty()) {
+      throw new CommandFailure(
+          "Nothing was cancelled or sent. Nothing is pending under the name '%s', but something is in these:\n%s"
+              .formatted(name, Joiner.on('\n').join(elsewhere)));
+    }
+    return device.conversation(only(name, waiting.isEmpty() ? named : waiting).id());
+  }
+
+  private boolean hasPending(ConversationId id) {
+    return !OutboxCommand.pendingIn(device.conversation(id)).isEmpty();
+  }
+
+  private static boolean isCalled(Duty duty, String name) {
+    return org.chainmail.frames.directory.Names.same(duty.name(), name);
+  }
+
   /** Where an index given with that name may count: an id names one part, and a title all. */
   static List<Conversation> partsNamed(Device device, String name, Conversation found) {
     return WHOLE_ID.matcher(name).matches() || startsId(name, found.id())
@@ -68,7 +102,11 @@ final class ConversationFinder {
     if (known.size() == 1
         && !Successors.isStopped(known.getFirst())
         && hasWrittenIn(known.getFirst())) {
-      return device.conversation(known.getFirst().id());
+      Summary last = known.getFirst();
+      if (startsId(name, last.id()) || keepsTitle(last, writes)) {
+        return device.conversation(last.id());
+      }
+      known = matching(name);
     }
     // The one that is meant may be a conversation that this device has yet to hear of.
     if (known.isEmpty() || (writes && known.size() == 1)) {
@@ -94,6 +132,25 @@ final class ConversationFinder {
     return device.conversation(found.id());
   }
 
+  /** Another conversation may have taken the title since the device last heard. */
+  private boolean keepsTitle(Summary last, boolean writes) throws InterruptedException {
+    Conversation conversation = device.conversation(last.id());
+    try {
+      if (action.catchesUp(conversation)) {
+        Summary now = conversation.summary().get();
+        return now.title().equals(last.title()) && !Successors.isStopped(now);
+      }
+    } catch (ExecutionException _) {
+      return false; // The relay no longer has it for this user.
+    }
+    if (writes) {
+      action.tell(
+          "%s So this goes to %s, which had the title '%s' when this device last heard."
+              .formatted(action.noAnswer(), Wording.shortId(last.id()), last.title()));
+    }
+    return true;
+  }
+
   /** Whether no conversation that the user has taken part in or read has that name. */
   private boolean isUnclaimed(String name) {
     return matching(name).stream()
@@ -104,7 +161,7 @@ final class ConversationFinder {
     return name.length() > ROLE_CHARS
         ? Optional.empty()
         : action.await(device.onCall().search(name, ROLES_SEARCHED)).stream()
-            .filter(duty -> org.chainmail.frames.directory.Names.same(duty.name(), name))
+            .filter(duty -> isCalled(duty, name))
             .findAny();
   }
 

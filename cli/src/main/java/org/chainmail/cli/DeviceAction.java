@@ -24,6 +24,7 @@ import org.chainmail.client.Trouble;
 import org.chainmail.client.people.Audience;
 import org.chainmail.cluster.Waiting;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,11 +57,18 @@ abstract class DeviceAction extends Action {
 
   abstract int run(Device device) throws Exception;
 
+  /** Whether the command has work to do before anything in the outbox may leave. */
+  boolean opensOffline() {
+    return false;
+  }
+
   @Override
   public final Integer call() throws Exception {
     Preload.await();
     try (Device opened =
-        shared == null ? home.open() : HospitalPage.at(shared).openAtSharedPc(this::tell)) {
+        shared == null
+            ? home.open(opensOffline())
+            : HospitalPage.at(shared).openAtSharedPc(this::tell)) {
       device = opened;
       Set<String> told = ConcurrentHashMap.newKeySet();
       Consumer<Notice> once =
@@ -115,6 +123,14 @@ abstract class DeviceAction extends Action {
         .trouble()
         .filter(trouble -> trouble != Trouble.NO_CONNECTION)
         .map(trouble -> trouble.describe(device.connectionProblem()));
+  }
+
+  final boolean hasStopped() {
+    return device.trouble().filter(Trouble::hasStopped).isPresent();
+  }
+
+  final UserId user() {
+    return device.user();
   }
 
   final void tellPending() {

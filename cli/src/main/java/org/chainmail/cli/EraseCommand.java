@@ -1,8 +1,10 @@
 package org.chainmail.cli;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
@@ -51,7 +53,7 @@ final class EraseCommand extends DeviceAction {
           "Numbers start again after a restore, so nothing was ordered. Give the id of a part, which 'read' shows, in place of the title.");
     }
     if (cutoff.before == null) {
-      return eraseExpired(Successors.partsOf(device, conversation));
+      return eraseExpired(Successors.partsOf(device, conversation), cutoffMillis(device));
     }
     long head = conversation.summary().get().head().index();
     if (cutoff.before > head + 1) {
@@ -61,15 +63,26 @@ final class EraseCommand extends DeviceAction {
     return order(conversation, cutoff.before);
   }
 
+  /** Erasure cannot be undone, so a message must be old by two clocks. */
+  private long cutoffMillis(Device device) throws InterruptedException {
+    try {
+      Instant now = Comparators.min(await(device.authorityTime()), Instant.now());
+      return now.minus(Duration.ofDays(cutoff.days)).toEpochMilli();
+    } catch (ExecutionException | CommandFailure _) {
+      throw new CommandFailure(
+          "The authority did not give the date, and this computer's clock alone must not decide what is erased. Nothing was ordered.");
+    }
+  }
+
   /** Every part that restores have made, since retention is about the whole history. */
-  private int eraseExpired(List<Conversation> parts) throws Exception {
+  private int eraseExpired(List<Conversation> parts, long cutoffMillis) throws Exception {
     int worst = Exit.DONE;
     boolean any = false;
     for (Conversation part : parts) {
       if (parts.size() > 1 && !catchesUp(part)) {
         throw new CommandFailure(noAnswer() + " Nothing more was ordered.");
       }
-      long before = endOfExpired(part);
+      long before = endOfExpired(part, cutoffMillis);
       if (before > 0) {
         any = true;
         worst = Math.max(worst, order(part, before));
@@ -93,8 +106,7 @@ final class EraseCommand extends DeviceAction {
    * The index after the leading messages that are all too old, or 0. Times are their authors' word,
    * so this stops at the first doubt: a wrong clock must never cost someone else's message.
    */
-  private long endOfExpired(Conversation conversation) throws Exception {
-    long cutoffMillis = Instant.now().minus(Duration.ofDays(cutoff.days)).toEpochMilli();
+  private long endOfExpired(Conversation conversation, long cutoffMillis) throws Exception {
     long end = 0;
     List<Item> page = await(conversation.from(0, PAGE));
     for (; !page.isEmpty(); page = await(conversation.from(page.getLast().index() + 1, PAGE))) {

@@ -75,12 +75,13 @@ final class ExportCommand extends DeviceAction {
         : concludeShowing(conversation, current ? Exit.DONE : Exit.PENDING);
   }
 
-  interface Writing<T> {
-    T to(OutputStream out) throws Exception;
+  interface Writing<T, E extends Exception> {
+    T to(OutputStream out) throws E, IOException;
   }
 
   /** A file with the wanted name is always whole. */
-  static <T> T writeWhole(Path file, Writing<T> writing) throws Exception {
+  static <T, E extends Exception> T writeWhole(Path file, Writing<T, E> writing)
+      throws E, IOException {
     if (Files.exists(file)) {
       throw new FileAlreadyExistsException(file.toString());
     }

@@ -61,6 +61,7 @@ final class FailureReporter {
       case FileAlreadyExistsException e -> e.getFile() + " already exists. Choose another name.";
       case AccessDeniedException e ->
           "You have no permission for " + e.getFile() + ". Check its owner and mode.";
+      case Lines.BadLine e -> e.getMessage() + " It and the lines after it were not sent.";
       case TimeoutException e ->
           Objects.requireNonNullElse(e.getMessage(), "The relay did not answer in time.");
       case CommandFailure _,

@@ -19,7 +19,11 @@ final class HomeOption {
   Path path = Folders.defaultHome();
 
   Device open() {
-    return builder(path).open();
+    return open(false);
+  }
+
+  Device open(boolean offline) {
+    return (offline ? builder(path).suspended() : builder(path)).open();
   }
 
   static DeviceBuilder builder(Path home) {

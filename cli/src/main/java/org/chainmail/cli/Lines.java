@@ -19,9 +19,32 @@ final class Lines {
 
   private static final int PASTED_BYTES = 1024 * 1024;
 
+  /** The next call goes on with the line after it. */
+  static final class BadLine extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final String start;
+
+    private BadLine(String message, byte[] start) {
+      super(message);
+      this.start = new String(start, UTF_8);
+    }
+
+    /** As much as was read, with whatever is not UTF-8 replaced. Never for sending. */
+    String start() {
+      return start;
+    }
+
+    @Override
+    public String getMessage() {
+      return String.valueOf(super.getMessage());
+    }
+  }
+
   private final InputStream in;
   private final int maxBytes;
   private long number;
+  private boolean inLongLine;
 
   Lines(InputStream in, int maxBytes) {
     this.in = new BufferedInputStream(in);
@@ -37,6 +60,10 @@ final class Lines {
   @Nullable String next() throws IOException {
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     number++;
+    while (inLongLine) {
+      int skipped = in.read();
+      inLongLine = skipped >= 0 && skipped != '\n';
+    }
     int b = in.read();
     if (b < 0) {
       return null;
@@ -49,19 +76,18 @@ final class Lines {
     boolean crlf = b == '\n' && bytes.length > 0 && bytes[bytes.length - 1] == '\r';
     int length = crlf ? bytes.length - 1 : bytes.length;
     if (length > maxBytes) {
-      throw failure("is over the limit of %,d bytes".formatted(maxBytes));
+      inLongLine = b >= 0 && b != '\n';
+      throw failure("is over the limit of %,d bytes".formatted(maxBytes), bytes);
     }
     try {
       String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, 0, length)).toString();
       return number == 1 && text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
     } catch (CharacterCodingException e) {
-      throw failure("is not UTF-8");
+      throw failure("is not UTF-8", bytes);
     }
   }
 
-  private CommandFailure failure(String problem) {
-    return new CommandFailure(
-        "Line %d of the input %s. It and the lines after it were not sent."
-            .formatted(number, problem));
+  private BadLine failure(String problem, byte[] start) {
+    return new BadLine("Line %d of the input %s.".formatted(number, problem), start);
   }
 }

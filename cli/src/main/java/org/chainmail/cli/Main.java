@@ -121,7 +121,13 @@ public final class Main {
         .setParameterExceptionHandler((mistake, _) -> FailureReporter.usage(mistake, err))
         .setExecutionExceptionHandler((failure, _, _) -> FailureReporter.report(failure, err));
     try {
-      return line.execute(args);
+      int status = line.execute(args);
+      if (!out.checkError()) {
+        return status;
+      }
+      err.println(
+          "chainmail: the output was closed or is full, so some of it is lost. What the command did stands.");
+      return status == Exit.DONE ? Exit.ERROR : status;
     } finally {
       out.flush();
       err.flush();

@@ -2,9 +2,7 @@ package org.chainmail.cli;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -77,7 +75,14 @@ final class Messages {
             .orElseThrow(() -> new CommandFailure("#" + message.index() + " has no file."));
     Conversation conversation = device.conversation(message.conversation());
     try {
-      Files.write(path, file.download(conversation).get(), StandardOpenOption.CREATE_NEW);
+      byte[] bytes = file.download(conversation).get();
+      var _ =
+          ExportCommand.<Path, IOException>writeWhole(
+              path,
+              out -> {
+                out.write(bytes);
+                return path;
+              });
     } catch (ExecutionException e) {
       throw new CommandFailure("The file was not fetched: " + whyNotMoved(e) + ".");
     }

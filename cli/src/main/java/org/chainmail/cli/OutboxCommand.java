@@ -34,13 +34,18 @@ final class OutboxCommand extends DeviceAction {
   boolean clear;
 
   @Override
+  boolean opensOffline() {
+    return cancel;
+  }
+
+  @Override
   int run(Device device) throws Exception {
-    Conversation conversation = find(device, name);
+    Conversation conversation =
+        cancel ? new ConversationFinder(this, device).toCancelIn(name) : find(device, name);
     List<Unsent> unsent = conversation.unsent().join();
     if (cancel) {
-      unsent.stream()
-          .filter(OutboxCommand::isPending)
-          .forEach(one -> conversation.cancel(one.id()));
+      pendingIn(conversation).forEach(conversation::cancel);
+      device.resume();
     }
     awaitSettled(device, conversation);
     int status = Exit.DONE;
@@ -80,6 +85,13 @@ final class OutboxCommand extends DeviceAction {
         && settled.tryAcquire(patience.toMillis(), TimeUnit.MILLISECONDS)) {
       settled.drainPermits();
     }
+  }
+
+  static List<SendId> pendingIn(Conversation conversation) {
+    return conversation.unsent().join().stream()
+        .filter(OutboxCommand::isPending)
+        .map(Unsent::id)
+        .toList();
   }
 
   private static boolean isPending(Unsent unsent) {

@@ -1,11 +1,5 @@
 package org.chainmail.cli;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
@@ -14,12 +8,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -34,6 +26,7 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
+import org.chainmail.client.content.Sight;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Limits;
@@ -52,49 +45,24 @@ final class PipeCommand extends DeviceAction {
   /** Room for a message in which every byte is escaped. */
   private static final int LINE_BYTES = 8 * Limits.TEXT_BYTES;
 
-  /** Past this many unanswered sends, the input is read only as they settle. */
-  private static final int WINDOW = 1024;
-
   private static final Duration AUDIENCE_LIFE = Duration.ofSeconds(10);
 
-  private static final ObjectMapper JSON =
-      JsonMapper.builder()
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .build();
+  private static final Duration TROUBLE_INTERVAL = Duration.ofMillis(200);
 
-  record Request(
-      @Nullable String ref,
-      @Nullable String op,
-      @Nullable String conversation,
-      @Nullable String role,
-      @Nullable String text,
-      @Nullable String id,
-      boolean urgent,
-      boolean strict,
-      boolean feed,
-      @Nullable Long reply,
-      @Nullable Long correct,
-      @Nullable String file,
-      @Nullable Long expiry,
-      @Nullable Long index,
-      long from,
-      @Nullable String title,
-      @Nullable List<String> add,
-      @Nullable List<String> remove,
-      @Nullable Boolean admin) {}
-
-  private final Map<ConversationId, Printed> shown = new ConcurrentHashMap<>();
+  private final PipeOutput output = new PipeOutput(this);
+  private final Map<ConversationId, Piped> shown = new ConcurrentHashMap<>();
   private final Map<ConversationId, Supplier<List<String>>> audiences = new ConcurrentHashMap<>();
   private final Map<String, UserId> roles = new HashMap<>();
   private final Map<ConversationId, Send> lastChanges = new HashMap<>();
-  private final Semaphore window = new Semaphore(WINDOW);
 
   /** Newcomers may have nobody else to get their keys from. */
   private boolean hasSeated;
 
-  /** In order, and off the device's thread, which must never wait for the program. */
-  private final Executor answers = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+  /** Nothing settles before the listener is there. */
+  @Override
+  boolean opensOffline() {
+    return true;
+  }
 
   @Override
   int run(Device device) throws Exception {
@@ -109,42 +77,81 @@ final class PipeCommand extends DeviceAction {
           public void onRolesChanged() {
             audiences.clear();
           }
+
+          @Override
+          public void onSettled(ConversationId id, SendId send, Outcome outcome) {
+            if (outcome instanceof Outcome.Saved) {
+              var _ = device.conversation(id).explainOverruled(); // Even an earlier process's.
+            }
+          }
         });
-    Lines lines = new Lines(System.in, LINE_BYTES);
-    for (String line = lines.next(); line != null; line = lines.next()) {
-      String ref = null;
-      try {
-        if (!line.isBlank()) {
-          JsonNode tree = JSON.readTree(line);
-          ref = tree.path("ref").asText(null);
-          handle(device, required(JSON.treeToValue(tree, Request.class), "op"));
-        }
-      } catch (JsonProcessingException e) {
-        emit(error(ref, notUnderstood(e)));
-      } catch (IOException | ExecutionException | RuntimeException e) {
-        emit(error(ref, FailureReporter.explain(e)));
-      }
+    device.resume();
+    CompletableFuture<Boolean> served = new CompletableFuture<>();
+    Thread.ofPlatform().name("input").daemon().start(() -> serve(device, served));
+    // Only a new process can open the device again, so this one must not stay up without it.
+    CompletableFuture<Boolean> ended = served.exceptionally(_ -> false);
+    while (!ended.isDone() && canGoOn()) {
+      boolean _ = finishes(ended, TROUBLE_INTERVAL);
     }
-    return window.tryAcquire(WINDOW, patience.toMillis(), TimeUnit.MILLISECONDS)
-            && (!hasSeated || finishes(device.handOutKeys(), patience))
-        ? Exit.DONE
-        : Exit.PENDING;
+    Optional<String> trouble = lastingTrouble();
+    boolean leftPending = output.end(trouble.orElse(null));
+    if (trouble.isPresent()) {
+      throw new CommandFailure(trouble.get());
+    }
+    return served.getNow(false) && !leftPending ? Exit.DONE : Exit.PENDING;
+  }
+
+  private boolean canGoOn() {
+    return lastingTrouble().isEmpty() && !out().checkError();
+  }
+
+  /** The result is whether all that was asked for has ended in time. */
+  private void serve(Device device, CompletableFuture<Boolean> result) {
+    try {
+      Lines lines = new Lines(System.in, LINE_BYTES);
+      boolean open = true;
+      while (open && canGoOn()) {
+        open = serveNext(device, lines);
+      }
+      result.complete(
+          output.awaitOutcomes(patience)
+              && (!hasSeated || finishes(device.handOutKeys(), patience)));
+    } catch (IOException | InterruptedException | ExecutionException | RuntimeException | Error e) {
+      result.completeExceptionally(e);
+    }
+  }
+
+  /** False at the end of the input. */
+  private boolean serveNext(Device device, Lines lines) throws IOException, InterruptedException {
+    String line;
+    try {
+      line = lines.next();
+    } catch (Lines.BadLine bad) {
+      output.error(PipeRequest.refIn(bad.start()), bad.getMessage());
+      return true;
+    }
+    try {
+      if (line != null && !line.isBlank()) {
+        handle(device, PipeRequest.parse(line));
+      }
+    } catch (IOException | ExecutionException | RuntimeException e) {
+      output.error(PipeRequest.refIn(Strings.nullToEmpty(line)), FailureReporter.explain(e));
+    }
+    return line != null;
   }
 
   @Override
   void show(Notice notice) {
-    answers.execute(
-        () ->
-            emit(
-                new JsonObject()
-                    .put("event", "notice")
-                    .put("kind", Wording.name(notice.kind()))
-                    .put("text", notice.text())));
+    output.emitSoon(
+        new JsonObject()
+            .put("event", "notice")
+            .put("kind", Wording.name(notice.kind()))
+            .put("text", notice.text()));
   }
 
-  private void handle(Device device, Request request)
+  private void handle(Device device, PipeRequest request)
       throws IOException, InterruptedException, ExecutionException {
-    switch (required(request.op, "op")) {
+    switch (required(request.op(), "op")) {
       case "send" ->
           answerOnceSettled(device, request, send(device, named(device, request), request));
       case "acknowledge" ->
@@ -156,24 +163,24 @@ final class PipeCommand extends DeviceAction {
       case "members" ->
           answerOnceSettled(device, request, changeMembers(newestPart(device, request), request));
       case "status" ->
-          emit(
+          output.emit(
               StatusCommand.json(newestPart(device, request).summary().get())
                   .put("event", "status")
-                  .put("ref", request.ref));
+                  .put("ref", request.ref()));
       case "save" -> {
         Messages.saveFile(
             device,
             messageIn(named(device, request), request),
-            Path.of(required(request.file, "file")));
-        emit(
+            Path.of(required(request.file(), "file")));
+        output.emit(
             new JsonObject()
-                .put("file", request.file)
+                .put("file", request.file())
                 .put("event", "saved_file")
-                .put("ref", request.ref));
+                .put("ref", request.ref()));
       }
       case "follow" -> {
         Conversation conversation = named(device, request);
-        Thread.startVirtualThread(() -> follow(device, conversation, request.from, request));
+        Thread.startVirtualThread(() -> follow(device, conversation, request.from(), request));
       }
       default ->
           throw new CommandFailure(
@@ -181,28 +188,28 @@ final class PipeCommand extends DeviceAction {
     }
   }
 
-  private Conversation named(Device device, Request request)
+  private Conversation named(Device device, PipeRequest request)
       throws InterruptedException, ExecutionException {
-    if (request.role == null) {
+    if (request.role() == null) {
       return device.conversation(
-          ConversationId.parse(required(request.conversation, "conversation")));
+          ConversationId.parse(required(request.conversation(), "conversation")));
     }
-    if (request.conversation != null) {
+    if (request.conversation() != null) {
       throw new CommandFailure("A request names a \"conversation\" or a \"role\", not both.");
     }
-    if (!roles.containsKey(request.role)) {
+    if (!roles.containsKey(request.role())) {
       await(device.catchUp()); // Another of the user's devices may have written to it.
       Duty duty =
           new ConversationFinder(this, device)
-              .roleNamed(request.role)
+              .roleNamed(request.role())
               .orElseThrow(() -> new CommandFailure("There is no on-call role of that name."));
-      roles.put(request.role, duty.role());
+      roles.put(request.role(), duty.role());
     }
-    return await(device.onCall().writeTo(roles.get(request.role)));
+    return await(device.onCall().writeTo(roles.get(request.role())));
   }
 
   /** Up to date, and with the changes of members that were asked for before. */
-  private Conversation newestPart(Device device, Request request)
+  private Conversation newestPart(Device device, PipeRequest request)
       throws InterruptedException, ExecutionException {
     Conversation named = named(device, request);
     await(named.catchUp());
@@ -214,15 +221,15 @@ final class PipeCommand extends DeviceAction {
     return newest;
   }
 
-  private Send found(Device device, Request request)
+  private Send found(Device device, PipeRequest request)
       throws InterruptedException, ExecutionException {
-    String title = required(request.title, "title");
-    List<UserId> members = users(request.add);
+    String title = required(request.title(), "title");
+    List<UserId> members = users(request.add());
     NewConversation wanted =
-        Boolean.TRUE.equals(request.admin)
+        Boolean.TRUE.equals(request.admin())
             ? NewConversation.ofAdmins(title, members)
             : NewConversation.of(title, members);
-    SendId id = request.id == null ? SendId.random() : SendId.parse(request.id);
+    SendId id = request.id() == null ? SendId.random() : SendId.parse(request.id());
     if (device.outcome(id).get().orElse(null) instanceof Outcome.Saved earlier
         && earlier.index() > 0) {
       throw new CommandFailure("That id belongs to a message, so nothing was created.");
@@ -231,10 +238,10 @@ final class PipeCommand extends DeviceAction {
     return await(device.found(wanted, id));
   }
 
-  private Send changeMembers(Conversation conversation, Request request)
+  private Send changeMembers(Conversation conversation, PipeRequest request)
       throws InterruptedException, ExecutionException {
     Send change =
-        new MemberChange(users(request.remove), users(request.add), request.admin)
+        new MemberChange(users(request.remove()), users(request.add()), request.admin())
             .send(this, conversation);
     lastChanges.put(conversation.id(), change);
     hasSeated = true;
@@ -247,50 +254,59 @@ final class PipeCommand extends DeviceAction {
         : logins.stream().map(login -> UserId.typed(Strings.nullToEmpty(login))).toList();
   }
 
-  private Send send(Device device, Conversation conversation, Request request)
+  private Send send(Device device, Conversation conversation, PipeRequest request)
       throws IOException, InterruptedException, ExecutionException {
-    SendOptions options = SendOptions.DEFAULT.withStrict(request.strict);
-    if (request.id != null) {
-      options = options.withId(SendId.parse(request.id));
+    SendOptions options = SendOptions.DEFAULT.withStrict(request.strict());
+    if (request.id() != null) {
+      options = options.withId(SendId.parse(request.id()));
     }
-    if (request.expiry != null) {
-      options = options.withExpiry(Duration.ofSeconds(request.expiry));
+    if (request.expiry() != null) {
+      options = options.withExpiry(Duration.ofSeconds(request.expiry()));
+    }
+    if (request.feed() && request.seen() != null) {
+      throw new CommandFailure("A feed reads nothing, so \"seen\" does not go with \"feed\".");
     }
     options =
-        request.feed
-            ? options.asFeed()
-            : shown(device, Successors.onFrom(device, conversation).getLast())
-                .sight()
-                .declareIn(options);
-    Path file = request.file == null ? null : Path.of(request.file);
+        request.feed() ? options.asFeed() : sight(device, conversation, request).declareIn(options);
+    Path file = request.file() == null ? null : Path.of(request.file());
     return new Composition(
-            required(request.text, "text"), request.urgent, request.reply, request.correct, file)
+            required(request.text(), "text"),
+            request.urgent(),
+            request.reply(),
+            request.correct(),
+            file)
         .send(this, device, List.of(conversation), options);
   }
 
-  private Message messageIn(Conversation conversation, Request request)
+  /** An index counts in the part that was named, and says nothing of a later one. */
+  private Sight sight(Device device, Conversation named, PipeRequest request) {
+    Conversation newest = Successors.onFrom(device, named).getLast();
+    Piped piped = shown(device, newest);
+    Long seen = request.seen();
+    Long reply = request.reply();
+    if (newest.equals(named) && seen != null) {
+      return piped.through(seen);
+    }
+    return newest.equals(named) && reply != null && reply >= 0
+        ? piped.replyingTo(reply)
+        : piped.unstated();
+  }
+
+  private Message messageIn(Conversation conversation, PipeRequest request)
       throws InterruptedException, ExecutionException {
-    return Messages.at(this, List.of(conversation), required(request.index, "index"));
+    return Messages.at(this, List.of(conversation), required(request.index(), "index"));
   }
 
-  private void answerOnceSettled(Device device, Request request, Send send)
+  private void answerOnceSettled(Device device, PipeRequest request, Send send)
       throws InterruptedException {
-    window.acquire();
-    var _ =
-        send.settled()
-            .thenAcceptAsync(outcome -> emit(answer(device, request, send, outcome)), answers)
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  if (failure != null) {
-                    emit(error(request.ref, FailureReporter.explain(failure)));
-                  }
-                  window.release();
-                },
-                answers);
+    output.answerOnceSettled(
+        request.ref(),
+        send,
+        (outcome, answer) -> addDetails(device, request, send, outcome, answer));
   }
 
-  private JsonObject answer(Device device, Request request, Send send, Outcome outcome) {
-    JsonObject answer = Wording.json(send.conversation().id(), send.id(), outcome);
+  private void addDetails(
+      Device device, PipeRequest request, Send send, Outcome outcome, JsonObject answer) {
     for (Overruled went : send.conversation().explainOverruled().join()) {
       if (went.id().equals(send.id())) {
         answer.put("despite", Wording.name(went.stop()));
@@ -301,9 +317,8 @@ final class PipeCommand extends DeviceAction {
       answer.put("cautions", cautions);
     }
     if (MemberChange.namedAStranger(outcome)) {
-      answer.put("unknown", device.colleagues().notOnStaff(users(request.add)).join());
+      answer.put("unknown", device.colleagues().notOnStaff(users(request.add())).join());
     }
-    return answer.put("event", "outcome").put("ref", request.ref);
   }
 
   /** A feed sends thousands a second, so the relay is asked only now and then. */
@@ -315,48 +330,48 @@ final class PipeCommand extends DeviceAction {
         .get();
   }
 
-  private Printed shown(Device device, Conversation conversation) {
-    return shown.computeIfAbsent(conversation.id(), _ -> new Printed(device, conversation));
+  private Piped shown(Device device, Conversation conversation) {
+    return shown.computeIfAbsent(conversation.id(), _ -> new Piped(device, conversation));
   }
 
-  private void follow(Device device, Conversation conversation, long from, Request request) {
-    Printed given = shown(device, conversation);
-    Playback playback = new Playback(this, conversation, given.reading());
+  private void follow(Device device, Conversation conversation, long from, PipeRequest request) {
+    Piped given = shown(device, conversation);
+    Playback playback = new Playback(this, conversation, given.reading(), /* following= */ true);
     playback.startAt(Math.max(0, from));
     try (Subscription _ = device.listen(playback)) {
       conversation.catchUp().get();
       playback.follow(
           () ->
-              given.printToProgram(
+              given.write(
                   playback,
                   (item, annotations) -> {
                     if (item instanceof Message message) {
-                      emit(
+                      output.emit(
                           MessageLines.json(message, annotations)
                               .put("event", playback.wasLocked(message) ? "unlocked" : "message")
-                              .put("ref", request.ref));
+                              .put("ref", request.ref()));
                     }
                   }),
           warning ->
-              emit(
+              output.emit(
                   new JsonObject()
                       .put("event", "warning")
-                      .put("ref", request.ref)
+                      .put("ref", request.ref())
                       .put("text", warning)),
           successor -> {
-            emit(
+            output.emit(
                 new JsonObject()
                     .put("event", "restored")
-                    .put("ref", request.ref)
+                    .put("ref", request.ref())
                     .put("conversation", conversation.id())
                     .put("successor", successor));
             Thread.startVirtualThread(
                 () -> follow(device, device.conversation(successor), 0, request));
             return true;
           });
-      emit(error(request.ref, "TAMPER ALARM: the conversation is forked, and so frozen."));
+      output.error(request.ref(), "TAMPER ALARM: the conversation is forked, and so frozen.");
     } catch (InterruptedException | ExecutionException | RuntimeException e) {
-      emit(error(request.ref, FailureReporter.explain(e)));
+      output.error(request.ref(), FailureReporter.explain(e));
     }
   }
 
@@ -365,22 +380,5 @@ final class PipeCommand extends DeviceAction {
       throw new CommandFailure("The request lacks \"" + field + "\".");
     }
     return value;
-  }
-
-  /** The parser's own message quotes the input, which may be a patient's data. */
-  private static String notUnderstood(JsonProcessingException failure) {
-    return failure instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()
-        ? "The field \"%s\" is unknown, or of the wrong type."
-            .formatted(mapping.getPath().getFirst().getFieldName())
-        : "A request is one JSON object on one line.";
-  }
-
-  private static JsonObject error(@Nullable String ref, String text) {
-    return new JsonObject().put("event", "error").put("ref", ref).put("text", text);
-  }
-
-  private void emit(JsonObject line) {
-    out().println(line);
-    out().flush();
   }
 }

@@ -1,18 +1,21 @@
 package org.chainmail.cli;
 
+import com.google.common.base.Throwables;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
@@ -35,21 +38,29 @@ final class Playback implements DeviceListener {
   static final int PAGE = 1000;
   private static final Duration WAKE_INTERVAL = Duration.ofSeconds(1);
 
+  private static final int FAILURES_BEFORE_WARNING = 5;
+
   private final DeviceAction action;
   private final Conversation conversation;
   private final Reading reading;
+  private final boolean following;
   private final Semaphore changes = new Semaphore(0);
 
   /** Printed without their text. */
   private final NavigableSet<Long> locked = new TreeSet<>();
 
+  private Consumer<String> warn;
   private int keysAtLastLook = -1;
   private long start;
   private long next;
-  private boolean following;
 
-  Playback(DeviceAction action, Conversation conversation, Reading reading) {
+  /** Printed, and not yet given in a mark, since a read failed half way. */
+  private long unmarked;
+
+  Playback(DeviceAction action, Conversation conversation, Reading reading, boolean following) {
+    this.following = following;
     this.action = action;
+    this.warn = action::tell;
     this.conversation = conversation;
     this.reading = reading;
   }
@@ -57,6 +68,7 @@ final class Playback implements DeviceListener {
   void startAt(long index) {
     start = index;
     next = index;
+    unmarked = index;
   }
 
   /**
@@ -65,8 +77,32 @@ final class Playback implements DeviceListener {
    */
   ReadMark printNew(BiConsumer<Item, Annotations> printer)
       throws InterruptedException, ExecutionException {
-    ReadMark unlocked = printUnlocked(printer);
-    return unlocked.plus(printUnprinted(printer));
+    ReadMark unlocked = persist(() -> printUnlocked(printer));
+    return unlocked.plus(persist(() -> printUnprinted(printer)));
+  }
+
+  private interface Read {
+    ReadMark run() throws InterruptedException, ExecutionException;
+  }
+
+  /** A follow outlasts any outage, so it asks again for what the relay has yet to supply. */
+  private ReadMark persist(Read read) throws InterruptedException, ExecutionException {
+    for (int failures = 1; ; failures++) {
+      try {
+        return read.run();
+      } catch (ExecutionException | CompletionException | ChainmailException e) {
+        Throwable cause = Throwables.getRootCause(e);
+        if (!following
+            || action.lastingTrouble().isPresent()
+            || !(cause instanceof ChainmailException || cause instanceof TimeoutException)) {
+          throw e;
+        }
+        if (failures == FAILURES_BEFORE_WARNING) {
+          warn.accept("Still trying, because " + cause.getMessage());
+        }
+        Thread.sleep(WAKE_INTERVAL);
+      }
+    }
   }
 
   /** Whether the printer was given this message before, without its text. */
@@ -80,7 +116,6 @@ final class Playback implements DeviceListener {
     if (keys == keysAtLastLook) {
       return ReadMark.NONE;
     }
-    keysAtLastLook = keys;
     Annotations annotations =
         reading.annotationsSince(locked.first(), conversation.summary().join());
     List<Message> unlocked =
@@ -91,51 +126,59 @@ final class Playback implements DeviceListener {
       printer.accept(message, annotations);
       locked.remove(message.index());
     }
+    keysAtLastLook = keys;
     return new ReadMark(Spans.ofEach(unlocked), 0);
   }
 
-  private static boolean isLocked(Message message) {
+  static boolean isLocked(Message message) {
     return message.legibility() == Message.Legibility.AWAITING_KEY;
   }
 
   private ReadMark printUnprinted(BiConsumer<Item, Annotations> printer)
       throws InterruptedException, ExecutionException {
     Summary summary = conversation.summary().join();
-    long first = next;
-    if (first > summary.shown()) {
-      return new ReadMark(Spans.NONE, Math.min(start, summary.shown() + 1));
+    if (next <= summary.shown()) {
+      printThrough(summary, printer);
     }
+    Spans unread =
+        Spans.of(locked.tailSet(unmarked).stream().map(it -> new Spans.Span(it, it)).toList());
+    Spans printed = Spans.of(unmarked, next - 1).minus(unread);
+    unmarked = next;
+    return new ReadMark(printed, Math.min(start, summary.shown() + 1));
+  }
+
+  /** The position moves past an item only once that is printed, so a failure skips nothing. */
+  private void printThrough(Summary summary, BiConsumer<Item, Annotations> printer)
+      throws InterruptedException, ExecutionException {
     // This also fetches whatever the device lacks from there on.
-    List<Item> page = await(conversation.from(first, PAGE));
-    Annotations annotations = reading.annotationsSince(first, summary);
-    List<Message> unread = new ArrayList<>();
+    List<Item> page = await(conversation.from(next, PAGE));
+    Annotations annotations = reading.annotationsSince(next, summary);
     while (next <= summary.shown()) {
-      next =
+      long end =
           Math.min(page.isEmpty() ? Long.MAX_VALUE - 1 : page.getLast().index(), summary.shown())
               + 1;
       CompletableFuture<List<Item>> coming = // Read while this page is printed.
-          next <= summary.shown()
-              ? conversation.from(next, PAGE)
+          end <= summary.shown()
+              ? conversation.from(end, PAGE)
               : CompletableFuture.completedFuture(List.of());
       for (Item item : page) {
-        if (item.index() < next) {
+        if (item.index() < end) {
           printer.accept(item, annotations);
+          next = item.index() + 1;
           if (item instanceof Message message && isLocked(message)) {
-            unread.add(message);
             locked.add(message.index());
             keysAtLastLook = -1;
           }
         }
       }
+      next = end;
       if (action.out().checkError()) {
         throw new CommandFailure("The output was closed or is full, so reading stopped.");
       }
       page = await(coming);
     }
-    return new ReadMark(Spans.of(first, next - 1).minus(Spans.ofEach(unread)), start);
   }
 
-  /** A follow outlasts any outage. */
   private List<Item> await(CompletableFuture<List<Item>> page)
       throws InterruptedException, ExecutionException {
     while (following && action.lastingTrouble().isEmpty()) {
@@ -157,7 +200,8 @@ final class Playback implements DeviceListener {
    */
   void follow(Step step, Consumer<String> warn, Predicate<ConversationId> onSuccessor)
       throws InterruptedException, ExecutionException {
-    following = true;
+    this.warn = warn;
+    boolean wasMember = true;
     List<String> warned = List.of();
     boolean ledOn = false;
     int disowning = conversation.summary().join().disowning();
@@ -180,6 +224,11 @@ final class Playback implements DeviceListener {
         warned = warnings;
       }
       step.run();
+      boolean isMember = summary.members().containsKey(action.user());
+      if (wasMember && !isMember) {
+        warn.accept("You are not a member, so nothing more will come unless you are added again.");
+      }
+      wasMember = isMember;
       if (!ledOn
           && summary.successor().isPresent()
           && !onSuccessor.test(summary.successor().get())) {

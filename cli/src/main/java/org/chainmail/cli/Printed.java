@@ -50,10 +50,15 @@ final class Printed {
     }
   }
 
-  synchronized Sight sight() {
+  Sight sight() {
+    return sight(ReadMark.NONE, Long.MAX_VALUE);
+  }
+
+  /** As {@link Reading#sight}. */
+  synchronized Sight sight(ReadMark also, long head) {
     return DeviceAction.stored(conversation).isEmpty()
         ? new Sight(0, Spans.NONE)
-        : reading.sight(givenToPrograms(), Long.MAX_VALUE);
+        : reading.sight(givenToPrograms().plus(also), head);
   }
 
   private ReadMark givenToPrograms() {

@@ -75,7 +75,7 @@ final class ReadCommand extends DeviceAction {
   private int read(Device device, Conversation conversation, boolean caughtUp, long start)
       throws Exception {
     Printed shown = new Printed(device, conversation);
-    Playback playback = new Playback(this, conversation, shown.reading());
+    Playback playback = new Playback(this, conversation, shown.reading(), follow);
     device.listen(playback);
     if (stored(conversation).isEmpty()) {
       throw new CommandFailure(noAnswer() + " This device has nothing of that conversation yet.");
@@ -119,9 +119,10 @@ final class ReadCommand extends DeviceAction {
 
   private long startOfLast(Conversation conversation, int count) throws Exception {
     long start = conversation.summary().join().shown() + 1;
-    for (int left = count; left > 0 && start > 0; left -= Playback.PAGE) {
+    for (int left = count; left > 0 && start > 0; ) {
       List<Item> page = await(conversation.before(start, Math.min(left, Playback.PAGE)));
       start = page.isEmpty() ? 0 : page.getFirst().index();
+      left -= Item.messagesIn(page).size(); // A page is short if the relay went away meanwhile.
     }
     return start;
   }

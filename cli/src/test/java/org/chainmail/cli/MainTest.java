@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -109,5 +110,14 @@ class MainTest {
             .map(w -> w.replace("HERE", folder.toString()))
             .toArray(String[]::new);
     return Main.run(new PrintWriter(out), new PrintWriter(err), arguments);
+  }
+
+  @Test
+  void aCommandWhoseOutputIsLostDoesNotSucceed() {
+    PrintWriter closed = new PrintWriter(new BufferedWriter(out));
+    closed.close();
+
+    assertThat(Main.run(closed, new PrintWriter(err), "--version")).isEqualTo(Exit.ERROR);
+    assertThat(err.toString()).contains("output was closed or is full");
   }
 }

@@ -2,6 +2,7 @@ package org.chainmail.client;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.PushSubscription;
 
 /**
@@ -95,6 +97,15 @@ public final class Device implements AutoCloseable {
 
   public CompletableFuture<DeviceTime> time() {
     return thread.call(DeviceCore::time);
+  }
+
+  /** From the authority itself, for what must not go by this device's clock. It can fail. */
+  public CompletableFuture<Instant> authorityTime() {
+    return thread.ask(
+        (core, result) ->
+            core.askAuthority(
+                AuthorityRequest.newBuilder().setTime(true),
+                result.from(reply -> Instant.ofEpochMilli(reply.getTimeMs()))));
   }
 
   public Conversation conversation(ConversationId id) {

@@ -1,6 +1,5 @@
 package org.chainmail.client;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +18,7 @@ public record NewConversation(
   }
 
   public static void requireTitle(String title) {
-    if (title.getBytes(StandardCharsets.UTF_8).length > TITLE_BYTES) {
+    if (Payload.utf8(title).length > TITLE_BYTES) {
       throw new MalformedException("a title is " + TITLE_BYTES + " bytes at most");
     }
   }

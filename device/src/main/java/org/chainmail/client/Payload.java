@@ -27,7 +27,16 @@ public record Payload(String type, byte[] bytes) {
   }
 
   public static Payload ofText(String text) {
-    return new Payload(TEXT, text.getBytes(StandardCharsets.UTF_8));
+    return new Payload(TEXT, utf8(text));
+  }
+
+  /** Refuses half a surrogate pair, which Java would otherwise turn into "?". */
+  public static byte[] utf8(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    if (!new String(bytes, StandardCharsets.UTF_8).equals(text)) {
+      throw new MalformedException("the text holds half a character: a surrogate without its pair");
+    }
+    return bytes;
   }
 
   /** Empty for any other type. */

@@ -30,6 +30,9 @@ import org.chainmail.protocol.Hash;
 public final class LabResultsBot {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** What the reader puts in the place of bytes that do not decode. */
+  private static final int NOT_UTF_8 = 0xfffd;
+
   private LabResultsBot() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
@@ -54,8 +57,9 @@ public final class LabResultsBot {
   private static boolean post(Conversation ward, String line, int timesBefore)
       throws InterruptedException {
     List<String> fields = Splitter.on('|').trimResults().splitToList(line);
-    if (fields.size() != 4) {
-      System.out.println(fields.getFirst() + " skipped: expected accession|patient|result|flag");
+    if (fields.size() != 4 || line.indexOf(NOT_UTF_8) >= 0) {
+      System.out.println(
+          fields.getFirst() + " skipped: expected accession|patient|result|flag in UTF-8");
       return false;
     }
     Content result = Content.of(fields.get(1) + ": " + fields.get(2));

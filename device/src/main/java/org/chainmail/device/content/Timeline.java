@@ -94,8 +94,7 @@ public record Timeline(
             waiters.wakeInNextStep();
           }
           if (!opened.isEmpty()) {
-            List<Item> readable = items(opened);
-            state.steps().afterCommit(() -> give(readable, unlocked, open));
+            give(items(opened), unlocked, open);
           }
           if (scan.next > through) {
             onLevel.run();
@@ -109,7 +108,7 @@ public record Timeline(
           List<Item> items = items(entries);
           if (!awaitsKey(items)) {
             entries.forEach(locked::addIfLocked);
-            state.steps().afterCommit(() -> give(items, reader, open));
+            give(items, reader, open);
             scan.next = through + 1;
             if (through < view.shown()) {
               waiters.wakeInNextStep();
@@ -121,11 +120,17 @@ public record Timeline(
         });
   }
 
-  private static void give(List<Item> items, Consumer<Message> reader, BooleanSupplier open) {
-    for (Item item : items) {
-      if (item instanceof Message message && open.getAsBoolean()) {
-        reader.accept(message);
-      }
+  /** Each is an effect of its own, so that a reader which throws on one still gets the rest. */
+  private void give(List<Item> items, Consumer<Message> reader, BooleanSupplier open) {
+    for (Message message : Item.messagesIn(items)) {
+      state
+          .steps()
+          .afterCommit(
+              () -> {
+                if (open.getAsBoolean()) {
+                  reader.accept(message);
+                }
+              });
     }
   }
 

@@ -219,7 +219,7 @@ public final class Steps {
     for (Runnable effect = effects.poll(); effect != null; effect = effects.poll()) {
       try {
         effect.run();
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
         host.report("A listener failed", e);
       }
     }

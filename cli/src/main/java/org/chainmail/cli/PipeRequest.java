@@ -1,0 +1,100 @@
+package org.chainmail.cli;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.type.LogicalType;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a pipe's input. */
+record PipeRequest(
+    @Nullable String ref,
+    @Nullable String op,
+    @Nullable String conversation,
+    @Nullable String role,
+    @Nullable String text,
+    @Nullable String id,
+    boolean urgent,
+    boolean strict,
+    boolean feed,
+    @Nullable Long seen,
+    @Nullable Long reply,
+    @Nullable Long correct,
+    @Nullable String file,
+    @Nullable Long expiry,
+    @Nullable Long index,
+    long from,
+    @Nullable String title,
+    @Nullable List<String> add,
+    @Nullable List<String> remove,
+    @Nullable Boolean admin) {
+
+  private static final String NOT_AN_OBJECT =
+      "A request is one JSON object on one line, with each field once.";
+
+  /** A number is never taken for words, since 2.50 would come out as "2.5". */
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .withCoercionConfig(
+              LogicalType.Textual,
+              text ->
+                  text.setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+          .withCoercionConfig(
+              LogicalType.Integer,
+              number -> number.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
+          .build();
+
+  /** The parser's own messages quote the input, which may be a patient's data. */
+  static PipeRequest parse(String line) {
+    try {
+      JsonNode tree = JSON.readTree(line);
+      if (!(tree instanceof ObjectNode fields)) {
+        throw new CommandFailure(NOT_AN_OBJECT);
+      }
+      if (fields.path("ref").isNumber()) {
+        fields.put("ref", refIn(line));
+      }
+      return JSON.treeToValue(fields, PipeRequest.class);
+    } catch (JsonProcessingException e) {
+      throw new CommandFailure(
+          e instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()
+              ? "The field \"%s\" is unknown, or of the wrong type."
+                  .formatted(mapping.getPath().getFirst().getFieldName())
+              : NOT_AN_OBJECT);
+    }
+  }
+
+  /** Of a line that may be cut short or otherwise broken, so that its error can repeat it. */
+  static @Nullable String refIn(String line) {
+    try (JsonParser parser = JSON.createParser(line)) {
+      parser.nextToken();
+      while (parser.nextToken() == JsonToken.FIELD_NAME) {
+        boolean isRef = parser.currentName().equals("ref");
+        parser.nextToken();
+        if (isRef) {
+          return parser.getValueAsString();
+        }
+        parser.skipChildren();
+      }
+      return null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.chainmail.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Function;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.client.Send;
+import org.chainmail.client.SendOptions;
+import org.chainmail.protocol.ConversationId;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What was typed goes where it was meant to, and only while it is meant to. */
+@Tag("release")
+class OutboxIT {
+  private static final SendOptions PATIENT = SendOptions.DEFAULT.withExpiry(Duration.ofHours(1));
+
+  @TempDir static Path folder;
+  private static Ward ward;
+
+  @BeforeAll
+  static void start() {
+    ward = new Ward(folder);
+    ward.up();
+    ward.enroll("alice", "bob", "carol");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    ward.close();
+  }
+
+  @Test
+  void cancellingByTitleSendsNothingFirst() {
+    String chat = ward.create("alice", "Heparin", "bob");
+    ward.as("alice", "send", chat, "How much?").succeeds();
+    ward.read("bob", chat);
+    queueOffline("bob", chat, it -> it.send("50000 units", PATIENT));
+
+    assertThat(ward.as("bob", "outbox", "Heparin", "--cancel").exitsWith(Exit.REFUSED).out())
+        .contains("cancelled: 50000 units");
+    assertThat(Ward.texts(ward.read("alice", chat))).containsExactly("How much?");
+  }
+
+  @Test
+  void aTitleDoesNotLeadIntoAConversationThatHasLostIt() {
+    String old = ward.create("alice", "Bed 4", "bob");
+    ward.as("bob", "send", old, "going home").succeeds();
+    ward.as("alice", "rename", old, "Discharged").succeeds();
+    String next = ward.create("alice", "Bed 4", "bob");
+
+    assertThat(ward.as("bob", "send", "Bed 4", "insulin").exitsWith(Exit.ERROR).err())
+        .contains(next);
+    assertThat(Ward.texts(ward.read("alice", old))).containsExactly("going home");
+  }
+
+  @Test
+  void nothingIsErasedByThisComputersClockAlone() {
+    String chat = ward.create("alice", "Retention", "bob");
+    ward.as("alice", "send", chat, "stop dose").succeeds();
+    assertThat(ward.as("alice", "erase", chat, "--keep-days=30").succeeds().err())
+        .contains("No message is that old");
+
+    ward.onCluster("cluster", "stop", "authority").succeeds();
+    try {
+      assertThat(ward.as("alice", "erase", chat, "--keep-days=30").exitsWith(Exit.ERROR).err())
+          .contains("authority did not give the date");
+    } finally {
+      ward.onCluster("cluster", "start", "authority").succeeds();
+    }
+  }
+
+  private static void queueOffline(String user, String chat, Function<Conversation, Send> send) {
+    try (Device device = Device.at(ward.home(user)).suspended().open()) {
+      send.apply(device.conversation(ConversationId.parse(chat))).queued().join();
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.chainmail.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What is sent in a program's name is what it meant, and it is told truly how that ended. */
+@Tag("release")
+class PipeIT {
+  private static final String LAB_BOT =
+      Path.of("../examples/lab_bot.py").toAbsolutePath().toString();
+
+  @TempDir static Path folder;
+  private static Ward ward;
+
+  private String chat;
+
+  @BeforeAll
+  static void start() {
+    ward = new Ward(folder);
+    ward.up();
+    ward.enroll("alice", "lab", "feed", "clerk");
+  }
+
+  @AfterEach
+  void takeEveryoneOffline() {
+    ward.killCommands();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    ward.close();
+  }
+
+  @Test
+  void aLineThatWasOnlyWrittenToTheProgramIsNotSeen() {
+    chat = ward.create("alice", "Seen", "lab");
+    ward.as("alice", "send", chat, "-").input(List.of("May I?", "STOP")).succeeds();
+    ward.as("alice", "rename", chat, "Seen to").succeeds();
+    Typed pipe = ward.as("lab", "pipe").input(List.of(request("follow", "f", "'from':0")));
+    await().atMost(Typed.PATIENCE).until(() -> pipe.out().contains("STOP"));
+
+    String give = "'text':'give','strict':true";
+    assertThat(Stream.of(give, give + ",'reply':1", give + ",'seen':1"))
+        .allSatisfy(
+            it -> assertThat(ask(pipe, it).path("reason").asText()).isEqualTo("position_taken"));
+    assertThat(ask(pipe, give + ",'seen':9").get("event").asText()).isEqualTo("error");
+    assertThat(ask(pipe, "'text':'stopped','strict':true,'seen':2").get("index").asLong())
+        .isEqualTo(4);
+    assertThat(ask(pipe, give + ",'seen':1").path("reason").asText()).isEqualTo("position_taken");
+  }
+
+  @Test
+  void textIsPostedAsGivenOrNotAtAllAndABadLineStopsNothing() {
+    chat = ward.create("lab", "Lines", "alice");
+    List<String> texts =
+        List.of("0.0005", "'5 \\ud835g'", "'125 µg'", "'" + "x".repeat(1_100_000) + "'", "'2.50'");
+    Typed pipe = ward.as("lab", "pipe");
+    for (int i = 0; i < texts.size(); i++) {
+      pipe.input((request("send", "r" + i, "'text':" + texts.get(i)) + "\n").getBytes(ISO_8859_1));
+    }
+
+    assertThat(pipe.succeeds().lines())
+        .extracting(it -> it.get("ref").asText() + " " + it.get("event").asText())
+        .containsExactly("r0 error", "r1 error", "r2 error", "r3 error", "r4 outcome");
+    assertThat(Ward.texts(ward.read("alice", chat))).containsExactly("2.50");
+  }
+
+  @Test
+  void anOutageEndsNoFollowAndFailsNoSend() {
+    chat = ward.create("alice", "Long", "clerk");
+    List<String> history = Ward.numbered("line", 0, 5000);
+    ward.as("alice", "send", chat, "-").input(history).succeeds();
+    ward.as("alice", "add", chat, "lab").succeeds();
+    ward.as("lab", "read", chat, "--last=1").succeeds();
+    ward.kill("n1", "n2", "n3");
+    Typed reader = ward.as("lab", "read", chat, "--follow", "--json", "--wait=1");
+    try {
+      await().atMost(Typed.PATIENCE).until(() -> reader.err().contains("lacks entry"));
+      String result = request("send", "late", "'text':'K 6.4','feed':true,'expiry':3600");
+      Typed pipe = ward.as("alice", "pipe", "--wait=1").input(List.of(result));
+      assertThat(pipe.exitsWith(Exit.PENDING).line().path("outcome").asText()).isEqualTo("pending");
+    } finally {
+      ward.up();
+    }
+    ward.as("alice", "outbox", chat).succeeds();
+
+    await().atMost(Typed.PATIENCE).until(() -> reader.out().contains("K 6.4"));
+    assertThat(Ward.texts(reader.lines())).hasSize(history.size() + 1).containsSequence(history);
+  }
+
+  @Test
+  void aRevokedPipeSaysSoAndEnds() {
+    chat = ward.create("feed", "Revoked", "alice");
+    Typed pipe = ward.as("feed", "pipe");
+    ask(pipe, "'text':'first','feed':true");
+
+    ward.onCluster("authority", "revoke", "feed", "--leaver").succeeds();
+
+    await().atMost(Typed.PATIENCE).until(() -> pipe.out().contains("has been revoked"));
+    pipe.exitsWith(Exit.ERROR);
+  }
+
+  @Test
+  void thePythonBotNeverPostsAResultAfterItsAmendment() throws IOException {
+    chat = ward.create("alice", "Amended", "lab");
+    String high = "A1|Bed 9|K 6.4|critical\n";
+    String normal = "A1|Bed 9|K 4.1|\n";
+    Path results = Files.writeString(folder.resolve("results"), high + normal);
+    String[] bot = {"python3", LAB_BOT, chat, results.toString(), "position"};
+    Typed reader = ward.as("alice", "read", chat, "--follow", "--json");
+    Typed running = ward.bot("lab", bot);
+    await().atMost(Typed.PATIENCE).until(() -> reader.lines().size() == 2);
+
+    Files.writeString(results, high + "B1|Bed 2|Na 140|\n");
+    await().atMost(Typed.PATIENCE).until(() -> reader.out().contains("Na 140"));
+    Files.writeString(results, normal, StandardOpenOption.APPEND);
+    ward.as("alice", "remove", chat, "lab").succeeds();
+    Files.writeString(results, "A1|Bed 9|K 4.0|\n", StandardOpenOption.APPEND);
+    await().atMost(Typed.PATIENCE).until(() -> running.err().contains("not_a_member"));
+    running.kill();
+    ward.as("alice", "add", chat, "lab").succeeds();
+    ward.bot("lab", bot);
+    await().atMost(Typed.PATIENCE).until(() -> reader.out().contains("K 4.0"));
+
+    assertThat(Ward.texts(reader.lines()))
+        .containsExactly(
+            "[urgent] A1 Bed 9: K 6.4", "A1 Bed 9: K 4.1", "B1 Bed 2: Na 140", "A1 Bed 9: K 4.0");
+  }
+
+  private JsonNode ask(Typed pipe, String fields) {
+    String ref = "r" + pipe.lines().size();
+    pipe.input(List.of(request("send", ref, fields)));
+    return await()
+        .atMost(Typed.PATIENCE)
+        .until(
+            () -> pipe.lines().stream().filter(it -> it.path("ref").asText().equals(ref)).toList(),
+            answers -> !answers.isEmpty())
+        .getFirst();
+  }
+
+  private String request(String op, String ref, String fields) {
+    return "{'op':'%s','ref':'%s','conversation':'%s',%s}"
+        .formatted(op, ref, chat, fields)
+        .replace('\'', '"');
+  }
+}

@@ -1,0 +1,15 @@
+# The example bot posted a critical value after its amendment
+
+**Found by.** An independent check by a model, on real processes.
+
+**How it showed.** With K 6.4 and then K 4.1 in the file, the bot posted 6.4 again when the file was rewritten in place, and after a restart that followed a refusal or an outage.
+
+**Cause.** A half-written file looked like a result that had come back. The journal was written only once a send had settled, and a refusal left a blank that matched nothing.
+
+**Fix.** A result is in the journal before it is sent, and waits for the outcome of its sample's last. A sample whose lines stop short of where they ended before is held until it has stayed so for 30 s. `LabResultsBot` skips a line that is not UTF-8.
+
+**Test.** `PipeIT.thePythonBotNeverPostsAResultAfterItsAmendment`.
+
+**What was weighed, or went wrong.** A writer that stalls for over 30 s between two lines of one sample cannot be told from one that withdrew the second. The bot then posts the first again, and the second as soon as it is back.
+
+**Cost.** A withdrawn amendment is posted 30 s late. The bot has a second file, `.outcomes`.

@@ -332,13 +332,32 @@ public final class Authority implements AutoCloseable {
       for (Certificate certificate : found) {
         List<Certificate> exposed =
             certificate.role() == Role.DEVICE && !certificate.isSpareKey()
-                ? directory.devices(subject).stream().filter(Certificate::isSpareKey).toList()
+                ? liveSpareKeys(subject)
                 : List.of();
         ledger.commit(List.of(retiring(exposed).addRevocations(registrar.revocation(certificate))));
         LOG.info("Revoked {}", certificate);
       }
       return found;
     }
+  }
+
+  /** For a certificate that was signed in a part of the directory which has been lost. */
+  void revokeUnlisted(UserId subject, Hash id) throws IOException {
+    synchronized (ledger) {
+      if (ledger.devices.knows(id)) {
+        var _ = revoke(subject, id);
+      } else if (!directory.isRevoked(id)) {
+        ledger.commit(
+            List.of(
+                retiring(liveSpareKeys(subject))
+                    .addRevocations(registrar.revocation(id, subject))));
+        LOG.info("Revoked {} of {}, which is not in the directory", id, subject);
+      }
+    }
+  }
+
+  private List<Certificate> liveSpareKeys(UserId user) {
+    return directory.devices(user).stream().filter(Certificate::isSpareKey).toList();
   }
 
   /**

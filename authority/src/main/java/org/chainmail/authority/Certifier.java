@@ -59,6 +59,14 @@ final class Certifier {
   private final Cache<Hash, ByteString> signIns =
       CacheBuilder.newBuilder().expireAfterWrite(SIGNED_IN.multipliedBy(2)).build();
 
+  /** The provider's run out too soon to be worth a record, so they end with this process. */
+  private final Cache<Hash, Boolean> vouched =
+      CacheBuilder.newBuilder().expireAfterWrite(SIGNED_IN.multipliedBy(2)).build();
+
+  /** The spare key that each invitation has lately enrolled, which may then sign in with it. */
+  private final Cache<Hash, Certificate> justEnrolled =
+      CacheBuilder.newBuilder().expireAfterWrite(SIGNED_IN.multipliedBy(2)).build();
+
   Certifier(Ledger ledger, Registrar registrar, Issuer issuer, InstantSource clock) {
     this.ledger = ledger;
     this.registrar = registrar;
@@ -148,13 +156,12 @@ final class Certifier {
         return;
       }
       boolean enrolledIt =
-          invitations.wasUsedFor(invitation, spare)
+          spare.equals(justEnrolled.getIfPresent(invitation.id()))
               && clock.millis() - devices.of(spare).getEnrolledMs() <= SIGNED_IN.toMillis();
       if (!enrolledIt || earlier != null) {
         checkUsable(invitation);
       }
-      // The provider's run out too soon to be worth a record that every node keeps for ever.
-      if (!enrolledIt && invitation.terms().expiry().isAfter(clock.instant().plus(SIGNED_IN))) {
+      if (!enrolledIt && vouched.getIfPresent(invitation.id()) == null) {
         ledger.commit(
             List.of(DirectoryChange.newBuilder().setRedeemed(Protos.bytes(invitation.id()))));
       }
@@ -167,6 +174,10 @@ final class Certifier {
       throw new AuthorityRefusal("that sign-in or invitation has been used: sign in again");
     }
     invitations.checkUsable(invitation, clock.instant());
+    if (!invitations.isKnown(invitation) && vouched.getIfPresent(invitation.id()) == null) {
+      throw new AuthorityRefusal(
+          "the authority has no record of that sign-in or invitation: sign in again, or ask for another");
+    }
   }
 
   /** For someone whom the provider has vouched for. Only their first sign-in is recorded. */
@@ -184,6 +195,9 @@ final class Certifier {
                           "you signed in as '"
                               + login
                               + "', who is not on Chainmail's staff list"));
+      if (member.isService()) {
+        throw new AuthorityRefusal("'" + login + "' is a service, and nobody signs in as one");
+      }
       ByteString digest = Protos.bytes(account);
       Optional<ByteString> known = invitations.accountOf(login);
       if (known.isEmpty()) {
@@ -197,8 +211,11 @@ final class Certifier {
                 + login
                 + "' has signed in before with another account. An operator must confirm that you are the same person");
       }
-      return invitations.issue(
-          member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, ledger.bytes());
+      Invitation invitation =
+          invitations.issue(
+              member.user(), member.name(), addresses, clock.instant(), SIGNED_IN, ledger.bytes());
+      vouched.put(invitation.id(), true);
+      return invitation;
     }
   }
 
@@ -231,12 +248,16 @@ final class Certifier {
     }
     checkUsable(invitation);
     registrar.checkStillMeant(invitation);
+    DirectoryChange.Builder used =
+        DirectoryChange.newBuilder().setRedeemed(Protos.bytes(invitation.id()));
     if (directory.devices(invitation.user()).contains(certificate)) {
-      return certificate;
+      ledger.commit(List.of(used.setRedeemedBy(Protos.bytes(certificate.id()))));
+    } else {
+      list(List.of(certificate), used.setLabel(label));
     }
-    list(
-        List.of(certificate),
-        DirectoryChange.newBuilder().setRedeemed(Protos.bytes(invitation.id())).setLabel(label));
+    if (certificate.isSpareKey()) {
+      justEnrolled.put(invitation.id(), certificate);
+    }
     LOG.info("Enrolled {}", certificate);
     return certificate;
   }
@@ -252,6 +273,9 @@ final class Certifier {
       Map<UserId, Set<Certificate>> held = new HashMap<>();
       for (Certificate certificate : certificates) {
         refuseIfRevoked(certificate);
+        if (certificate.role() == Role.DEVICE && directory.hasLeft(certificate.subject())) {
+          throw new AuthorityRefusal(certificate.subject() + " was revoked as a leaver");
+        }
         Set<Certificate> ofSubject =
             held.computeIfAbsent(
                 certificate.subject(), s -> new HashSet<>(directory.certificates(s)));

@@ -95,8 +95,7 @@ final class Desk {
         yield reply.setTlsCertificate(tls(server, certify.getPublicKey()));
       }
       case CERTIFICATES_OF ->
-          reply.setCertificates(
-              encode(authority.directory().certificates(new UserId(request.getCertificatesOf()))));
+          reply.setCertificates(certificatesOf(new UserId(request.getCertificatesOf())));
       case PERSON -> reply.setPeople(staff.person(request.getPerson()));
       case PEOPLE_AFTER -> reply.setPeople(staff.pageAfter(request.getPeopleAfter()));
       case ORDERS -> {
@@ -122,6 +121,8 @@ final class Desk {
           KEEP_HEADS,
           PUSH_SUBSCRIPTION,
           WAKE,
+          HAND_BACK,
+          DIRECTIONS,
           KIND_NOT_SET ->
           throw new AuthorityRefusal("this release takes no such request from " + peer);
     };
@@ -236,8 +237,22 @@ final class Desk {
         authority.cancelInvitations(subject);
         yield List.of();
       }
+      case UNLISTED -> {
+        authority.revokeUnlisted(subject, Protos.hash(revoke.getUnlisted()));
+        yield List.of();
+      }
       case WHAT_NOT_SET -> throw new AuthorityRefusal("the request does not say what to revoke");
     };
+  }
+
+  private Certificates.Builder certificatesOf(UserId subject) {
+    return encode(authority.directory().certificates(subject)).toBuilder()
+        .addAllRevokedIds(
+            authority.directory().revocations(0).stream()
+                .filter(it -> it.subject().equals(subject) && !it.isDeparture())
+                .map(it -> Protos.bytes(it.certificate()))
+                .distinct()
+                .toList());
   }
 
   private Signed handOver(ByteString encoded, Certificate device) throws IOException {

@@ -83,6 +83,11 @@ final class DeviceRecords {
         .toList();
   }
 
+  /** Whether the directory has ever listed this certificate, of whatever role. */
+  boolean knows(Hash id) {
+    return records.containsKey(id);
+  }
+
   DeviceRecord of(Certificate device) {
     return records.getOrDefault(
         device.id(), DeviceRecord.newBuilder().setId(Protos.bytes(device.id())).build());

@@ -29,8 +29,8 @@ import org.chainmail.wire.authority.Invite;
 import org.chainmail.wire.identity.Issuer;
 
 /**
- * Issues and judges invitations. Each carries its own terms under a MAC, so it outlives a restore.
- * What became of it is in the directory, so a standby knows all that the authority does.
+ * Issues and judges invitations. Each carries its own terms under a MAC. That it was made, and what
+ * became of it, is in the directory, so a standby knows all that the authority does.
  */
 final class Invitations {
   static final Duration LONGEST_LIFETIME = Duration.ofDays(90);
@@ -44,6 +44,9 @@ final class Invitations {
   private final Map<String, ByteString> accounts = new HashMap<>();
   private final Map<String, Long> cancelledBeforeOffset = new HashMap<>();
   private final Multimap<String, Invite> unused = ArrayListMultimap.create(16, 1);
+
+  /** The first release recorded none. */
+  private long recordedFromOffset = Long.MAX_VALUE;
 
   Invitations(Issuer issuer) {
     anchor = issuer.anchor();
@@ -116,6 +119,12 @@ final class Invitations {
     }
   }
 
+  /** False for one of a step that never took effect, or that a restore lost. */
+  boolean isKnown(Invitation invitation) {
+    return issued.containsKey(invitation.id())
+        || invitation.terms().directoryOffset() < recordedFromOffset;
+  }
+
   boolean wasUsedFor(Invitation invitation, Certificate certificate) {
     return certificate.id().equals(certificateByInvitation.get(invitation.id()));
   }
@@ -140,24 +149,31 @@ final class Invitations {
   void apply(DirectoryChange change, long offsetAfter) {
     if (!change.getRedeemed().isEmpty()) {
       Hash id = Protos.hash(change.getRedeemed());
-      certificateByInvitation.put(
-          id,
-          change.getCertificatesCount() == 0
-              ? Hash.ZERO // A sign-in used it.
-              : Certificate.decode(change.getCertificates(0).toByteArray()).id());
+      certificateByInvitation.put(id, redeemer(change));
       Optional.ofNullable(issued.get(id))
           .ifPresent(invite -> unused.remove(invite.getUser(), invite));
     }
     for (String user : change.getUninvitedList()) {
       cancelledBeforeOffset.put(user, offsetAfter);
       unused.removeAll(user);
-      accounts.remove(user);
+      if (change.getListingsCount() == 0) {
+        accounts.remove(user);
+      }
     }
     change.getAccountsList().forEach(it -> accounts.put(it.getUser(), it.getDigest()));
     for (Invite invited : change.getInvitedList()) {
       issued.put(Protos.hash(invited.getId()), invited);
       unused.put(invited.getUser(), invited);
+      recordedFromOffset = Math.min(recordedFromOffset, offsetAfter);
     }
+  }
+
+  /** Zero for a sign-in. */
+  private static Hash redeemer(DirectoryChange change) {
+    if (change.getCertificatesCount() > 0) {
+      return Certificate.decode(change.getCertificates(0).toByteArray()).id();
+    }
+    return change.getRedeemedBy().isEmpty() ? Hash.ZERO : Protos.hash(change.getRedeemedBy());
   }
 
   private HashCode secret(Invitation.Terms terms) {

@@ -9,6 +9,7 @@ import org.chainmail.frames.directory.Invitation;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.SigningKey;
@@ -75,7 +76,7 @@ final class Registrar {
               + " was revoked as a leaver, and whoever gets that login can read their conversations."
               + " Give a new person another, or invite the same one with --returning");
     }
-    if (!order.getRenamed() && !Names.same(known.name(), nameAfter(order))) {
+    if (!order.getRenamed() && !Names.samePerson(known.name(), nameAfter(order))) {
       throw new AuthorityRefusal(
           "%s is the login of \"%s\", whose conversations \"%s\" could then read. Give a new person another, or add --renamed if it is the same one"
               .formatted(user, known.name(), order.getName()));
@@ -95,7 +96,7 @@ final class Registrar {
             .setName(invitation.terms().displayName())
             .build();
     Optional<Staff.Member> known = directory.staff().find(order.getUser());
-    if (known.filter(it -> !Names.same(it.name(), nameAfter(order))).isPresent()) {
+    if (known.filter(it -> !Names.samePerson(it.name(), nameAfter(order))).isPresent()) {
       throw new AuthorityRefusal("the invitation's login now has another name. Ask for another");
     }
   }
@@ -147,11 +148,15 @@ final class Registrar {
     if (order.getLeaves()) {
       personalCertificates(user).forEach(held -> change.addRevocations(revocation(held)));
       directory.retiredSpareKeys(user).forEach(held -> change.addRevocations(revocation(held)));
-      if (known.filter(it -> !it.left()).isPresent()) {
+      // Wards may hold someone whom a restored directory has lost.
+      if (known.filter(Staff.Member::left).isEmpty()) {
         change.addRevocations(departure(user, serial));
       }
     }
-    if (order.getLeaves() || known.filter(it -> !Names.same(it.name(), name)).isPresent()) {
+    // Only beside a listing, because alone it would also untie the login from its account.
+    if (!listedSo
+        && (order.getLeaves()
+            || known.filter(it -> !Names.samePerson(it.name(), name)).isPresent())) {
       change.addUninvited(user.name());
     }
     if (changesNumber(order)) {
@@ -174,6 +179,10 @@ final class Registrar {
   }
 
   ByteString revocation(Certificate certificate) {
-    return Protos.bytes(Revocation.issue(certificate.id(), certificate.subject(), key).encode());
+    return revocation(certificate.id(), certificate.subject());
+  }
+
+  ByteString revocation(Hash id, UserId subject) {
+    return Protos.bytes(Revocation.issue(id, subject, key).encode());
   }
 }

@@ -32,8 +32,21 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
       Pattern.compile("(?i)((grand |sub)?totals?|sum|summe|gesamt)\\b[\\d :]*");
   private static final int MISTAKES_SHOWN = 10;
 
-  /** A row with no cells stands for one whose quote is never closed. */
-  record Row(long line, List<String> cells) {}
+  /**
+   * A row with no cells stands for one whose quote is never closed.
+   *
+   * @param widths how many cells each of its lines would have as a row of its own
+   * @param isRagged whether it has text after a quote that closes a cell of several lines
+   */
+  record Row(long line, List<String> cells, List<Integer> widths, boolean isRagged) {
+    /** A quote that was left open is closed by the next, and the rows between become its text. */
+    boolean mayHideRows(int narrowest) {
+      return isRagged
+          || (widths.size() > 1
+              && widths.getFirst() >= narrowest
+              && widths.stream().skip(1).anyMatch(width -> width >= narrowest));
+    }
+  }
 
   interface RowReader {
     void take(Row row) throws AuthorityRefusal;
@@ -69,9 +82,20 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
   void forEach(RowReader reader) throws IOException {
     List<String> mistakes = new ArrayList<>();
     boolean empty = true;
+    int narrowest =
+        rows.stream()
+            .filter(row -> row.widths.size() == 1 && !namesNobody(row))
+            .mapToInt(row -> row.cells.size())
+            .min()
+            .orElse(headings.size());
     for (Row row : rows) {
       if (row.cells.isEmpty()) {
         mistakes.add("line " + row.line + ": a quote is never closed");
+      } else if (row.mayHideRows(narrowest)) {
+        mistakes.add(
+            "line %d: a quote is closed only on line %d, and may have swallowed the rows between"
+                .formatted(row.line, row.line + row.widths.size() - 1));
+        continue;
       }
       if (row.cells.equals(headings) || namesNobody(row)) {
         continue;
@@ -134,16 +158,33 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
             .setMaxRows(mostRows)
             .get();
     List<Row> rows = new ArrayList<>();
-    long line = 1;
+    List<String> lines = text.lines().toList();
+    int line = 1;
     try (CSVParser parser = format.parse(new StringReader(text))) {
       for (CSVRecord record : parser) {
-        rows.add(new Row(line, record.stream().map(Sheet::tidy).toList()));
-        line = parser.getCurrentLineNumber() + 1;
+        int last = Math.clamp(parser.getCurrentLineNumber(), line, lines.size());
+        List<String> spanned = lines.subList(line - 1, last);
+        rows.add(
+            new Row(
+                line,
+                record.stream().map(Sheet::tidy).toList(),
+                spanned.stream().map(it -> CharMatcher.is(separator).countIn(it) + 1).toList(),
+                spanned.size() > 1 && !isWellQuoted(spanned, format)));
+        line = last + 1;
       }
     } catch (UncheckedIOException e) {
-      rows.add(new Row(line, List.of()));
+      rows.add(new Row(line, List.of(), List.of(), false));
     }
     return rows;
+  }
+
+  private static boolean isWellQuoted(List<String> lines, CSVFormat lenient) throws IOException {
+    CSVFormat strict = lenient.builder().setTrailingData(false).get();
+    try (CSVParser parser = strict.parse(new StringReader(String.join("\n", lines)))) {
+      return parser.getRecords().size() == 1;
+    } catch (UncheckedIOException e) {
+      return false;
+    }
   }
 
   /**

@@ -61,6 +61,26 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
     return new StaffList(file, sheet.headings().get(columns.user()), people(sheet, columns));
   }
 
+  /** Without a number, nothing tells a newcomer from a colleague who had their login and name. */
+  public void requireNumbers() throws IOException {
+    String risk =
+        "a newcomer who has a colleague's login and name could read that colleague's conversations";
+    if (people.stream().allMatch(person -> person.number.isEmpty())) {
+      throw new IOException(
+          "Nothing was changed. %s has no column of staff numbers, so %s. Name the column with --number-column, or accept that with --without-numbers."
+              .formatted(file, risk));
+    }
+    Sheet.requireNone(
+        file,
+        people.stream()
+            .filter(person -> person.number.orElse("").isEmpty())
+            .map(
+                person ->
+                    "line %d: %s has no staff number, so %s. Give one, or accept that with --without-numbers"
+                        .formatted(person.line, person.user, risk))
+            .toList());
+  }
+
   /** Names the line of each order that the authority objects to, if there is any. */
   public void requireApproved(List<Order> orders, List<Ruling> rulings) throws IOException {
     Map<String, Long> lines = new HashMap<>();
@@ -81,7 +101,7 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
         row -> {
           Person person = person(row, columns);
           Person earlier = people.putIfAbsent(person.user, person);
-          if (earlier != null && !Names.same(earlier.displayName, person.displayName)) {
+          if (earlier != null && !Names.samePerson(earlier.displayName, person.displayName)) {
             throw new AuthorityRefusal(
                 person.user + " is already the user name of " + earlier.displayName);
           }

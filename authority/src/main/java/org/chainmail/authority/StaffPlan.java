@@ -93,13 +93,18 @@ public record StaffPlan(List<Step> steps, long staffBefore) {
     }
     // Another name cancels the invitations that were made in the old one.
     boolean invited =
-        before.getInvitationsExpireMsCount() > 0 && Names.same(name, before.getName());
+        before.getInvitationsExpireMsCount() > 0 && Names.samePerson(name, before.getName());
     if (before.getLeft()) {
       changes.add(Change.RETURNS);
-    } else if (before.getDevicesCount() == 0 && !invited) {
+    } else if (usableDevices(before) == 0 && !invited) {
       changes.add(Change.INVITED_AGAIN);
     }
     return changes;
+  }
+
+  /** A retired spare key is listed, but signs nobody in. */
+  public static long usableDevices(PersonRecord person) {
+    return person.getDevicesList().stream().filter(it -> !it.getExposed()).count();
   }
 
   public long count(Change change) {

@@ -251,6 +251,43 @@ class DirectoryTest {
     }
   }
 
+  @Test
+  void aLastWriteThatAPowerCutLeftPartlyZeroLosesOnlyThatWrite() throws Exception {
+    Certificate first = hospital.enrol("alice");
+    Path file = hospital.folder().resolve(DirectoryLog.FILE_NAME);
+    Invitation second = hospital.invite("alice");
+    int before = (int) Files.size(file);
+    hospital.redeem(second, Keys.fresh());
+    hospital.stop();
+    byte[] whole = Files.readAllBytes(file);
+    int middle = (before + whole.length) / 2;
+    for (int[] unwritten :
+        new int[][] {{before, whole.length}, {middle, whole.length}, {before, middle}}) {
+      byte[] torn = whole.clone();
+      Arrays.fill(torn, unwritten[0], unwritten[1], (byte) 0);
+      Files.write(file, torn);
+      try (Authority reopened = Authority.open(hospital.folder())) {
+        assertThat(reopened.directory().devices(ALICE)).containsExactly(first);
+      }
+    }
+  }
+
+  @Test
+  void aMirrorWhoseFileIsDamagedAtItsStartFetchesItAgain() throws Exception {
+    Certificate phone = hospital.enrol("alice");
+    followingMirror().close();
+    byte[] whole = Files.readAllBytes(nodeFile());
+    byte[] flipped = whole.clone();
+    flipped[9] ^= 1;
+    for (byte[] damaged : List.of(flipped, new byte[0], new byte[whole.length])) {
+      Files.write(nodeFile(), damaged);
+      try (DirectoryMirror mirror = followingMirror()) {
+        assertThat(mirror.directory().devices(ALICE)).containsExactly(phone);
+      }
+      assertThat(nodeFile()).hasBinaryContent(whole);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {200, 400, -365})
   void aNodeRenewsItsTlsCertificateByItselfAndKeepsItsSigningKey(int ageInDays) throws Exception {

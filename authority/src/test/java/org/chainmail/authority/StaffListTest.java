@@ -65,6 +65,26 @@ class StaffListTest {
             "line 8: a quote is never closed");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "b,B,\"nights only\nc,C,\nd,D,\"locum\"\n",
+        "b,B,\"nights only\nc,C,height 5'10\"\n",
+        "b,\"B,x\nc,C\",x\n",
+        "b,B,\"nights only\n\"c\",C\n"
+      })
+  void aStrayQuoteThatWouldSwallowRowsIsRefused(String rows) {
+    assertThatThrownBy(() -> read("user,name,notes\na,A,\n" + rows + "e,E,\n", UTF_8))
+        .hasMessageContaining("line 3: a quote");
+  }
+
+  @Test
+  void aCellMayHoldSeveralLinesWithSeparators() throws IOException {
+    String text =
+        "user,address,name,ward\nzoe,\"Flat 1, 2 High St,\nLeeds\",Zoë O'Neil,7\nbob,,\"Bob Ray, RN\",8\n";
+    assertThat(people(read(text, UTF_8))).isEqualTo(STAFF);
+  }
+
   @Test
   void anAddressWithAnApostropheIsALogin() throws IOException {
     assertThat(people(read("Email,Name\nNiamh.O’Keeffe@example.org,Niamh\n", UTF_8)))

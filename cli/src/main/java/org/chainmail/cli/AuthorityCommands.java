@@ -3,14 +3,19 @@ package org.chainmail.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.chainmail.authority.Authority;
 import org.chainmail.authority.AuthorityMain;
 import org.chainmail.client.AccountKey;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.KeyCover;
@@ -158,6 +163,8 @@ final class AuthorityCommands {
 
   @Command(name = "revoke", description = "Revoke a lost device, a server or a leaver, for good.")
   static final class Revoke extends AuthorityAction {
+    private static final Pattern WHOLE_ID = Pattern.compile("\\p{XDigit}{64}");
+
     @Parameters(paramLabel = "NAME", description = "The user or server.")
     UserId name;
 
@@ -168,7 +175,8 @@ final class AuthorityCommands {
       @Option(
           names = "--certificate",
           paramLabel = "ID",
-          description = "One certificate, by 8 or more digits of the id that 'list' shows.")
+          description =
+              "One certificate, by 8 or more digits of the id that 'list' shows, or all of one that it lacks.")
       @Nullable String id;
 
       @Option(names = "--leaver", description = "All of a person's certificates and invitations.")
@@ -185,31 +193,42 @@ final class AuthorityCommands {
         tell("No invitation issued so far for " + name + " will work.");
         return Exit.DONE;
       }
-      boolean wasOnStaff =
-          scope.leaver && authority.person(name).filter(it -> !it.getLeft()).isPresent();
-      List<Certificate> revoked =
-          scope.id == null
-              ? authority.revokeLeaver(name)
-              : authority.revoke(
-                  name,
-                  Ids.only(
-                          authority.certificates(name),
-                          Certificate::id,
-                          scope.id,
-                          "chainmail authority list " + name)
-                      .id());
+      if (scope.id != null) {
+        revokeOne(scope.id, authority);
+        return Exit.DONE;
+      }
+      Optional<PersonRecord> before = authority.person(name);
+      boolean hadCertificates = !authority.certificateIds(name).isEmpty();
+      List<Certificate> revoked = authority.revokeLeaver(name);
       revoked.forEach(certificate -> show("revoked ", certificate));
-      if (scope.leaver && !wasOnStaff && revoked.isEmpty()) {
+      if (before.isEmpty() && revoked.isEmpty()) {
         // A mistyped name must not look like a leaver who has been cut off.
         throw new CommandFailure(
-            "Any invitations are cancelled, but %s had no device to revoke. Check the name."
+            "%s now counts as a leaver, but was not in the directory. Check the name."
                 .formatted(name));
       }
-      if (scope.leaver) {
-        tell(
-            "They drop out of their wards. One that has no other admin gets its longest-serving member.");
-      }
+      tell(
+          before.filter(PersonRecord::getLeft).isEmpty()
+              ? "They drop out of their wards. One that has no other admin gets its longest-serving member."
+              : name + " had already left" + (hadCertificates ? "." : ", and never had a device."));
       return Exit.DONE;
+    }
+
+    private void revokeOne(String id, AuthorityClient authority) throws IOException {
+      List<Hash> known = authority.certificateIds(name);
+      // An id that starts like a listed one is more likely that one, mistyped.
+      if (WHOLE_ID.matcher(id).matches()
+          && known.stream().noneMatch(it -> it.toString().regionMatches(true, 0, id, 0, 8))) {
+        authority.revokeUnlisted(name, Hash.of(HexFormat.of().parseHex(id)));
+        tell("Revoked, although the directory listed no such certificate of " + name + ".");
+        return;
+      }
+      List<Certificate> revoked =
+          authority.revoke(name, Ids.only(known, it -> it, id, "chainmail authority list " + name));
+      revoked.forEach(certificate -> show("revoked ", certificate));
+      if (revoked.isEmpty()) {
+        tell("It was revoked already.");
+      }
     }
   }
 

@@ -1,21 +1,14 @@
 package org.chainmail.cli;
 
-import com.google.common.base.CharMatcher;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
 import org.chainmail.authority.StaffList;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Ruling;
 import org.chainmail.wire.directory.JudgedOrders;
-import org.chainmail.wire.identity.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -53,8 +46,13 @@ final class InvitationOptions {
   @Option(
       names = "--number-column",
       paramLabel = "HEADING",
-      description = "Default: the one headed staff number or employee id, if any.")
+      description = "Default: the one headed staff number or employee id.")
   @Nullable String numberColumn;
+
+  @Option(
+      names = "--without-numbers",
+      description = "Take rows that have no staff number, although a namesake then goes unnoticed.")
+  boolean withoutNumbers;
 
   @Option(
       names = "--out",
@@ -67,7 +65,11 @@ final class InvitationOptions {
   }
 
   StaffList read(Path list) throws IOException {
-    return StaffList.read(list, userColumn, nameColumn, numberColumn);
+    StaffList read = StaffList.read(list, userColumn, nameColumn, numberColumn);
+    if (!withoutNumbers) {
+      read.requireNumbers();
+    }
+    return read;
   }
 
   Order confirmed(Order.Builder order) {
@@ -86,43 +88,6 @@ final class InvitationOptions {
       draft.apply();
       return invitations;
     }
-    if (Files.exists(file)) {
-      throw new CommandFailure(file + " already exists. Choose another name.");
-    }
-    // Without the byte-order mark, a spreadsheet would garble accented names.
-    String text = table(invitations, page).collect(Collectors.joining("\r\n", "\uFEFF", "\r\n"));
-    PrivateFiles.write(file, text.getBytes(StandardCharsets.UTF_8));
-    try {
-      draft.apply();
-    } catch (IOException e) {
-      Files.delete(file);
-      throw e;
-    }
-    return invitations;
-  }
-
-  /** With a column of links, unless the page's address is empty. */
-  static Stream<String> table(List<Invitation> invitations, String page) {
-    return Stream.concat(
-        Stream.of("user,name,expires,invitation" + (page.isEmpty() ? "" : ",link")),
-        invitations.stream()
-            .map(
-                it ->
-                    row(it)
-                        + (page.isEmpty() ? "" : "," + CSVFormat.DEFAULT.format(it.linkAt(page)))));
-  }
-
-  private static String row(Invitation invitation) {
-    Invitation.Terms terms = invitation.terms();
-    return CSVFormat.DEFAULT.format(
-        asText(terms.user().name()),
-        asText(terms.displayName()),
-        terms.expiry(),
-        invitation.toText());
-  }
-
-  /** A spreadsheet would run a cell that starts like a formula. */
-  private static String asText(String cell) {
-    return CharMatcher.anyOf("=+-@").indexIn(cell) == 0 ? "'" + cell : cell;
+    return new InvitationFile(file, page).apply(draft, invitations);
   }
 }

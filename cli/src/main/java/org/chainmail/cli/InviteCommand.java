@@ -78,7 +78,7 @@ final class InviteCommand extends AuthorityAction {
       return Exit.DONE;
     }
     if (staff != null && !json) {
-      InvitationOptions.table(invitations, page).forEach(out()::println);
+      InvitationFile.table(invitations, page).forEach(out()::println);
     } else {
       for (Invitation invitation : invitations) {
         print(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.authority.StaffPlan;
 import org.chainmail.frames.Folding;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
@@ -94,7 +95,7 @@ final class ListCommand extends AuthorityAction {
         new TextTable("USER", "STATE", "DEVICES", "INVITATIONS", "DEPARTMENT", "NAME");
     for (PersonRecord person : people) {
       int open = person.getInvitationsExpireMsCount();
-      int held = person.getDevicesCount();
+      long held = StaffPlan.usableDevices(person);
       String state =
           person.getLeft() ? "left" : held > 0 ? "enrolled" : open > 0 ? "invited" : "listed";
       if (json) {
@@ -109,7 +110,7 @@ final class ListCommand extends AuthorityAction {
       } else {
         table.add(
             person.getUser(),
-            person.getService() ? "service" : state,
+            person.getService() && !person.getLeft() ? "service" : state,
             held,
             open,
             person.getDepartment(),

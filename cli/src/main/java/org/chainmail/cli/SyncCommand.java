@@ -53,6 +53,9 @@ final class SyncCommand extends AuthorityAction {
     StaffPlan plan = StaffPlan.of(authority.people(), list, kept, options.lifetime());
     plan.steps().forEach(step -> out().println(json ? json(step) : line(step)));
     if (plan.steps().isEmpty()) {
+      if (apply) {
+        confirmEarlierRun(authority);
+      }
       tell("The directory already matches the list.");
       return Exit.DONE;
     }
@@ -73,6 +76,17 @@ final class SyncCommand extends AuthorityAction {
     tell(
         invited == 0 ? "Done." : "Done. %s holds %d invitations.".formatted(options.file, invited));
     return Exit.DONE;
+  }
+
+  /** It may have lost its answer, or have been told that its change was not yet safe. */
+  private void confirmEarlierRun(AuthorityClient authority) throws IOException {
+    JudgedOrders nothing = authority.draft(List.of());
+    if (options.file != null && InvitationFile.isUnconfirmed(options.file)) {
+      int invited = options.apply(nothing, authority.site().getPage()).size();
+      tell("%s holds %d invitations.".formatted(options.file, invited));
+    } else {
+      nothing.apply();
+    }
   }
 
   private void requireConfirmed(StaffPlan plan) {

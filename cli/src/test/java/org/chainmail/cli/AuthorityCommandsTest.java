@@ -22,6 +22,7 @@ import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.directory.Enrolment;
@@ -75,7 +76,8 @@ class AuthorityCommandsTest {
 
   @Test
   void invitesFromAStaffListAndRevokesALeaver() throws IOException {
-    Files.writeString(root.resolve("staff.csv"), "Login;Name\r\nZoe;Zoë Ray\r\nbob;Bob\r\n");
+    Files.writeString(
+        root.resolve("staff.csv"), "Login;Name;Staff no\r\nZoe;Zoë Ray;1\r\nbob;Bob;2\r\n");
     operate(Exit.DONE, "invite", "--csv", path("staff.csv"), "--out", path("sent.csv"));
     String row = Files.readAllLines(root.resolve("sent.csv")).get(1);
     assertThat(row).startsWith("zoe,Zoë Ray,");
@@ -94,7 +96,8 @@ class AuthorityCommandsTest {
     enrol(operate(Exit.DONE, "invite", "Bob", "--name", "Bob Ray"));
     enrol(operate(Exit.DONE, "invite", "gone"));
     operate(Exit.DONE, "revoke", "gone", "--leaver");
-    String list = staffList("user,name", "ann,Ann", "bob,Bob Stone", "gone,gone", "zoe,Zoë");
+    String list =
+        staffList("user,name,staff no", "ann,Ann,1", "bob,Bob Stone,2", "gone,gone,3", "zoe,Zoë,4");
 
     assertThat(operate(Exit.ERROR, "invite", "--csv", list, "--out", path("sent.csv")))
         .contains("line 3: bob is the login of \"Bob Ray\"", "line 4: gone was revoked");
@@ -112,7 +115,8 @@ class AuthorityCommandsTest {
     }
     String list =
         staffList("user,name,department", "ann,Dr ann,ICU", "bob,Bob Stone,", "eve,=Eve,");
-    List<String> sync = new ArrayList<>(List.of("sync", list, "--keep", "lab-bot"));
+    List<String> sync =
+        new ArrayList<>(List.of("sync", list, "--keep", "lab-bot", "--without-numbers"));
     String before = operate(Exit.DONE, "list");
 
     assertThat(operate(Exit.DONE, sync).lines())
@@ -139,7 +143,8 @@ class AuthorityCommandsTest {
         .contains("ann enrolled 1 0 ICU Dr ann", "bob enrolled 1 0 Bob Stone")
         .contains("cy left 0 0", "eve invited 0 1", "lab-bot enrolled");
     assertThat(operate(Exit.DONE, "list", "ann")).contains("\"phone\", enrolled 20");
-    assertThat(operate(Exit.DONE, "sync", list, "--keep", "lab-bot")).isEmpty();
+    assertThat(operate(Exit.DONE, "sync", list, "--keep", "lab-bot", "--without-numbers"))
+        .isEmpty();
   }
 
   @Test
@@ -154,12 +159,14 @@ class AuthorityCommandsTest {
     operate(Exit.DONE, "invite", "lab-bot", "--name", "Laboratory", "--renamed");
     String list = staffList("user", "ann");
 
-    assertThat(operate(Exit.DONE, "sync", list, "--apply")).isEmpty();
+    assertThat(operate(Exit.DONE, "sync", list, "--apply", "--without-numbers")).isEmpty();
 
     assertThat(operate(Exit.DONE, "list").replaceAll(" +", " "))
         .contains("lab-bot service 1", "old-bot service 1", "records enrolled 1");
     operate(Exit.DONE, "service", "old-bot", "--undo");
-    assertThat(operate(Exit.DONE, "sync", list)).hasLineCount(1).startsWith("leaves   old-bot");
+    assertThat(operate(Exit.DONE, "sync", list, "--without-numbers"))
+        .hasLineCount(1)
+        .startsWith("leaves   old-bot");
   }
 
   @Test
@@ -174,9 +181,18 @@ class AuthorityCommandsTest {
 
     for (String number : List.of("", "456")) {
       list = staffList(headings, number + ",jsmith,Jo Smith");
-      assertThat(operate(Exit.ERROR, "sync", list, "--apply", "--renamed", "--returning"))
+      assertThat(
+              operate(
+                  Exit.ERROR,
+                  "sync",
+                  list,
+                  "--apply",
+                  "--renamed",
+                  "--returning",
+                  "--without-numbers"))
           .contains("line 2: jsmith is the login of staff number 00123");
-      assertThat(operate(Exit.ERROR, "invite", "--csv", list)).contains("staff number 00123");
+      assertThat(operate(Exit.ERROR, "invite", "--csv", list, "--without-numbers"))
+          .contains("staff number 00123");
     }
     operate(Exit.DONE, "revoke", "jsmith", "--leaver");
     assertThat(operate(Exit.ERROR, "invite", "jsmith", "--returning", "--staff-number", "456"))
@@ -190,6 +206,70 @@ class AuthorityCommandsTest {
                 "sync",
                 staffList(headings, "456,jsmith,Jo Smith", "7,jsmith,Jo Smith")))
         .contains("line 3: jsmith has another staff number on line 2");
+  }
+
+  @Test
+  void aListWithoutStaffNumbersIsRefusedUnlessTheRiskIsAccepted() throws IOException {
+    String list = staffList("user,name,badge", "jsmith,Jo Smith,7");
+    assertThat(operate(Exit.ERROR, "invite", "--csv", list))
+        .contains("--number-column", "--without-numbers");
+    assertThat(operate(Exit.ERROR, "sync", list, "--apply", "--out", path("sent.csv")))
+        .contains("--number-column", "--without-numbers");
+    list = staffList("user,name,staff number", "ann,Ann,1", "jsmith,Jo Smith,");
+    assertThat(operate(Exit.ERROR, "invite", "--csv", list))
+        .contains("line 3: jsmith has no staff number");
+    assertThat(operate(Exit.DONE, "list", "--invitations")).isEmpty();
+
+    assertThat(operate(Exit.DONE, "invite", "--csv", list, "--without-numbers")).hasLineCount(3);
+  }
+
+  @Test
+  void aRetiredSpareKeyIsNoDevice() throws IOException {
+    Certificate phone = enrol(operate(Exit.DONE, "invite", "ada", "--staff-number", "1"));
+    spareKeyBeside(phone);
+    operate(Exit.DONE, "revoke", "ada", "--certificate", phone.id().toString());
+
+    assertThat(operate(Exit.DONE, "list").replaceAll(" +", " ")).contains("ada listed 0 0");
+    assertThat(operate(Exit.DONE, "sync", staffList("user,staff number", "ada,1")))
+        .startsWith("invited again ada");
+  }
+
+  @Test
+  void aSpareKeyCanBeRevokedAfterItsPhoneAndAnyRevocationRepeated() throws IOException {
+    Certificate phone = enrol(operate(Exit.DONE, "invite", "ada"));
+    Certificate spare = spareKeyBeside(phone);
+
+    for (Certificate each : List.of(phone, spare, phone, spare)) {
+      operate(Exit.DONE, "revoke", "ada", "--certificate", each.id().toString().substring(0, 8));
+    }
+
+    assertThat(authority.directory().spareKeys(phone.subject())).isEmpty();
+    operate(Exit.DONE, "revoke", "ada", "--leaver");
+    operate(Exit.DONE, "revoke", "ada", "--leaver");
+  }
+
+  @Test
+  void aCertificateThatTheDirectoryLostIsRevokedByItsWholeId() {
+    Certificate phone = enrol(operate(Exit.DONE, "invite", "ada"));
+    Hash lost = authority.issuer().newIdentity(Role.RELAY, "n9").certificate().id();
+
+    operate(Exit.ERROR, "revoke", "n9", "--certificate", lost.toString().substring(0, 8));
+    operate(Exit.ERROR, "revoke", "n9", "--certificate", phone.id().toString());
+    operate(Exit.DONE, "revoke", "n9", "--certificate", lost.toString());
+
+    assertThat(authority.directory().isRevoked(lost)).isTrue();
+    assertThat(authority.directory().isRevoked(phone.id())).isFalse();
+  }
+
+  private Certificate spareKeyBeside(Certificate phone) throws IOException {
+    Certificate.Claims claims =
+        new Certificate.Claims(
+            Role.DEVICE,
+            phone.subject(),
+            "",
+            Certificate.noSigningKey(),
+            phone.claims().encryptionKey());
+    return authority.certify(List.of(claims)).getFirst();
   }
 
   @Test

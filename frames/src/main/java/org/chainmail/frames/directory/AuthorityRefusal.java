@@ -6,7 +6,19 @@ import java.io.IOException;
 public final class AuthorityRefusal extends IOException {
   private static final long serialVersionUID = 1;
 
+  private final boolean stored;
+
   public AuthorityRefusal(String why) {
+    this(why, false);
+  }
+
+  public AuthorityRefusal(String why, boolean stored) {
     super(why);
+    this.stored = stored;
+  }
+
+  /** Whether the change was made, and it is only to confirm it that the authority refuses. */
+  public boolean isStored() {
+    return stored;
   }
 }

@@ -1,6 +1,7 @@
 package org.chainmail.frames.directory;
 
 import com.google.common.base.CharMatcher;
+import java.text.Normalizer;
 import org.chainmail.frames.Folding;
 
 /** When two people's names count as one. */
@@ -16,5 +17,26 @@ public final class Names {
 
   public static boolean same(String name, String other) {
     return name.equals(other) || key(name).equals(key(other));
+  }
+
+  /** As {@link #same}, but accents may only be left out: other accents make another name. */
+  public static boolean samePerson(String name, String other) {
+    String accents = accents(name);
+    String others = accents(other);
+    return same(name, other) && (accents.isEmpty() || others.isEmpty() || accents.equals(others));
+  }
+
+  /** Each accent, after the number of letters that come before it. */
+  private static String accents(String name) {
+    StringBuilder found = new StringBuilder();
+    int letters = 0;
+    for (int c : Normalizer.normalize(name, Normalizer.Form.NFD).codePoints().toArray()) {
+      if (Character.getType(c) == Character.NON_SPACING_MARK) {
+        found.append(letters).appendCodePoint(c);
+      } else if (Character.isLetter(c)) {
+        letters++;
+      }
+    }
+    return found.toString();
   }
 }

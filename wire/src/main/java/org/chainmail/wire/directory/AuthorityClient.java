@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Invitation;
@@ -29,6 +30,7 @@ import org.chainmail.wire.authority.AnnounceRestore;
 import org.chainmail.wire.authority.Applicant;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.Certificates;
 import org.chainmail.wire.authority.Certify;
 import org.chainmail.wire.authority.CertifyTls;
 import org.chainmail.wire.authority.Decreed;
@@ -154,6 +156,22 @@ public final class AuthorityClient implements AutoCloseable {
   /** The unrevoked certificates of a user or node. */
   public List<Certificate> certificates(UserId subject) throws IOException {
     return certificates(AuthorityRequest.newBuilder().setCertificatesOf(subject.name()));
+  }
+
+  /** Of every certificate that the directory has listed for a user or node, revoked or not. */
+  public List<Hash> certificateIds(UserId subject) throws IOException {
+    Certificates held =
+        ask(AuthorityRequest.newBuilder().setCertificatesOf(subject.name())).getCertificates();
+    return Stream.concat(
+            held.getCertificatesList().stream()
+                .map(it -> Certificate.decode(it.toByteArray()).id()),
+            held.getRevokedIdsList().stream().map(Protos::hash))
+        .toList();
+  }
+
+  /** For a certificate that the directory has lost, as in a restore. */
+  public void revokeUnlisted(UserId subject, Hash certificate) throws IOException {
+    revoke(subject, Revoke.newBuilder().setUnlisted(Protos.bytes(certificate)));
   }
 
   /** Returns the certificate, or nothing if it was revoked already. */

@@ -108,7 +108,7 @@ final class AuthorityLink implements FrameHandler, AutoCloseable {
     if (asker == null) {
       throw new MalformedException("a reply answers no request");
     } else if (reply.hasRefused()) {
-      asker.completeExceptionally(new AuthorityRefusal(reply.getRefused()));
+      asker.completeExceptionally(new AuthorityRefusal(reply.getRefused(), reply.getStored()));
     } else {
       asker.complete(reply);
     }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -43,7 +44,7 @@ public final class DirectoryLog implements AutoCloseable {
     }
   }
 
-  /** What to do about a record that fails its checks. A cut-off last record is always dropped. */
+  /** What to do about a record that fails its checks. A bad last record is always dropped. */
   public enum OnDamage {
     REFUSE,
     /** Drop it and all that follows, to fetch them again. */
@@ -68,8 +69,11 @@ public final class DirectoryLog implements AutoCloseable {
   }
 
   public static void create(Path folder, TrustAnchor anchor) throws IOException {
-    PrivateFiles.write(
-        folder.resolve(FILE_NAME), new Encoder().version().hash(start(anchor).hash).toBytes());
+    PrivateFiles.write(folder.resolve(FILE_NAME), heading(start(anchor)));
+  }
+
+  private static byte[] heading(Position start) {
+    return new Encoder().version().hash(start.hash).toBytes();
   }
 
   /** Holds the file against other processes until closed. */
@@ -83,6 +87,9 @@ public final class DirectoryLog implements AutoCloseable {
         new DirectoryLog(path, new RandomAccessFile(path.toFile(), "rw"), start(anchor));
     try {
       log.lock();
+      if (onDamage == OnDamage.TRUNCATE) {
+        log.mendStart();
+      }
       log.checkStart();
       log.load(onDamage, replay);
       return log;
@@ -150,6 +157,26 @@ public final class DirectoryLog implements AutoCloseable {
     }
   }
 
+  /** A file whose first record follows from its own start is sound, and another authority's. */
+  private synchronized void mendStart() throws IOException {
+    byte[] heading = heading(end);
+    byte[] found = bytesAt(0, (int) Math.min(START, file.length()));
+    if (!Arrays.equals(found, heading) && !(found.length == START && startsAChain(found))) {
+      LOG.warn("The start of {} is damaged", path);
+      file.seek(0);
+      file.write(heading);
+    }
+  }
+
+  private boolean startsAChain(byte[] heading) throws IOException {
+    Position start = new Position(START, Hash.of(Arrays.copyOfRange(heading, 1, START)));
+    try {
+      return replayOne(start, file.length(), (_, _) -> {}).offset > START;
+    } catch (BadRecord e) {
+      return false;
+    }
+  }
+
   private void checkStart() throws IOException {
     try {
       Hash anchor =
@@ -176,11 +203,27 @@ public final class DirectoryLog implements AutoCloseable {
       }
     } catch (BadRecord bad) {
       if (!bad.cutOff && onDamage == OnDamage.REFUSE) {
-        throw bad;
+        if (!isLastRecord(length)) {
+          throw bad;
+        }
+        // A power cut can leave an unconfirmed write so, but so can damage a confirmed one.
+        PrivateFiles.write(
+            path.resolveSibling(FILE_NAME + ".dropped-at-" + end.offset),
+            bytesAt(end.offset, (int) (length - end.offset)));
       }
       LOG.warn("Dropping the last {} bytes: {}", length - end.offset, bad.getMessage());
       file.setLength(end.offset);
     }
+  }
+
+  /** Whether no other record starts after the one at the end of what has been read. */
+  private synchronized boolean isLastRecord(long length) throws IOException {
+    if (length - end.offset > LENGTH_BYTES + Limits.FRAME_BYTES + Hash.BYTES) {
+      return false;
+    }
+    ByteBuffer rest = ByteBuffer.wrap(bytesAt(end.offset, (int) (length - end.offset)));
+    return IntStream.rangeClosed(1, rest.limit() - LENGTH_BYTES)
+        .noneMatch(at -> rest.getInt(at) > 0 && rest.getInt(at) == ~rest.getInt(at + 4));
   }
 
   private Position replayOne(Position at, long limit, Replay replay) throws IOException {

@@ -59,6 +59,11 @@ public final class DirectoryState {
     return departed.contains(user);
   }
 
+  /** Whether the user is a leaver now. */
+  public boolean hasLeft(UserId user) {
+    return staff.find(user.name()).filter(Staff.Member::left).isPresent();
+  }
+
   public Staff staff() {
     return staff;
   }

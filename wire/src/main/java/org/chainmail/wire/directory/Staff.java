@@ -118,7 +118,9 @@ public final class Staff {
     String name = known.listing.isEmpty() ? device.claims().displayName() : known.name;
     ImmutableList<ByteString> devices =
         ImmutableList.<ByteString>builder().addAll(known.devices).add(encoded).build();
-    put(new Member(user, name, known.department, false, known.isService, devices, known.listing));
+    // Before there were listings, a new device was all that showed a return.
+    boolean left = known.left && !known.listing.isEmpty();
+    put(new Member(user, name, known.department, left, known.isService, devices, known.listing));
   }
 
   void list(ByteString encoded) {
@@ -130,7 +132,7 @@ public final class Staff {
             listing.name(),
             listing.department(),
             listing.left(),
-            listing.isService(),
+            listing.left() ? known.isService : listing.isService(),
             known.devices,
             encoded));
   }

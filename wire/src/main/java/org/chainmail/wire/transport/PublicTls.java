@@ -2,9 +2,12 @@ package org.chainmail.wire.transport;
 
 import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -81,12 +84,41 @@ public final class PublicTls implements Tls {
 
   private SslContext read() throws IOException {
     try {
-      return RenewableTls.build(SslContextBuilder.forServer(certificate.toFile(), key.toFile()));
+      SslContext read =
+          RenewableTls.build(SslContextBuilder.forServer(certificate.toFile(), key.toFile()));
+      if (!completesAHandshake(read)) {
+        throw new IOException("%s is not the key of %s".formatted(key, certificate));
+      }
+      return read;
     } catch (IllegalArgumentException | UncheckedIOException e) {
       throw new IOException(
           "%s and %s must be a PEM certificate chain and its unencrypted key (%s)"
               .formatted(certificate, key, Throwables.getRootCause(e).getMessage()),
           e);
+    }
+  }
+
+  /** In memory. It shows, for a key of any kind, that the certificate is the key's own. */
+  private static boolean completesAHandshake(SslContext server) {
+    SslHandler browser =
+        RenewableTls.build(
+                SslContextBuilder.forClient().trustManager(InsecureTrustManagerFactory.INSTANCE))
+            .newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel near = new EmbeddedChannel(server.newHandler(ByteBufAllocator.DEFAULT));
+    EmbeddedChannel far = new EmbeddedChannel(browser);
+    try {
+      while (!far.outboundMessages().isEmpty() || !near.outboundMessages().isEmpty()) {
+        EmbeddedChannel from = far.outboundMessages().isEmpty() ? near : far;
+        (from.equals(near) ? far : near).writeInbound(from.<Object>readOutbound());
+      }
+      return browser.handshakeFuture().isSuccess();
+    } catch (DecoderException e) {
+      return false;
+    } finally {
+      var _ = near.close();
+      var _ = far.close();
+      near.releaseOutbound();
+      far.releaseOutbound();
     }
   }
 }

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import java.net.http.HttpClient;
 import java.net.http.WebSocketHandshakeException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -103,6 +104,19 @@ class BrowserConnectionTest {
                 BrowserConnectionTest::echo)
             .join();
     assertThat(Tls.peer(connection.channel())).isEqualTo(relay.tls().name());
+  }
+
+  @Test
+  void aCertificateIsNotServedUntilItsKeyHasBeenRenewedToo(@TempDir Path elsewhere)
+      throws Exception {
+    HospitalCertificate renewed = HospitalCertificate.writeTo(elsewhere);
+    Files.write(hospital.certificate(), Files.readAllBytes(renewed.certificate()));
+
+    try (BrowserSocket socket = open(hospital.client(), "wss://localhost")) {
+      assertThat(socket.admit(dialler(ServerRole.RELAY)).node()).isEqualTo("n1");
+    }
+    assertThatThrownBy(() -> new PublicTls(hospital.certificate(), hospital.key()))
+        .hasMessageContaining("is not the key of");
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,24 @@ public final class RecordLog implements AutoCloseable {
     openFrom = end;
     flushedEnd = end;
     sealedEnd = end;
+  }
+
+  /**
+   * Checks a snapshot's copy of a log, and changes nothing: its files must hold every address from
+   * one to another, and each record in those that are named must pass its checksum.
+   */
+  public static void check(Folder snapshot, String name, long from, long end, Set<String> toRead) {
+    Segments segments = new Segments(snapshot, name);
+    for (long address = from; address < end; ) {
+      long next = Math.min(end, segments.startAfter(address));
+      try (Segment segment = segments.openAt(address)) {
+        segment.requireEnd(next);
+        if (toRead.contains(segment.name())) {
+          segment.checkRecordsBefore(next);
+        }
+      }
+      address = next;
+    }
   }
 
   /** Consumes the record, and gives its address. */

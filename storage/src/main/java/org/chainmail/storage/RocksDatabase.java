@@ -27,6 +27,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -34,6 +35,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -87,6 +89,70 @@ public final class RocksDatabase implements Database {
     } catch (RocksDBException e) {
       throw new IOException("cannot open " + folder + ": " + e.getMessage(), e);
     }
+  }
+
+  private RocksDatabase(Layout layout, RocksDB rocks, List<ColumnFamilyHandle> families) {
+    this.rocks = rocks;
+    this.families.addAll(families);
+    groupBytes = layout.groupBytes;
+    writing = new WriteOptions();
+  }
+
+  /** See {@link Databases#openSnapshot}. */
+  public static RocksDatabase openSnapshot(Path folder, Layout layout, Set<String> toCheck)
+      throws IOException {
+    RocksDatabase snapshot;
+    try (Options defaults = new Options()) {
+      // An earlier release's snapshot lacks the last families.
+      int count = Math.max(1, RocksDB.listColumnFamilies(defaults, folder.toString()).size());
+      List<ColumnFamilyDescriptor> wanted = layout.families.stream().limit(count).toList();
+      List<ColumnFamilyHandle> handles = new ArrayList<>();
+      RocksDB rocks = RocksDB.openReadOnly(layout.options, folder.toString(), wanted, handles);
+      snapshot = new RocksDatabase(layout, rocks, handles);
+    } catch (RocksDBException e) {
+      throw new StorageException(
+          StorageException.Cause.DAMAGE, folder + " does not open: " + e.getMessage());
+    }
+    try {
+      for (String name : toCheck) {
+        snapshot.check(folder.resolve(name));
+      }
+      return snapshot;
+    } catch (IOException | RuntimeException e) {
+      snapshot.close();
+      throw e;
+    }
+  }
+
+  private void check(Path file) throws IOException {
+    switch (MoreFiles.getFileExtension(file)) {
+      case "sst" -> whileOpen(() -> checkTable(file));
+      case "blob" -> {
+        if (!BlobFile.isIntact(file, whileOpen(this::familiesWithBlobs))) {
+          throw new StorageException(StorageException.Cause.DAMAGE, file + " fails its checksum");
+        }
+      }
+      default -> {} // Opening has read the rest.
+    }
+  }
+
+  private static boolean checkTable(Path file) throws RocksDBException {
+    try (Options defaults = new Options();
+        SstFileReader reader = new SstFileReader(defaults)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+      return true;
+    }
+  }
+
+  private List<Integer> familiesWithBlobs() throws RocksDBException {
+    List<Integer> ids = new ArrayList<>();
+    for (ColumnFamilyHandle family : families) {
+      if (rocks.getLongProperty(family, "rocksdb.num-blob-files") > 0) {
+        ids.add(family.getID());
+      }
+    }
+    return ids;
   }
 
   /** A crash during a {@link #restore} leaves a whole copy, which no erasure would ever reach. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -20,6 +21,7 @@ import org.chainmail.protocol.Hash;
  * </pre>
  */
 public final class SavedTable implements AutoCloseable {
+  private static final String LOG = "table";
   private static final byte WHOLE = 1;
   private static final byte STEP = 2;
   private static final int KEY_END = 1 + Hash.BYTES;
@@ -70,7 +72,7 @@ public final class SavedTable implements AutoCloseable {
       int copiedForEachChangedByte,
       Steps steps) {
     this.copiedForEachChangedByte = copiedForEachChangedByte;
-    log = new RecordLog(folder, "table", saved.end);
+    log = new RecordLog(folder, LOG, saved.end);
     table = new RecordTable(folder, heapBudget);
     start = saved.start;
     passStart = saved.passStart;
@@ -91,6 +93,11 @@ public final class SavedTable implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** See {@link RecordLog#check}. */
+  public static void check(Folder snapshot, Progress saved, Set<String> toRead) {
+    RecordLog.check(snapshot, LOG, saved.start, saved.end, toRead);
   }
 
   private void redoAll(List<ByteBuffer> changes, Steps steps) {

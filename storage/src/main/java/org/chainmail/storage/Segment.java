@@ -50,16 +50,28 @@ final class Segment implements AutoCloseable {
     }
   }
 
+  String name() {
+    return name;
+  }
+
   /** Drops what follows an address, and checks that the file then ends there. */
   void endAt(long address) {
-    long size = FIRST_OFFSET + address - start;
+    long size = offsetOf(address);
     if (!rewritten && file.size() > size) {
       file.truncate(size);
       file.sync();
     }
-    if (rewritten ? listing(count).getLong() != address : file.size() != size) {
+    requireEnd(address);
+  }
+
+  void requireEnd(long address) {
+    if (rewritten ? listing(count).getLong() != address : file.size() != offsetOf(address)) {
       throw damage("does not end at address " + address);
     }
+  }
+
+  void checkRecordsBefore(long address) {
+    scan(start, address, (_, _) -> {});
   }
 
   ByteBuffer read(long address) {

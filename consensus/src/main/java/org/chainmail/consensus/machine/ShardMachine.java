@@ -3,6 +3,8 @@ package org.chainmail.consensus.machine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Set;
+import org.chainmail.consensus.storage.DamageException;
 
 /**
  * The deterministic state that a shard replicates. Its methods are called one at a time, but for
@@ -24,6 +26,14 @@ public interface ShardMachine extends AutoCloseable {
    * commands are being applied, and must capture at least those applied before the call.
    */
   void saveSnapshot(Path newFolder) throws IOException;
+
+  /**
+   * Checks that a snapshot holds the commands through a position, and the named files by the
+   * checksums that they were written with. Any thread may call it.
+   *
+   * @throws DamageException if not
+   */
+  default void checkSnapshot(Path folder, long position, Set<String> files) throws IOException {}
 
   /** Replaces the state with a snapshot that is ahead of it. Leaves the folder as it is. */
   void loadSnapshot(Path folder) throws IOException;

@@ -60,6 +60,7 @@ final class LocalReplica implements Replica {
     this.compaction = new Compaction(context);
     this.scrubber = new Scrubber(context);
     this.machine = openMachine(machines);
+    context.onMachineOpened(machine);
     this.driver = new MachineDriver(context, machine);
   }
 

@@ -102,7 +102,7 @@ final class MachineDriver extends StateMachineAdapter {
   private void save(Manifest manifest) throws IOException {
     Stopwatch took = Stopwatch.createStarted();
     SnapshotStore snapshots = context.store().snapshots();
-    snapshots.save(manifest, machine::saveSnapshot);
+    snapshots.save(manifest, machine::saveSnapshot, machine::checkSnapshot);
     log.info(
         "{} saved a snapshot of {} files in {}",
         context,
@@ -120,7 +120,7 @@ final class MachineDriver extends StateMachineAdapter {
   }
 
   private void load(Snapshot snapshot) throws IOException {
-    snapshot.verify();
+    snapshot.verify(machine::checkSnapshot);
     machine.loadSnapshot(snapshot.files());
     skipThrough = machine.appliedPosition();
   }

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.chainmail.consensus.link.RefusedException;
+import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.storage.ReplicaStore;
+import org.chainmail.consensus.storage.Snapshot;
 
 /** What the parts of one replica share: its group and store, a lane for work, and a way to fail. */
 final class ReplicaContext {
@@ -23,6 +25,7 @@ final class ReplicaContext {
   private final Executor lane;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final LoadMeter load = new LoadMeter(System.nanoTime());
+  private final CompletableFuture<ShardMachine> machine = new CompletableFuture<>();
   private volatile boolean closed;
 
   ReplicaContext(NodeServices services, int group, ReplicaStore store) {
@@ -46,6 +49,14 @@ final class ReplicaContext {
 
   ReplicaStore store() {
     return store;
+  }
+
+  void onMachineOpened(ShardMachine opened) {
+    machine.complete(opened);
+  }
+
+  Snapshot.Check snapshotCheck() {
+    return machine.resultNow()::checkSnapshot;
   }
 
   Placement placement() {

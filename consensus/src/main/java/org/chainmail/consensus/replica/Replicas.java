@@ -105,7 +105,12 @@ public final class Replicas {
   /** Blocks while it copies each replica that serves. */
   public void backUp(Path destination) throws IOException {
     for (LocalReplica replica : open().values()) {
-      replica.context().store().backUp(destination.resolve(Groups.name(replica.context().group())));
+      replica
+          .context()
+          .store()
+          .backUp(
+              destination.resolve(Groups.name(replica.context().group())),
+              replica.context().snapshotCheck());
     }
   }
 

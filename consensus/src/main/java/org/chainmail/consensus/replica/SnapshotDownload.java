@@ -51,7 +51,10 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
   private void download() throws IOException {
     log.info("{} is fetching snapshot {} from {}", context, index, leader);
     try {
-      context.store().snapshots().download(Manifest.parseFrom(readChunk("", 0)), this);
+      context
+          .store()
+          .snapshots()
+          .download(Manifest.parseFrom(readChunk("", 0)), this, context.snapshotCheck());
       context.services().meters().counter("chainmail.snapshots.fetched").increment();
       reset();
     } catch (CompletionException | CancellationException | RefusedException e) {
@@ -72,9 +75,9 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
   }
 
   @Override
-  public RuntimeException onBadFile(String name) {
+  public RuntimeException onDamage(String problem) {
     context.services().links().tell(leader, context.newRequest().setVerifySnapshot(index).build());
-    return new RefusedException(name + " fails its checksum");
+    return new RefusedException(problem);
   }
 
   @Override

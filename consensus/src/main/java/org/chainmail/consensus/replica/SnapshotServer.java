@@ -36,7 +36,7 @@ final class SnapshotServer {
               () -> {
                 Snapshot snapshot = context.store().snapshots().hold(index);
                 if (snapshot != null) {
-                  context.attempt(snapshot::verify);
+                  context.attempt(() -> snapshot.verify(context.snapshotCheck()));
                   context.store().snapshots().release(snapshot);
                 }
                 verifying.set(false);

@@ -94,12 +94,13 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /** Copies the replica while it runs. The copy knows that it may lack later entries. */
-  public void backUp(Path destination) throws IOException {
+  public void backUp(Path destination, Snapshot.Check contents) throws IOException {
     Snapshot snapshot = snapshots.hold();
     try {
       log.copyAfter(snapshot == null ? 0 : snapshot.index(), destination.resolve(LOG));
       if (snapshot != null) {
-        snapshot.copyTo(SnapshotStore.folderOf(destination.resolve(SNAPSHOTS), snapshot.index()));
+        snapshot.copyTo(
+            SnapshotStore.folderOf(destination.resolve(SNAPSHOTS), snapshot.index()), contents);
       }
       Disk.write(
           destination.resolve(STATE), state.toBuilder().setRefilling(true).clearPledges().build());

@@ -9,10 +9,12 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -29,6 +31,12 @@ public record Snapshot(Path folder, Manifest manifest) {
   static final String MANIFEST = "manifest";
   static final String FILES = "files";
 
+  /** What only the files' writer can tell: whether they hold what it wrote. */
+  public interface Check {
+    /** Throws {@link DamageException} if the named files, or the whole, are not sound. */
+    void check(Path folder, long lastCommand, Set<String> files) throws IOException;
+  }
+
   public Path files() {
     return folder.resolve(FILES);
   }
@@ -42,6 +50,23 @@ public record Snapshot(Path folder, Manifest manifest) {
     for (SnapshotFile file : manifest.getFilesList()) {
       verify(file);
     }
+  }
+
+  /** The manifest of an earlier release's snapshot may vouch for bytes that were already bad. */
+  public void verify(Check contents) throws IOException {
+    verify();
+    checkNewerThan(null, contents);
+  }
+
+  /** Checks the files that are not hard links into an earlier snapshot. */
+  void checkNewerThan(@Nullable Snapshot last, Check contents) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (SnapshotFile file : manifest.getFilesList()) {
+      if (last == null || !last.isLinkedTo(file.getName(), files().resolve(file.getName()))) {
+        names.add(file.getName());
+      }
+    }
+    contents.check(files(), manifest.getLastCommand(), names);
   }
 
   void verify(SnapshotFile file) throws IOException {
@@ -96,13 +121,13 @@ public record Snapshot(Path folder, Manifest manifest) {
         && describe(files, file.getName()).equals(file);
   }
 
-  void copyTo(Path destination) throws IOException {
+  void copyTo(Path destination, Check contents) throws IOException {
     Snapshot copy = new Snapshot(destination, manifest);
     Disk.createFolder(copy.files());
     for (SnapshotFile file : manifest.getFilesList()) {
       Disk.copy(files().resolve(file.getName()), placeFor(copy.files(), file));
     }
-    copy.verify();
+    copy.verify(contents);
     copy.seal();
   }
 

@@ -40,8 +40,8 @@ public final class SnapshotStore {
   public interface Source {
     ByteString readChunk(String name, long offset);
 
-    /** What arrived does not match the manifest. */
-    RuntimeException onBadFile(String name);
+    /** What arrived is not sound. */
+    RuntimeException onDamage(String problem);
   }
 
   private final Path folder;
@@ -125,21 +125,25 @@ public final class SnapshotStore {
   }
 
   /** Adds the saver's files to the manifest, and makes the result the newest snapshot. */
-  public void save(Manifest withoutFiles, Saver saver) throws IOException {
+  public void save(Manifest withoutFiles, Saver saver, Snapshot.Check contents) throws IOException {
     Path draft = folder.resolve(SAVING);
     Disk.delete(draft);
     Disk.delete(folder.resolve(DOWNLOADING));
     Files.createDirectory(draft);
     Path files = draft.resolve(Snapshot.FILES);
     saver.save(files);
-    commit(
+    Snapshot saved =
         new Snapshot(
             draft,
-            withoutFiles.toBuilder().addAllFiles(Snapshot.describeAll(files, newest)).build()));
+            withoutFiles.toBuilder().addAllFiles(Snapshot.describeAll(files, newest)).build());
+    // After the manifest's checksums are taken, so that one or the other covers any moment.
+    saved.checkNewerThan(newest, contents);
+    commit(saved);
   }
 
   /** Fetches only the files that neither an interrupted download nor the last snapshot holds. */
-  public void download(Manifest manifest, Source source) throws IOException {
+  public void download(Manifest manifest, Source source, Snapshot.Check contents)
+      throws IOException {
     Snapshot draft = new Snapshot(folder.resolve(DOWNLOADING), manifest);
     Path earlier = draft.folder().resolve("earlier");
     if (Files.exists(draft.files())) {
@@ -158,6 +162,11 @@ public final class SnapshotStore {
     Disk.delete(earlier);
     for (SnapshotFile file : missing) {
       fetch(source, file, draft.files());
+    }
+    try {
+      draft.checkNewerThan(null, contents);
+    } catch (DamageException e) {
+      throw source.onDamage(String.valueOf(e.getMessage()));
     }
     commit(draft);
   }
@@ -184,7 +193,7 @@ public final class SnapshotStore {
       out.getFD().sync();
     }
     if (!Snapshot.holdsIntact(files, file)) {
-      throw source.onBadFile(file.getName());
+      throw source.onDamage(file.getName() + " fails its checksum");
     }
   }
 

@@ -20,6 +20,12 @@ import org.junit.jupiter.api.io.TempDir;
 class SnapshotStoreTest {
   private static final String LARGE = "0123456789".repeat(Snapshot.CHUNK_BYTES / 4);
 
+  private static final Snapshot.Check ANY = (_, _, _) -> {};
+  private static final Snapshot.Check NONE =
+      (files, _, _) -> {
+        throw new DamageException(files, "a record is bad");
+      };
+
   @TempDir Path folder;
   private final Set<String> fetched = new TreeSet<>();
 
@@ -33,7 +39,7 @@ class SnapshotStoreTest {
                 Map.of("same.sst", LARGE, "twin.sst", "them", "new.sst", LARGE + "!", "empty", ""))
             .hold();
 
-    follower.download(offered.manifest(), source(offered, ""));
+    follower.download(offered.manifest(), source(offered, ""), ANY);
     assertThat(fetched).containsExactly("new.sst", "twin.sst");
     Snapshot copy = new SnapshotStore(folder.resolve("follower"), Runnable::run).hold();
     copy.verify();
@@ -45,13 +51,13 @@ class SnapshotStoreTest {
   void interruptedDownloadResumesAfterARestart() throws IOException {
     Snapshot offered = store("leader", 9, Map.of("a", LARGE, "b", LARGE)).hold();
     SnapshotStore first = new SnapshotStore(folder.resolve("follower"), Runnable::run);
-    assertThatThrownBy(() -> first.download(offered.manifest(), source(offered, "b")))
+    assertThatThrownBy(() -> first.download(offered.manifest(), source(offered, "b"), ANY))
         .hasMessage("link down");
 
     fetched.clear();
     SnapshotStore second = new SnapshotStore(folder.resolve("follower"), Runnable::run);
     assertThat(second.hold()).isNull();
-    second.download(offered.manifest(), source(offered, ""));
+    second.download(offered.manifest(), source(offered, ""), ANY);
     assertThat(fetched).containsExactly("b");
     second.hold().verify();
   }
@@ -62,10 +68,27 @@ class SnapshotStoreTest {
     Faults.flipBitAt(offered.files().resolve("a"), Snapshot.CHUNK_BYTES + 1);
     SnapshotStore follower = store("follower", 5, Map.of("a", "old"));
 
-    assertThatThrownBy(() -> follower.download(offered.manifest(), source(offered, "")))
-        .hasMessage("bad a");
+    assertThatThrownBy(() -> follower.download(offered.manifest(), source(offered, ""), ANY))
+        .hasMessage("a fails its checksum");
     assertThat(follower.hold().index()).isEqualTo(5);
     assertThatThrownBy(offered::verify).isInstanceOf(DamageException.class);
+  }
+
+  @Test
+  void bytesThatWereBadBeforeTheirManifestAreNeitherVouchedForNorInstalled() throws IOException {
+    Snapshot offered = store("leader", 9, Map.of("a", LARGE)).hold();
+    SnapshotStore follower = store("follower", 5, Map.of("a", "old"));
+
+    assertThatThrownBy(() -> follower.download(offered.manifest(), source(offered, ""), NONE))
+        .isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(
+            () ->
+                follower.save(
+                    offered.manifest().toBuilder().clearFiles().build(),
+                    Files::createDirectory,
+                    NONE))
+        .isInstanceOf(DamageException.class);
+    assertThat(follower.hold().index()).isEqualTo(5);
   }
 
   @Test
@@ -78,7 +101,7 @@ class SnapshotStoreTest {
         offered.manifest().toBuilder()
             .addFiles(SnapshotFile.newBuilder().setName("../escaped"))
             .build();
-    assertThatThrownBy(() -> store.download(escaping, source(offered, "")))
+    assertThatThrownBy(() -> store.download(escaping, source(offered, ""), ANY))
         .hasMessageContaining("outside");
   }
 
@@ -92,7 +115,8 @@ class SnapshotStoreTest {
           for (var file : files.entrySet()) {
             Files.writeString(newFolder.resolve(file.getKey()), file.getValue());
           }
-        });
+        },
+        ANY);
     return store;
   }
 
@@ -112,8 +136,8 @@ class SnapshotStoreTest {
       }
 
       @Override
-      public RuntimeException onBadFile(String name) {
-        return new IllegalStateException("bad " + name);
+      public RuntimeException onDamage(String problem) {
+        return new IllegalStateException(problem);
       }
     };
   }

@@ -6,9 +6,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
+import org.chainmail.consensus.storage.DamageException;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.PeerMessage;
@@ -211,10 +213,23 @@ final class Shard implements ShardMachine {
   }
 
   @Override
+  public void checkSnapshot(Path snapshot, long position, Set<String> files) throws IOException {
+    try {
+      ChainStore.check(snapshot, position, files, services.tuning());
+    } catch (StorageException e) {
+      throw e.kind() == StorageException.Cause.DAMAGE ? new DamageException(e) : new IOException(e);
+    }
+  }
+
+  @Override
   public void loadSnapshot(Path snapshot) throws IOException {
     store.close();
     ChainStore.restore(snapshot, folder, services.tuning());
-    store = new ChainStore(number, folder, services.tuning());
+    try {
+      store = new ChainStore(number, folder, services.tuning());
+    } catch (IOException e) {
+      throw new DamageException(e);
+    }
     feed.restartAt(store.appliedPosition());
   }
 

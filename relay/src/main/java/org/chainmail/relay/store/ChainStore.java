@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
@@ -19,7 +20,10 @@ import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Database;
+import org.chainmail.storage.Folder;
+import org.chainmail.storage.RecordLog;
 import org.chainmail.storage.Records;
+import org.chainmail.storage.SavedTable;
 import org.chainmail.storage.StorageException;
 
 /** The committed conversations of one replica. Any thread may read; {@link Transaction} writes. */
@@ -63,6 +67,25 @@ public final class ChainStore implements AutoCloseable {
   /** Replaces the closed store in a folder with a snapshot. */
   public static void restore(Path snapshot, Path folder, Tuning tuning) throws IOException {
     tuning.databases.restore(snapshot, folder.resolve(DATABASE));
+  }
+
+  /**
+   * Throws {@link StorageException} unless a snapshot opens and lacks nothing through a position,
+   * and every record in the named files passes its own checksum.
+   */
+  public static void check(Path snapshot, long position, Set<String> toRead, Tuning tuning)
+      throws IOException {
+    try (Database database = tuning.databases.openSnapshot(snapshot, toRead)) {
+      var _ = new SyncTrail(database);
+      StoreMark mark = StoreMark.of(database);
+      if (mark.position() < position) {
+        throw new StorageException(
+            StorageException.Cause.DAMAGE, "the snapshot has lost its last writes");
+      }
+      Folder folder = tuning.databases.files(snapshot);
+      RecordLog.check(folder, EntryLog.NAME, 0, mark.entriesEnd(), toRead);
+      SavedTable.check(folder, mark.table(), toRead);
+    }
   }
 
   public void snapshot(Path newFolder) {

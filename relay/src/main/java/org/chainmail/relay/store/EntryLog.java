@@ -16,6 +16,8 @@ import org.chainmail.storage.RecordLog;
  * </pre>
  */
 final class EntryLog {
+  static final String NAME = "entries";
+
   private static final int NUMBER_BYTES = 6;
   private static final int LINKS_AT = 1 + NUMBER_BYTES;
 
@@ -61,7 +63,7 @@ final class EntryLog {
   }
 
   EntryLog(Folder folder, long end) {
-    log = new RecordLog(folder, "entries", end);
+    log = new RecordLog(folder, NAME, end);
   }
 
   /** Adds a packed entry, which it consumes, to the log and to its conversation's record. */

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over every entry and every fact, a little at a time, so that each checksum is checked.
- * RocksDB's own {@code verifyChecksum} skips blob files, and a snapshot's checksums vouch for
- * whatever it found.
+ * RocksDB's own {@code verifyChecksum} skips blob files, and a snapshot's checksums cover no newer
+ * file.
  */
 final class Scrub {
   private static final long STEP_BYTES = 8 << 20;

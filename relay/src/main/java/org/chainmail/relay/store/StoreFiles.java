@@ -28,6 +28,7 @@ final class StoreFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);
 
   private final Database database;
+  private final SyncTrail trail;
   private final DeferredRecords facts;
   private final EntryLog entries;
   private final ChainTable chains;
@@ -51,6 +52,7 @@ final class StoreFiles implements AutoCloseable {
   StoreFiles(Database database, Folder folder, StoreMark mark, Tuning tuning) {
     this.database = database;
     database.sync(); // The mark may be one that a killed process wrote and did not sync.
+    trail = new SyncTrail(database);
     facts = new DeferredRecords(database);
     entries = new EntryLog(folder, mark.entriesEnd());
     chains = new ChainTable(folder, tuning.tableHeapBytes, mark.table());
@@ -137,7 +139,7 @@ final class StoreFiles implements AutoCloseable {
             });
     entries.log().flush();
     table.log().flush();
-    facts.commit(mark.asChanges());
+    facts.commit(trail.extend(mark.asChanges()));
     database.sync();
     if (mark.table().start() != synced.table().start()) {
       table.log().dropBefore(mark.table().start());

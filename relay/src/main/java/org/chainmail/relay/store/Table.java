@@ -60,6 +60,10 @@ enum Table implements KeySpace {
   UNRECLAIMED('X', Family.FACTS),
   /** No key: how many of the authority's revocations {@link WrapPurge} has carried out. */
   PURGED_REVOCATIONS('R', Family.FACTS),
+  /** A number of the {@link SyncTrail}: nothing. */
+  TRAIL_OF_FACTS('t', Family.FACTS),
+  /** The same, in the other family. */
+  TRAIL_OF_PAYLOADS('T', Family.PAYLOADS),
 
   // Those of formats 1 and 2, which Conversion reads and empties.
   OLD_SUMMARY('s', Family.FACTS),

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Databases;
@@ -44,6 +45,11 @@ public final class Tuning {
     public Database open(Path folder) throws IOException {
       RocksDatabase.deleteUnfinishedRestore(folder);
       return new RocksDatabase(folder, layout);
+    }
+
+    @Override
+    public Database openSnapshot(Path folder, Set<String> toCheck) throws IOException {
+      return RocksDatabase.openSnapshot(folder, layout, toCheck);
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -716,6 +717,84 @@ class ChainStoreTest {
         .isInstanceOfSatisfying(
             StorageException.class,
             e -> assertThat(e.kind()).isEqualTo(StorageException.Cause.DAMAGE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"entries-.*", "table-.*", ".*blob", ".*sst", "MANIFEST-.*"})
+  void aSnapshotOfAFileWithAFlippedBitFailsItsCheck(String names, @TempDir Path snapshots)
+      throws IOException {
+    found(List.of("alice"));
+    append(staff.message("alice", state(), "stop dose"));
+    upload("scan");
+    Path snapshot = snapshots.resolve("snapshot");
+    store.snapshot(snapshot);
+    Set<String> all = Set.of(snapshot.toFile().list());
+    ChainStore.check(snapshot, 3, all, TUNING);
+    assertThat(snapshot.toFile().list()).containsExactlyInAnyOrderElementsOf(all);
+
+    Path file =
+        snapshot.resolve(all.stream().filter(n -> n.matches(names)).findAny().orElseThrow());
+    byte[] whole = Files.readAllBytes(file);
+    for (int at : List.of(0, 9, 40, whole.length / 2, whole.length - 1)) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= 1;
+      Files.write(file, flipped);
+      assertThatThrownBy(() -> ChainStore.check(snapshot, 3, all, TUNING), "at byte %d", at)
+          .isInstanceOfSatisfying(
+              StorageException.class,
+              e -> assertThat(e.kind()).isEqualTo(StorageException.Cause.DAMAGE));
+    }
+  }
+
+  @Test
+  void aSnapshotThatLacksAFileOrACommandFailsItsCheck(@TempDir Path snapshots) throws IOException {
+    found(List.of("alice"));
+    for (String text : List.of("a", "b", "c")) {
+      append(staff.message("alice", state(), text));
+      store.snapshot(snapshots.resolve(text));
+    }
+    Path last = snapshots.resolve("c");
+    ChainStore.check(last, 4, Set.of(), TUNING);
+    assertThatThrownBy(() -> ChainStore.check(last, 5, Set.of(), TUNING))
+        .hasMessageContaining("lost its last writes");
+    Files.delete(
+        last.resolve(
+            Stream.of(last.toFile().list())
+                .filter(n -> n.startsWith("entries-"))
+                .sorted()
+                .toList()
+                .get(1)));
+    assertThatThrownBy(() -> ChainStore.check(last, 4, Set.of(), TUNING))
+        .isInstanceOf(StorageException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aStoreWhoseManifestLostItsTailDoesNotOpen(int flushesKept, @TempDir Path snapshots)
+      throws IOException {
+    Path manifest =
+        storeFiles().stream()
+            .filter(f -> f.toString().contains("MANIFEST"))
+            .findAny()
+            .orElseThrow();
+    found(List.of("alice"));
+    List<Long> sizes = new ArrayList<>();
+    for (String scan : List.of("a", "b", "c")) {
+      sizes.add(Files.size(manifest));
+      upload(scan);
+      store.snapshot(snapshots.resolve(scan));
+    }
+    append(staff.message("alice", state(), "one more"));
+    store.close();
+    Files.write(
+        manifest,
+        Arrays.copyOf(Files.readAllBytes(manifest), sizes.get(flushesKept).intValue() + 5));
+    assertThatThrownBy(this::open).isInstanceOf(IOException.class);
+  }
+
+  private void upload(String text) {
+    ByteString photo = ByteString.copyFromUtf8(text.repeat(500));
+    apply(op().setChunk(PutChunk.newBuilder().setConversation(Protos.bytes(id)).setData(photo)));
   }
 
   private static boolean holdsTheMessage(Path file) {

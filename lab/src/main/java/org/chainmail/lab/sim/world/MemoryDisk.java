@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Databases;
 import org.chainmail.storage.Folder;
@@ -30,6 +31,11 @@ public final class MemoryDisk {
         return new MemoryDatabase(
             folders.computeIfAbsent(folder, _ -> new MemoryDatabase.Files(!promisesSyncs)),
             folders::put);
+      }
+
+      @Override
+      public Database openSnapshot(Path folder, Set<String> toCheck) {
+        return open(folder);
       }
 
       @Override

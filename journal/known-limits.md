@@ -17,7 +17,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 |---|---|
 | A message that is handed back after the ward has gone on takes an earlier place, with no mark | **Fixed.** It carries a warning in the page, `read`, transcripts and JSON. The successor's founding says how much was known, so every member marks the same messages (`RestoreTest`). That it comes back at all is inherent: it has a receipt |
 | Someone who joins a rota cannot read an open call until its sender's device is online | *Not done.* The rota's warrant could also seat, if the chain's state held the last rota's serial. That changes the chain's rules, so a device that is not upgraded would see a broken link. Meanwhile the call goes on to the backup |
-| Below about 1 Mbit/s a file's chunk looks like a dead connection | **Fixed** down to about 250 kbit/s. See [below](#files-on-a-slow-link) (`SlowLinkTest`) |
+| Below about 1 Mbit/s a file's chunk looks like a dead connection | [**Fixed**](bug-012-file-on-a-slow-link.md) (`SlowLinkTest`) |
 | A message lands although it was cancelled or had expired | Inherent. Once it has left, no device can know that it did not land. Its author and every reader are told |
 | A disk that is rolled back sends a cancelled message | Inherent. That disk is, bit for bit, one that lost power just before the cancellation, and that one must send. The send was never called refused, and it expires after two minutes |
 | The same, for a founding or in a restored conversation, where it was refused at once | *Not done.* There is no chain for a void, so it would have to stay pending until it expires |
@@ -105,9 +105,4 @@ It now erases only while it is listening and knows of no entry that it lacks. A 
 A wrong guess: turning on SQLite's `secure_delete` just before erasing would do. The test still found its text in the file, presumably left behind when pages had split. It is now always on, but a store from an earlier
 release may hold such scraps.
 
-## Files on a slow link
 
-The device allowed for the bytes that it wrote, at 1 Mbit/s, and nothing for those that it expected. A browser is not told of part of a message, so a chunk that took over about a second to come looked like
-a dead node. The device moved to another, asked again, and never got the file. While a chunk is on its way it now waits as long as a chunk takes at 1 Mbit/s, and twice as long after each connection that
-it loses meanwhile, up to four times that. The price is that a device which is moving a file takes 2 to 8 s longer to leave a node that has frozen.
-The test gives a scripted link 2 s and 8 s for a chunk, and both failed before. No real browser was tried on such a link.

@@ -13,7 +13,7 @@ import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A chunk holds up all that is behind it, and a browser hears nothing until it is whole. */
+/** A chunk holds up all that is behind it, and only a part of it comes each second. */
 class SlowLinkTest {
   private static final Duration TICK = Duration.ofMillis(100);
 
@@ -22,7 +22,7 @@ class SlowLinkTest {
   private final ConversationId id = ward.found(phone);
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 8})
+  @ValueSource(ints = {2, 8, 100})
   void aFileArrivesAndOnlyItsFirstChunkCanCostAConnection(int secondsPerChunk) {
     Duration slow = Duration.ofSeconds(secondsPerChunk);
     assertThat(fetch(slow)).isTrue();
@@ -60,6 +60,8 @@ class SlowLinkTest {
         phone.inbox.addAll(onItsWay);
         onItsWay.clear();
         ward.settle();
+      } else if (ward.nowMillis() > sinceMillis && (ward.nowMillis() - sinceMillis) % 1000 == 0) {
+        phone.step(connection.events::onPartOfFrame);
       }
     }
     return result.getFirst();

@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -91,7 +90,7 @@ public final class PageServer implements AutoCloseable {
                 .pipeline()
                 .addLast(
                     new IdleStateHandler(true, 0, IDLE_SECONDS, 0, SECONDS),
-                    new HttpServerCodec(),
+                    Transport.browserCodec(),
                     new HttpServerKeepAliveHandler(),
                     new HttpObjectAggregator(0),
                     new Visit());

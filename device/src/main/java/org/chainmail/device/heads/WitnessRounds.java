@@ -218,6 +218,11 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
             .toByteArray());
   }
 
+  @Override
+  public void onPartOfFrame() {
+    heard = true;
+  }
+
   private void checkSilence() {
     if (heard) {
       heard = false;

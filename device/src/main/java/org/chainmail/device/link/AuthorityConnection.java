@@ -41,11 +41,15 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
     Question question =
         new Question(request.setRequest(++lastNumber).build().toByteArray(), answer);
     open.put(lastNumber, question);
-    limit.cancel();
-    limit.in(REPLY_SECONDS * 1000);
+    awaitReply();
     connector.send(question.frame);
     connector.resume();
     connector.dialIfDue();
+  }
+
+  private void awaitReply() {
+    limit.cancel();
+    limit.in(REPLY_SECONDS * 1000);
   }
 
   public void close() {
@@ -87,6 +91,11 @@ public final class AuthorityConnection implements Connector.Owner<AuthorityReply
     } else {
       question.answer.accept(reply);
     }
+  }
+
+  @Override
+  public void onPartOfFrame() {
+    awaitReply();
   }
 
   @Override

@@ -45,19 +45,25 @@ public record CallerRequests(Steps steps, RelayConnection relay, Requests reques
   /** For a request that {@code start} makes, given what is to take its result. */
   public <T> void limited(Function<Consumer<T>, Requests.Request> start, Callback<T> result) {
     Requests.Request[] started = new Requests.Request[1];
-    Task limit =
+    Task[] limit = new Task[1];
+    limit[0] =
         steps.task(
             () -> {
+              if (started[0].mayBeOnItsWay()) {
+                limit[0].in(PATIENCE.toMillis());
+                return;
+              }
               started[0].cancel();
               String why =
                   relay.connector().problem().map(problem -> " (" + problem + ")").orElse("");
               result.fail("the relay did not answer within " + PATIENCE.toSeconds() + " s" + why);
             });
-    limit.in(PATIENCE.toMillis());
+
+    limit[0].in(PATIENCE.toMillis());
     started[0] =
         start.apply(
             value -> {
-              limit.cancel();
+              limit[0].cancel();
               result.accept(value);
             });
   }

@@ -1,7 +1,5 @@
 package org.chainmail.device.link;
 
-import org.chainmail.protocol.Limits;
-
 /**
  * Tells a dead node from a slow link. While the device waits for something, a short silence earns a
  * ping, as does a silence that is long for this device. A ping that goes unanswered makes the node
@@ -27,8 +25,8 @@ public final class Liveness {
   private static final long LONGEST_EXCUSE_MILLIS = 5000;
   private static final int EXCUSES_PER_PING = 3;
 
-  /** Three tries of a chunk, each with twice the time of the last, fit in a caller's patience. */
-  private static final int MOST_CHUNK_DOUBLINGS = 2;
+  /** A browser, or a server behind a proxy, gets 16 KiB at a time. This allows for 44 kbit/s. */
+  private static final long BETWEEN_PARTS_MILLIS = 3000;
 
   private long roundTripMillis = 20;
   private boolean measured;
@@ -46,8 +44,8 @@ public final class Liveness {
   private int excuses;
   private int falseAlarms;
   private long lastFalseAlarmMillis;
-  private int chunksUnderWay;
-  private int chunkDoublings;
+  private long partAtMillis = Long.MIN_VALUE;
+  private boolean transferring;
 
   /** How long some bytes take on the slowest link that the device allows for. */
   public static long slowestMillis(long bytes) {
@@ -66,24 +64,20 @@ public final class Liveness {
     onHeard(nowMillis);
   }
 
-  /** Either way. A ping waits behind it, and a browser hears nothing until it is whole. */
-  void onChunkBegun() {
-    chunksUnderWay++;
+  /** Part of a long frame has arrived, here or at the node. A ping waits behind the rest. */
+  void onPartOfFrame(long nowMillis) {
+    onHeard(nowMillis);
+    transferring = true;
+    partAtMillis = nowMillis;
   }
 
-  /** It must start again on another connection, perhaps only because the link is slower. */
-  void onChunkInterrupted() {
-    chunkDoublings = Math.min(chunkDoublings + 1, MOST_CHUNK_DOUBLINGS);
-  }
-
-  void onChunkEnded(long tookMillis) {
-    chunksUnderWay--;
-    chunkDoublings = tookMillis < slowestMillis(Limits.CHUNK_BYTES) ? 0 : chunkDoublings;
+  /** Whether the link is still carrying long frames. */
+  boolean isCarrying(long nowMillis) {
+    return nowMillis - BETWEEN_PARTS_MILLIS < partAtMillis;
   }
 
   private long transferMillis() {
-    long chunk = chunksUnderWay == 0 ? 0 : slowestMillis(Limits.CHUNK_BYTES) << chunkDoublings;
-    return Math.max(chunk, slowestMillis(bytesSinceHeard));
+    return Math.max(transferring ? BETWEEN_PARTS_MILLIS : 0, slowestMillis(bytesSinceHeard));
   }
 
   /** A request has gone unanswered more than once, so the node may speak without hearing. */
@@ -106,6 +100,7 @@ public final class Liveness {
     doubting = false;
     quietSinceMillis = nowMillis;
     bytesSinceHeard = 0;
+    transferring = false;
   }
 
   void onWritten(int bytes) {
@@ -156,7 +151,9 @@ public final class Liveness {
     roundTripMillis = Math.min(roundTripMillis, tookMillis);
   }
 
-  /** A suspect answered after all, so this link or this host needs more patience for a while. */
+  /**
+   * A suspect answered after all, or may have been about to. For a while there is more patience.
+   */
   void onFalseAlarm(long nowMillis) {
     falseAlarms = Math.min(doublings(nowMillis) + 1, MOST_DOUBLINGS);
     lastFalseAlarmMillis = nowMillis;

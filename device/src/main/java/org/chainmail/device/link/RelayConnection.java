@@ -180,6 +180,9 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   @Override
   public void onConnected(long handshakeMillis) {
     long now = steps.nowMillis();
+    if (suspecting && isWaiting()) {
+      liveness.onFalseAlarm(now); // Or a slow answer would be asked for again and again.
+    }
     suspecting = false;
     leaving = false;
     seamless = now < seamlessUntilMillis;
@@ -192,6 +195,10 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   public void onFrame(RelayFrame frame) {
     long now = steps.nowMillis();
     seamlessUntilMillis = now + SEAMLESS_MILLIS;
+    if (frame.hasReceiving()) {
+      onPartOfFrame();
+      return;
+    }
     if (frame.getRequest() == 0 && frame.hasDelivery()) {
       liveness.onPush(now);
     } else {
@@ -218,11 +225,12 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   @Override
   public void onPartOfFrame() {
     seamlessUntilMillis = steps.nowMillis() + SEAMLESS_MILLIS;
-    liveness.onHeard(steps.nowMillis());
+    liveness.onPartOfFrame(steps.nowMillis());
   }
 
   @Override
   public void onDisconnected() {
+    suspecting = false;
     timer.cancel();
     events.onDisconnected();
   }

@@ -38,7 +38,7 @@ public final class Requests {
     private final Consumer<RelayFrame> onReply;
     private int tries;
     private boolean unanswered;
-    private long startedAtMillis;
+    private boolean turnedAway;
     private long dueMillis;
 
     private Request(int shard, DeviceFrame.Builder frame, Consumer<RelayFrame> onReply) {
@@ -56,14 +56,13 @@ public final class Requests {
 
     public void cancel() {
       queued.remove(this);
-      if (open.remove(frame.getRequest()) != null && movesChunk()) {
-        relay.liveness().onChunkEnded(steps.nowMillis() - startedAtMillis);
-      }
+      open.remove(frame.getRequest());
       leaveWindow(this);
     }
 
-    private boolean movesChunk() {
-      return frame.hasGetChunk() || frame.hasPutChunk();
+    /** It or its answer may be among the bytes that a slow link is still carrying. */
+    boolean mayBeOnItsWay() {
+      return !turnedAway && relay.liveness().isCarrying(steps.nowMillis());
     }
   }
 
@@ -127,6 +126,7 @@ public final class Requests {
     Failure.Reason reason = frame.getFailure().getReason();
     if (reason == Failure.Reason.UNAVAILABLE || reason == Failure.Reason.BUSY) {
       request.unanswered = false;
+      request.turnedAway = true;
       long pause = UNAVAILABLE_MILLIS << Math.min(request.tries - 1, 4);
       repeatIn(request, Math.max(pause, retryAfterMillis(frame.getFailure())));
       if (reason == Failure.Reason.UNAVAILABLE) {
@@ -144,9 +144,7 @@ public final class Requests {
   }
 
   public void onConnected() {
-    if (open.values().stream().anyMatch(request -> request.movesChunk() && request.tries > 0)) {
-      relay.liveness().onChunkInterrupted();
-    }
+
     open.values().forEach(this::transmit);
   }
 
@@ -156,10 +154,7 @@ public final class Requests {
 
   private void start(Request request) {
     open.put(request.frame.getRequest(), request);
-    request.startedAtMillis = steps.nowMillis();
-    if (request.movesChunk()) {
-      relay.liveness().onChunkBegun();
-    }
+
     transmit(request);
   }
 
@@ -167,6 +162,7 @@ public final class Requests {
     if (relay.isOnline()) {
       relay.send(request.frame);
       request.unanswered = true;
+      request.turnedAway = false;
       long timeout = TIMEOUT_MILLIS + 4 * relay.roundTripMillis();
       repeatIn(request, timeout << Math.min(request.tries++, 3));
     }

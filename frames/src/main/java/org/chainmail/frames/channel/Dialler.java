@@ -2,6 +2,7 @@ package org.chainmail.frames.channel;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.chainmail.frames.identity.ServerName;
 import org.chainmail.frames.identity.ServerRole;
@@ -26,10 +27,14 @@ public final class Dialler {
 
   public record Frame(byte[] frame) implements Event {}
 
+  /** More of a long frame has come. */
+  public record PartOfFrame() implements Event {}
+
   private final Trust trust;
   private final ServerRole role;
   private final @Nullable Signer signer;
   private final byte[] secret = new byte[SealedFrames.KEY_BYTES];
+
   private @Nullable Greeting greeting;
   private boolean admitted;
 
@@ -56,9 +61,12 @@ public final class Dialler {
       byte[] proof = Admission.prove(checked.challenge(), checked.server(), signer);
       return new Reply(checked.frames().seal(proof));
     }
-    byte[] frame = greeting.frames().open(message);
+    Optional<byte[]> frame = greeting.frames().take(message);
+    if (frame.isEmpty()) {
+      return new PartOfFrame();
+    }
     if (admitted) {
-      return new Frame(frame);
+      return new Frame(frame.get());
     }
     admitted = true;
     return new Admitted(greeting.server());

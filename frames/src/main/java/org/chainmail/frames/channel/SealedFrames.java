@@ -1,6 +1,8 @@
 package org.chainmail.frames.channel;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.crypto.Primitives;
 
@@ -20,12 +22,15 @@ public final class SealedFrames {
 
   private final byte[] sealingKey;
   private final byte[] openingKey;
+  private final boolean atServer;
+  private final Pieces pieces = new Pieces();
   private long sealed;
   private long opened;
 
   SealedFrames(byte[] secret, boolean atServer) {
     byte[] toServer = Arrays.copyOf(secret, KEY_BYTES);
     byte[] toDevice = Arrays.copyOfRange(secret, KEY_BYTES, SECRET_BYTES);
+    this.atServer = atServer;
     sealingKey = atServer ? toDevice : toServer;
     openingKey = atServer ? toServer : toDevice;
   }
@@ -33,6 +38,17 @@ public final class SealedFrames {
   /** Frames must be sent in the order in which they were sealed. */
   public byte[] seal(byte[] frame) {
     return Primitives.aesGcmEncryptNext(sealingKey, nonce(sealed++), NO_CONTEXT, frame);
+  }
+
+  /** Seals a frame, and gives the messages that carry it. Only a server sends pieces. */
+  public List<byte[]> messagesOf(byte[] frame) {
+    return atServer ? Pieces.split(seal(frame)) : List.of(seal(frame));
+  }
+
+  /** The frame that this message ends, if any. */
+  public Optional<byte[]> take(byte[] message) throws Disconnect {
+    Optional<byte[]> whole = atServer ? Optional.of(message) : pieces.join(message);
+    return whole.isEmpty() ? whole : Optional.of(open(whole.get()));
   }
 
   public byte[] open(byte[] message) throws Disconnect {

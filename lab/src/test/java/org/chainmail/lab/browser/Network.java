@@ -26,16 +26,20 @@ final class Network implements AutoCloseable {
   private static final byte[] NO_PASSWORD = {5, 0};
   private static final byte[] CONNECTED = {5, 0, 0, 1, 0, 0, 0, 0, 0, 0};
 
+  /** The rest waits at the sender, and is lost with its connection. */
+  private static final long QUEUE_NANOS = 300_000_000;
+
   private record Packet(byte[] bytes, long dueNanos) {}
 
   private final ServerSocket listener = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicLong upFreeNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong downFreeNanos = new AtomicLong(System.nanoTime());
   private final Duration roundTrip;
-  private final long nanosPerByte;
+  private volatile long nanosPerByte;
   private volatile boolean cut;
   private volatile boolean answersHeld;
 
@@ -69,6 +73,10 @@ final class Network implements AutoCloseable {
     for (Socket socket : sockets) {
       socket.close();
     }
+  }
+
+  void slowTo(int kilobitsPerSecond) {
+    nanosPerByte = 8_000_000 / kilobitsPerSecond;
   }
 
   /** What the browser sends still arrives. */
@@ -122,18 +130,24 @@ final class Network implements AutoCloseable {
   }
 
   private void read(Socket from, AtomicLong freeNanos, BlockingQueue<Packet> onTheWay)
-      throws IOException {
+      throws IOException, InterruptedException {
     byte[] buffer = new byte[16 * 1024];
     try {
-      for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
+      for (int count;
+          (count = from.getInputStream().read(buffer, 0, packetBytes(buffer.length))) > 0; ) {
         bytes.addAndGet(count);
         long takesNanos = count * nanosPerByte;
         long sent = freeNanos.updateAndGet(free -> Math.max(free, System.nanoTime()) + takesNanos);
         onTheWay.add(new Packet(Arrays.copyOf(buffer, count), sent + roundTrip.toNanos() / 2));
+        TimeUnit.NANOSECONDS.sleep(sent - System.nanoTime() - QUEUE_NANOS);
       }
     } finally {
       onTheWay.add(new Packet(new byte[0], 0));
     }
+  }
+
+  private int packetBytes(int most) {
+    return Math.clamp(QUEUE_NANOS / 4 / nanosPerByte, 1400, most);
   }
 
   private interface Job {

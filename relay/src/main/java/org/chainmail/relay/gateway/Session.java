@@ -34,6 +34,8 @@ final class Session implements FrameHandler {
       DiscardUnknownFieldsParser.wrap(DeviceFrame.parser());
 
   private static final int MOST_GATHERED_BYTES = 512 << 10;
+  private static final long RECEIVING_EVERY_NANOS = 200_000_000;
+  private static final RelayFrame RECEIVING = RelayFrame.newBuilder().setReceiving(true).build();
   private static final long NEVER = Long.MIN_VALUE;
   private static final long JUST_NOW_NANOS = 1_000_000_000;
 
@@ -52,6 +54,7 @@ final class Session implements FrameHandler {
   private List<ByteString> gathered = List.of();
 
   private long appendedNanos = NEVER;
+  private long saidReceivingNanos = NEVER;
   private int gatheredBytes;
   private boolean skipped;
   private boolean throttled;
@@ -102,10 +105,23 @@ final class Session implements FrameHandler {
   /** The answers to what came in one packet leave in one. */
   @Override
   public void onReadComplete() {
+    if (!reading) {
+      sayReceiving();
+    }
     reading = false;
     if (answered) {
       answered = false;
       flush();
+    }
+  }
+
+  /** Only part of a frame came. The device's pings wait behind it, and it must not give up. */
+  private void sayReceiving() {
+    long now = loop.nanoTime();
+    if (peer.role() == Role.DEVICE
+        && (saidReceivingNanos == NEVER || now - saidReceivingNanos >= RECEIVING_EVERY_NANOS)) {
+      saidReceivingNanos = now;
+      send(RECEIVING);
     }
   }
 

@@ -140,6 +140,11 @@ final class BrowserHost implements Host, PageHost {
           }
 
           @Override
+          public void onPartOfFrame() {
+            tell(heard::onPartOfFrame);
+          }
+
+          @Override
           public void onClosed(Disconnect why) {
             boolean revoked = why.reason() == Disconnect.Reason.REVOKED;
             tell(() -> heard.onClosed(address + ": " + why.detail(), revoked));

@@ -25,6 +25,8 @@ final class Channel implements Socket {
 
     void onFrame(byte[] frame);
 
+    void onPartOfFrame();
+
     /** Once, and never after {@link #close}. */
     void onClosed(Disconnect why);
   }
@@ -99,6 +101,7 @@ final class Channel implements Socket {
           listener.onOpen();
         }
         case Dialler.Frame(byte[] frame) -> listener.onFrame(frame);
+        case Dialler.PartOfFrame _ -> listener.onPartOfFrame();
       }
     } catch (Disconnect why) {
       end(why);

@@ -58,10 +58,15 @@ final class GuestCall implements Channel.Listener {
     hangUp();
     if (addresses.hasNext()) {
       channel = new Channel(site, ServerRole.AUTHORITY, addresses.next(), signer, this);
-      deadline = Window.setTimeout(() -> tryNext("it took too long"), REPLY_MILLIS);
+      awaitReply();
     } else {
       answer.fail("the hospital's authority did not answer (" + whyNot + "); try again shortly");
     }
+  }
+
+  private void awaitReply() {
+    Window.clearTimeout(deadline);
+    deadline = Window.setTimeout(() -> tryNext("it took too long"), REPLY_MILLIS);
   }
 
   private void hangUp() {
@@ -73,6 +78,11 @@ final class GuestCall implements Channel.Listener {
 
   @Override
   public void onFirstBytes() {}
+
+  @Override
+  public void onPartOfFrame() {
+    awaitReply();
+  }
 
   @Override
   public void onOpen() {

@@ -146,7 +146,9 @@ public final class Connection {
 
   private static List<ByteString> sealed(List<ByteString> frames, SealedFrames sealing) {
     List<ByteString> sealed = new ArrayList<>(frames.size());
-    frames.forEach(frame -> sealed.add(Protos.bytes(sealing.seal(frame.toByteArray()))));
+    for (ByteString frame : frames) {
+      sealing.messagesOf(frame.toByteArray()).forEach(it -> sealed.add(Protos.bytes(it)));
+    }
     return sealed;
   }
 

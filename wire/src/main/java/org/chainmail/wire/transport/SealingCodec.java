@@ -20,13 +20,13 @@ final class SealingCodec extends MessageToMessageCodec<BinaryWebSocketFrame, Bin
 
   @Override
   protected void encode(ChannelHandlerContext context, BinaryWebSocketFrame in, List<Object> out) {
-    out.add(message(frames.seal(ByteBufUtil.getBytes(in.content()))));
+    frames.messagesOf(ByteBufUtil.getBytes(in.content())).forEach(it -> out.add(message(it)));
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, BinaryWebSocketFrame in, List<Object> out)
       throws Disconnect {
-    out.add(message(frames.open(ByteBufUtil.getBytes(in.content()))));
+    frames.take(ByteBufUtil.getBytes(in.content())).ifPresent(it -> out.add(message(it)));
   }
 
   private static BinaryWebSocketFrame message(byte[] bytes) {

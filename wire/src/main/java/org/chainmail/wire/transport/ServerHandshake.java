@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
@@ -78,7 +77,8 @@ final class ServerHandshake extends SimpleChannelInboundHandler<FullHttpRequest>
     connection
         .channel()
         .pipeline()
-        .addLast(new HttpServerCodec(), new HttpObjectAggregator(0), this, connection.open(this));
+        .addLast(
+            Transport.browserCodec(), new HttpObjectAggregator(0), this, connection.open(this));
   }
 
   @Override

@@ -18,6 +18,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -112,5 +114,10 @@ public final class Transport {
           bound.cause());
     }
     return bound.channel();
+  }
+
+  /** A browser sends every cookie of the hospital's domain, though none of them is ours. */
+  public static HttpServerCodec browserCodec() {
+    return new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(64 << 10));
   }
 }

@@ -45,7 +45,11 @@ public final class BrowserSocket implements WebSocket.Listener, AutoCloseable {
   }
 
   public byte[] nextFrame(Dialler dialler) throws Disconnect, InterruptedException {
-    return ((Dialler.Frame) dialler.onMessage(next())).frame();
+    while (true) {
+      if (dialler.onMessage(next()) instanceof Dialler.Frame(byte[] frame)) {
+        return frame;
+      }
+    }
   }
 
   @Override

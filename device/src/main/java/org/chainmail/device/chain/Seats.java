@@ -37,6 +37,12 @@ public final class Seats {
     Set<UserId> present = usersAddedBy(change);
     present.retainAll(access.members().keySet());
     change.removed().forEach(present::remove);
+    if (!change.removed().isEmpty()) {
+      // A plain addition must not cost the removal beside it, if a rival removes the same user.
+      change.added().stream()
+          .filter(seat -> !seat.admin() && !access.isAdmin(seat.user()))
+          .forEach(seat -> present.remove(seat.user()));
+    }
     for (Outgoing send : queued) {
       if (send.intent() instanceof Outgoing.Change(Control.Members earlier)) {
         earlier.removed().forEach(present::remove);

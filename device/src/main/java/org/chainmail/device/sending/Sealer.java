@@ -98,6 +98,8 @@ final class Sealer {
       run.entries.clear();
       return;
     }
+    // Removals can come faster than a distant member could fetch each key.
+    run.pushesWraps |= run.opens != null;
     run.sends.add(send);
     if (control instanceof Control.Found found) {
       EpochKey key = Objects.requireNonNull(state.view().keyring().keys().get(found.commitment()));

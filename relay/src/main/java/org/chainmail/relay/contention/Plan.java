@@ -70,6 +70,7 @@ public final class Plan implements Contention {
   private final int maxEntries;
   private final Punctuality punctuality = new Punctuality();
   private final SlowTurns slowTurns = new SlowTurns();
+  private final Seniority seniority = new Seniority();
 
   /** By device, in chain order. Firm places come before the others. */
   private final LinkedHashMap<Hash, Place> places = new LinkedHashMap<>();
@@ -93,6 +94,7 @@ public final class Plan implements Contention {
   @Override
   public void onRun(Tail tail, ProposedRun run, long nowNanos) {
     advanceClock(nowNanos);
+    seniority.onRun(run, tail.state(), clockNanos);
     if (punctuality.of(run).crossedOffer(run, clockNanos)) {
       return; // A second offer would be answered too, and the two would chase each other for ever.
     }
@@ -127,7 +129,7 @@ public final class Plan implements Contention {
     for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && hasRoom(tail); left--) {
       admit(tail, waiting.pollFirstEntry().getValue());
     }
-    for (ProposedRun run : slowTurns.start(patienceNanos(tail), clockNanos)) {
+    for (ProposedRun run : slowTurns.start(patienceNanos(tail), seniority::isAwaited, clockNanos)) {
       dropLoosePlaces();
       if (!places.containsKey(run.device()) && place(tail, run, Hold.SLOW_TURN)) {
         waiting.remove(run.device());
@@ -153,6 +155,11 @@ public final class Plan implements Contention {
   }
 
   private void admit(Tail tail, ProposedRun run) {
+    if (run.removesMembers() && seniority.holds(run, tail.state(), clockNanos)) {
+      slowTurns.leave(run);
+      waiting.put(run.device(), run);
+      return;
+    }
     if (places.isEmpty() || !places.firstEntry().getValue().isFirm()) {
       Tail.Attempt attempt = tail.attempt(run);
       if (attempt == Tail.Attempt.APPENDED) {
@@ -248,6 +255,7 @@ public final class Plan implements Contention {
 
   private void onAppended(ProposedRun run) {
     punctuality.of(run).onAppended();
+    seniority.onAppended(run);
     slowTurns.leave(run);
   }
 

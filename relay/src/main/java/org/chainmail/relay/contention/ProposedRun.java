@@ -1,18 +1,21 @@
 package org.chainmail.relay.contention;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.chainmail.frames.Failures;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Trust;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -97,6 +100,22 @@ public record ProposedRun(
     return firstHeader().kind() == Kind.MEMBERS && entries.getLast().header().kind() == Kind.EPOCH;
   }
 
+  /** Whether it would void the runs of all others that are on their way. */
+  boolean removesMembers() {
+    return firstHeader().kind() == Kind.MEMBERS
+        && MalformedException.orEmpty(() -> Optional.of(Control.of(entries.getFirst())))
+            .filter(it -> it instanceof Control.Members change && !change.removed().isEmpty())
+            .isPresent();
+  }
+
+  /** Whether it may void others' runs, or may have been voided itself. Most are neither. */
+  public boolean meetsRemovals(ChainState state) {
+    Header first = firstHeader();
+    return first.kind() == Kind.MESSAGE
+        ? !state.access().openEpochs().containsKey(first.epoch())
+        : first.kind() == Kind.MEMBERS || first.kind() == Kind.EPOCH || first.kind() == Kind.RENAME;
+  }
+
   List<Hash> headerDigests() {
     return entries.stream().map(Entry::headerDigest).toList();
   }
@@ -107,7 +126,7 @@ public record ProposedRun(
 
   /** How long sending it again takes on a slow link. */
   long transferNanos() {
-    return Math.min(frame.getSerializedSize() * NANOS_PER_BYTE, Racer.LONGEST_ANSWER_NANOS);
+    return Math.min(frame.getSerializedSize() * NANOS_PER_BYTE, Racer.SLOW_ANSWER_NANOS);
   }
 
   /** Asks the sender to sign again, for the position after a head. */

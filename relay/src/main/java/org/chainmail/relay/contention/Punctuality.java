@@ -55,7 +55,8 @@ final class Punctuality {
     int few = fewOf(members);
     long ofNearlyAll = slowestBut(Math.max(few, answers.length / 10), answers);
     long ofMost = slowestBut(Math.max(few, answers.length / 2), answers);
-    return Math.max(ofMost, Math.min(ofNearlyAll, MINORITY_NANOS));
+    return Math.max(
+        Math.min(ofMost, Racer.SLOW_ANSWER_NANOS), Math.min(ofNearlyAll, MINORITY_NANOS));
   }
 
   private static int fewOf(int members) {

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What one conversation knows of how one device answers its offers. */
 final class Racer {
-  static final long LONGEST_ANSWER_NANOS = MILLISECONDS.toNanos(1200);
+  static final long LONGEST_ANSWER_NANOS = SECONDS.toNanos(5);
+
+  /** The most that others wait for an answer, outside a slow turn. */
+  static final long SLOW_ANSWER_NANOS = MILLISECONDS.toNanos(1200);
 
   /** Whoever fails in a slow turn ends it for those behind, so the likeliest to do so go last. */
   static final Comparator<Racer> SLOW_TURN_ORDER =

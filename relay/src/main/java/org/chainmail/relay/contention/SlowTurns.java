@@ -1,12 +1,14 @@
 package org.chainmail.relay.contention;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.chainmail.protocol.Hash;
 
 /**
@@ -20,15 +22,21 @@ final class SlowTurns {
 
   /**
    * What turns take beyond that is one part in this many of the time, under the hundredth that
-   * would move a p99. The longest still comes round before a send expires, at two minutes.
+   * would move a p99.
    */
   static final int RARE_SHARE = 150;
 
-  private static final long GONE_NANOS = 2 * Racer.LONGEST_ANSWER_NANOS;
+  /** So that every turn comes round before a send expires, at two minutes. */
+  private static final long LONGEST_REST_NANOS = SECONDS.toNanos(100);
 
   private record Waiter(ProposedRun run, Racer racer) {
     boolean isRare() {
       return racer.expectedNanos() > USUAL_LIMIT_NANOS;
+    }
+
+    boolean isGone(long nowNanos) {
+      return nowNanos - racer.seenAtNanos()
+          > 2 * Math.max(Racer.SLOW_ANSWER_NANOS, racer.answerNanos());
     }
   }
 
@@ -56,24 +64,25 @@ final class SlowTurns {
     return startedNanos.isPresent();
   }
 
-  /** The runs of the turn that starts now, if one does. */
-  List<ProposedRun> start(long patienceNanos, long nowNanos) {
+  /** The runs of the turn that starts now, if one does. An awaited one needs no rare turn. */
+  List<ProposedRun> start(long patienceNanos, Predicate<ProposedRun> awaited, long nowNanos) {
     if (waiters.isEmpty() || isUnderWay() || nowNanos < nextTurnNanos) {
       return List.of();
     }
-    waiters.values().removeIf(waiter -> nowNanos - waiter.racer.seenAtNanos() > GONE_NANOS);
+    waiters.values().removeIf(waiter -> waiter.isGone(nowNanos));
     boolean rareIsDue = nowNanos >= nextRareTurnNanos;
     List<Waiter> turn =
         waiters.values().stream()
-            .filter(waiter -> rareIsDue || !waiter.isRare())
+            .filter(waiter -> rareIsDue || !waiter.isRare() || awaited.test(waiter.run))
             .sorted(Comparator.comparing(Waiter::racer, Racer.SLOW_TURN_ORDER))
             .toList();
     for (Waiter waiter : turn) {
       startedNanos = OptionalLong.of(nowNanos);
       leave(waiter.run); // It is back if it answers, and that proves that it is still there.
-      if (waiter.isRare()) {
+      if (waiter.isRare() && rareIsDue) {
         long rest = RARE_SHARE * (allowNanos(waiter.racer, patienceNanos) - USUAL_LIMIT_NANOS);
-        nextRareTurnNanos = Math.max(nextRareTurnNanos, nowNanos + rest);
+        nextRareTurnNanos =
+            Math.max(nextRareTurnNanos, nowNanos + Math.min(rest, LONGEST_REST_NANOS));
       }
     }
     return turn.stream().map(Waiter::run).toList();
@@ -82,7 +91,7 @@ final class SlowTurns {
   /** Nobody holds a place from the turn any longer. */
   void onEnded(long nowNanos) {
     long tookNanos = nowNanos - startedNanos.orElseThrow();
-    nextTurnNanos = nowNanos + Math.min(tookNanos, USUAL_LIMIT_NANOS) * 3 / 2;
+    nextTurnNanos = nowNanos + tookNanos * 3 / 2;
     startedNanos = OptionalLong.empty();
   }
 

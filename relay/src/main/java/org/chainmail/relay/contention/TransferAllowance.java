@@ -10,7 +10,7 @@ final class TransferAllowance {
   /** Enough for a full run of short messages, and never counted. */
   private static final long FREE_NANOS = MILLISECONDS.toNanos(30);
 
-  private static final long CREDIT_NANOS = 2 * Racer.LONGEST_ANSWER_NANOS;
+  private static final long CREDIT_NANOS = 2 * Racer.SLOW_ANSWER_NANOS;
 
   private long repaidAtNanos;
 

@@ -52,7 +52,7 @@ final class PendingChain implements Tail, History {
 
   void onRun(ProposedRun run, long nowNanos) {
     if (contention == null) {
-      if (attempt(run) != Attempt.LOST) {
+      if (!run.meetsRemovals(state) && attempt(run) != Attempt.LOST) {
         return;
       }
       contention = contentions.apply(state.conversation());

@@ -81,14 +81,17 @@ class BrowserConnectionTest {
     try (BrowserSocket socket = open(hospital.client(), host)) {
       Dialler dialler = dialler(ServerRole.RELAY);
       assertThat(socket.admit(dialler)).isEqualTo(relay.tls().name());
-      for (int size : new int[] {32, Limits.FRAME_BYTES, 0}) {
+      for (int size : new int[] {32, 4096 - 16, Limits.FRAME_BYTES, 0}) {
         byte[] frame = new byte[size];
         random.nextBytes(frame);
         socket.send(dialler.seal(frame));
         byte[] onTheWay = socket.next();
         assertThat(size > 0 && Arrays.equals(onTheWay, 0, 32, frame, 0, 32)).isFalse();
-        assertThat(Arrays.equals(((Dialler.Frame) dialler.onMessage(onTheWay)).frame(), frame))
-            .isTrue();
+        byte[] echo =
+            dialler.onMessage(onTheWay) instanceof Dialler.Frame(byte[] whole)
+                ? whole
+                : socket.nextFrame(dialler);
+        assertThat(Arrays.equals(echo, frame)).isTrue();
       }
     }
   }

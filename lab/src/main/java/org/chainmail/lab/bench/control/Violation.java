@@ -13,6 +13,8 @@ public enum Violation {
   READ_AFTER_REMOVAL,
   /** A message that was shown with other bytes than were sent, or could not be decrypted. */
   WRONG_CONTENT,
+  /** A change of members that was neither saved nor refused, though its device stayed online. */
+  UNFINISHED_CHANGES,
   /** The client library stopped a device, because one of its invariants broke. */
   FAILED_DEVICES;
 

@@ -75,6 +75,9 @@ final class Replacements {
     for (Event.Replace change : own) {
       noteOpenEpochs(change);
       Result result = results.get(change);
+      if (result == null && !isExcused(change, null)) {
+        stage.findings.add(Violation.UNFINISHED_CHANGES, change + " was neither saved nor refused");
+      }
       if (!isExcused(change, result) && stage.run.workload().isMeasured(change.atMicros())) {
         figures
             .get(Figures.MEMBERSHIP)

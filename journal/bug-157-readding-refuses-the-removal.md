@@ -1,0 +1,12 @@
+# A removal was refused for the addition beside it
+
+**Found by** an independent check by a model. "Remove Eve and add Xi" was refused if a rival had just removed Xi, so Eve read on. `bench` counted that as never finishing.
+
+**Cause.** `Seats.asMeant` took every seat for someone who seemed a member as a change of rights, which must not bring back someone who has been removed.
+
+**Fix.** Beside a removal, a seat that gives no rights and takes none is an addition. The change then does the same whichever lands first. Dropping that seat was the other choice, but
+"saved" would then have been said of an addition that had not happened. `bench` now counts a change that is neither saved nor refused as a violation, and lists a refusal as such.
+
+**Test.** `RivalRemovalsTest.aRemovalThatAlsoAddsSomeoneWhomARivalHasJustRemovedIsSaved`.
+
+**Cost.** None.

@@ -55,7 +55,11 @@ class Extent:
         extent = Extent(reader.blob(), reader.u64(), reader.head(), reader.many(Reader.hash))
         _exporters_word = reader.blob(), reader.u64(), reader.u64(), reader.many(Reader.u64)
         if version > 3:
-            _corrected_later = reader.many(lambda pair: (pair.u64(), pair.u64()))
+            _corrected_later = reader.many(
+                lambda r: (r.u64(), r.u64(), version > 4 and r.optional(lambda part: part.take(34)))
+            )
+        if version > 4:
+            _marks = reader.many(lambda r: (r.u64(), r.number(1, 3)))
         return extent
 
     def start(self, conversation: bytes) -> State:
@@ -112,7 +116,7 @@ def _read_preamble(
 ) -> tuple[Receipt, BatchSignature, dict[bytes, Disclosure] | None, Extent | None]:
     """Only version 1 lists epoch keys, which are given here by their commitments."""
     version = reader.take(1)[0]
-    require(version in (1, 2, 3, 4), "the export is of an unknown version")
+    require(version in (1, 2, 3, 4, 5), "the export is of an unknown version")
     receipt, endorsement = Receipt.read(reader), BatchSignature.read_endorsement(reader)
     if version > 1:
         return receipt, endorsement, None, Extent.read(reader, version) if version >= 3 else None

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Optional;
 import org.chainmail.device.roster.RosterHistory;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
@@ -79,7 +79,8 @@ final class AuditCommand extends Action {
       case Audit.SoundExport(SignedHead signed, ChainState state) -> {
         if (messages) {
           // A second pass, so that nothing unproved is printed.
-          AuditedMessages all = new AuditedMessages(survey, roster.cutoffs()::disowns, List.of());
+          AuditedMessages all =
+              new AuditedMessages(survey, roster.cutoffs()::disowns, Optional.empty());
           check(audit, (head, entry, disclosure) -> printMessage(head, entry, disclosure, all));
         }
         report(signed, state.head());

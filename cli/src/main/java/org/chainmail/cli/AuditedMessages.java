@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.chainmail.client.Letter;
@@ -27,6 +28,8 @@ import org.chainmail.protocol.evidence.Extent;
  * gathers only those later ones, so a long file takes little memory.
  */
 final class AuditedMessages {
+  private static final String ON_THE_EXPORTERS_WORD = ", on the exporter's word";
+
   private record Row(Head head, Entry entry, Disclosure disclosure) {}
 
   /**
@@ -55,15 +58,21 @@ final class AuditedMessages {
 
   private final BiPredicate<Entry, Long> disowns;
   private final Annotations annotations;
-  private final Map<Long, Long> correctedLater = new HashMap<>();
+  private final Map<Long, Extent.Correction> correctedLater = new HashMap<>();
+  private final Optional<Extent> extent;
+
+  /** Empty unless the exporter has listed them. */
+  private final Optional<Set<Extent.Mark>> marks;
 
   /** Of each message that some correction cites, once the second pass has reached it. */
   private final Map<Hash, Optional<UserId>> authors = new HashMap<>();
 
-  AuditedMessages(
-      Survey survey, BiPredicate<Entry, Long> disowns, List<Extent.Correction> beyondTheFile) {
+  AuditedMessages(Survey survey, BiPredicate<Entry, Long> disowns, Optional<Extent> extent) {
     this.disowns = disowns;
-    beyondTheFile.forEach(it -> correctedLater.put(it.index(), it.by()));
+    this.extent = extent;
+    marks = extent.flatMap(Extent::marks).map(Set::copyOf);
+    extent.ifPresent(
+        range -> range.correctedLater().forEach(it -> correctedLater.put(it.index(), it)));
     Map<Long, Message> later = new HashMap<>();
     for (Row row : survey.bearingOnEarlier) {
       Message message = message(row);
@@ -78,9 +87,15 @@ final class AuditedMessages {
   Line lineOf(Head head, Entry entry, Disclosure disclosure) {
     Message message = message(new Row(head, entry, disclosure));
     authors.replace(head.hash(), Optional.of(message.author()));
-    Optional<String> text = message.content().map(Content::describe);
+    annotations.addIfVersion(message);
+    Optional<String> text = annotations.completed(message).content().map(Content::describe);
     boolean hearsay = text.isPresent() && disclosure.kind() == Disclosure.Kind.PLAINTEXT;
-    Optional<Long> later = Optional.ofNullable(correctedLater.get(head.index()));
+    Optional<Extent.Correction> later = Optional.ofNullable(correctedLater.get(head.index()));
+    boolean isUnsure =
+        later.isEmpty()
+            && (marks.isPresent()
+                ? isMarked(message, Extent.Mark.Kind.MAY_BE_CORRECTED)
+                : annotations.mayBeCorrected(message));
     JsonObject fields =
         new JsonObject()
             .put("index", head.index())
@@ -90,24 +105,54 @@ final class AuditedMessages {
             .put("text", text.orElse(null))
             .put(
                 "corrected_by",
-                later.or(() -> annotations.successorOf(message).map(Message::index)).orElse(null))
+                later
+                    .map(Extent.Correction::by)
+                    .or(() -> annotations.successorOf(message).map(Message::index))
+                    .orElse(null))
             .put("disowned", message.disowned())
             .put("proved", text.isPresent() && !hearsay && !message.disowned());
-    annotations.stopOf(message).ifPresent(stop -> fields.put("despite", Wording.name(stop)));
+    later.flatMap(Extent.Correction::part).ifPresent(part -> fields.put("corrected_in", part));
+    List<String> caveats = new ArrayList<>(Caveats.of(message, annotations, Wording::time));
+    caveats.remove(Caveats.MAY_BE_CORRECTED);
+    if (isUnsure) {
+      fields.put("may_be_corrected", true);
+      caveats.add(Caveats.MAY_BE_CORRECTED);
+    }
+    later.map(this::corrected).ifPresent(it -> caveats.add(it + ON_THE_EXPORTERS_WORD));
+    Optional<Citation.Kind> provedStop = annotations.stopOf(message);
+    Optional<Citation.Kind> listedStop = listedStop(message).filter(_ -> provedStop.isEmpty());
+    listedStop.ifPresent(stop -> caveats.add(Caveats.stopped(stop) + ON_THE_EXPORTERS_WORD));
+    provedStop.or(() -> listedStop).ifPresent(stop -> fields.put("despite", Wording.name(stop)));
     return new Line(
         message.author()
             + (hearsay ? " (on the exporter's word)" : "")
-            + Caveats.of(message, annotations, Wording::time).stream()
-                .map(caveat -> " (" + caveat + ")")
-                .collect(Collectors.joining())
-            + later
-                .map(" (CORRECTED after these dates, in #%d, on the exporter's word)"::formatted)
-                .orElse(""),
+            + caveats.stream().map(caveat -> " (" + caveat + ")").collect(Collectors.joining()),
         Wording.indented(text.orElse(entry.isErased() ? "[no body]" : "[unreadable]")),
         fields);
   }
 
+  private String corrected(Extent.Correction later) {
+    if (later.part().isEmpty() && later.by() > extent.orElseThrow().last().earlier().index()) {
+      return "CORRECTED after these dates, in #" + later.by();
+    }
+    return Caveats.corrected(later.by(), later.part());
+  }
+
+  private Optional<Citation.Kind> listedStop(Message message) {
+    if (isMarked(message, Extent.Mark.Kind.CANCELLED)) {
+      return Optional.of(Citation.Kind.CANCELLED);
+    }
+    return Optional.of(Citation.Kind.EXPIRED)
+        .filter(_ -> isMarked(message, Extent.Mark.Kind.EXPIRED));
+  }
+
+  private boolean isMarked(Message message, Extent.Mark.Kind kind) {
+    return marks.filter(all -> all.contains(new Extent.Mark(message.index(), kind))).isPresent();
+  }
+
   private Message message(Row row) {
+    Message.Legibility withoutLetter =
+        row.entry.isErased() ? Message.Legibility.ERASED : Message.Legibility.UNREADABLE;
     Optional<Letter> letter = MessageBody.open(row.disclosure, row.entry);
     boolean miscorrects =
         citationIn(letter)
@@ -119,7 +164,7 @@ final class AuditedMessages {
         row.head.index(),
         row.head.hash(),
         row.entry.sender(),
-        letter.isPresent() ? Message.Legibility.READABLE : Message.Legibility.UNREADABLE,
+        letter.isPresent() ? Message.Legibility.READABLE : withoutLetter,
         letter,
         /* crossed= */ false,
         /* overstated= */ false,

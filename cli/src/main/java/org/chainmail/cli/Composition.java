@@ -1,10 +1,12 @@
 package org.chainmail.cli;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,11 +19,13 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Unsent;
+import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.content.Reading;
+import org.chainmail.client.content.Version;
 import org.jspecify.annotations.Nullable;
 
 /** A message as a command or a program asks for it, with what it cites given by index. */
@@ -31,6 +35,8 @@ record Composition(
     @Nullable Long reply,
     @Nullable Long correct,
     @Nullable Path file) {
+  private static final Duration BRIEF_CATCH_UP = Duration.ofSeconds(3);
+
   Composition {
     if (reply != null && correct != null) {
       throw new CommandFailure("A message is a reply or a correction, not both.");
@@ -54,18 +60,33 @@ record Composition(
       content = content.correcting(original);
     }
     Optional<OutgoingFile> attached = file == null ? Optional.empty() : Optional.of(read(file));
-    if (options.id().isPresent() && device.outcome(options.id().get()).get().isPresent()) {
+    Optional<Outcome> known =
+        options.id().isPresent() ? device.outcome(options.id().get()).get() : Optional.empty();
+    if (known.isPresent()) {
       // The library would report the earlier send's outcome, as if this message had been saved.
       Optional<Content> earlier = sentUnder(options.id().get(), action, device, named);
+      if (earlier.isEmpty()
+          && (known.get() instanceof Outcome.Refused || known.get().equals(Outcome.UNKNOWN))) {
+        return content.sendTo(conversation, options); // It was cleared, and keeps its outcome.
+      }
       if (earlier.isEmpty() || !isSame(earlier.get(), content, attached)) {
         throw new CommandFailure("That id belongs to another message, so this one was not sent.");
       }
       return earlier.get().sendTo(conversation, options);
     }
+    if (original != null) {
+      Conversation part = device.conversation(original.conversation());
+      // Readers make up for what is missed here, so an outage holds a correction up only briefly.
+      DeviceAction.finishes(part.catchUp(), Comparators.min(action.patience, BRIEF_CATCH_UP));
+      if (attached.isEmpty()
+          && standsAlready(device, original, content)
+          && action.catchesUp(part)
+          && standsAlready(device, original, content)) {
+        throw new CommandFailure("That changes nothing, so no correction was sent.");
+      }
+    }
     if (attached.isPresent()) {
       content = content.with(upload(conversation, attached.get()));
-    } else if (original != null && standsAlready(device, original, content)) {
-      throw new CommandFailure("That changes nothing, so no correction was sent.");
     }
     return content.sendTo(conversation, options);
   }
@@ -79,18 +100,28 @@ record Composition(
     return original;
   }
 
-  /** Going back to an earlier version's words is a change. */
-  private static boolean standsAlready(Device device, Message original, Content correction) {
+  /**
+   * Going back to an earlier version's words is a change. So is anything while another version may
+   * yet land, or may have done so unseen.
+   */
+  private boolean standsAlready(Device device, Message original, Content draft) {
     Conversation conversation = device.conversation(original.conversation());
-    return new Reading(device, conversation)
-        .annotationsSince(original.index(), conversation.summary().join())
-        .successorOf(original)
-        .orElse(original)
-        .content()
-        .filter(it -> it.text().equals(correction.text()) && it.urgent() == correction.urgent())
-        .map(it -> it.file().map(Attachment::chunks))
-        .filter(correction.file().map(Attachment::chunks)::equals)
-        .isPresent();
+    // The outbox first, because a send may leave it at any moment by being saved.
+    boolean mayYetChange =
+        conversation.unsent().join().stream()
+            .filter(send -> !(send.outcome() instanceof Outcome.Refused))
+            .flatMap(send -> Content.in(send.payload()).stream())
+            .anyMatch(draft::mayCorrectTheSameAs);
+    Annotations annotations =
+        new Reading(device, conversation)
+            .annotationsSince(original.index(), conversation.summary().join());
+    Message standing = annotations.successorOf(original).orElse(annotations.completed(original));
+    return !mayYetChange
+        && !annotations.mayBeCorrected(standing)
+        && standing
+            .content()
+            .filter(it -> it.text().equals(text) && (it.urgent() || !urgent))
+            .isPresent();
   }
 
   private static OutgoingFile read(Path path) throws IOException {
@@ -135,14 +166,22 @@ record Composition(
         .flatMap(one -> Content.in(one.payload()));
   }
 
-  /** A file is encrypted afresh each time, so it goes by its name and size. */
-  private static boolean isSame(Content earlier, Content wanted, Optional<OutgoingFile> file) {
-    return earlier.equals(earlier.file().map(wanted::with).orElse(wanted))
-        && earlier
-            .file()
-            .map(it -> List.of(it.name(), it.size()))
-            .equals(
-                file.map(it -> List.of(it.name(), it.size()))
-                    .or(() -> wanted.file().map(it -> List.of(it.name(), it.size()))));
+  /**
+   * A file is encrypted afresh each time, so it goes by its name and size. What a correction only
+   * kept was not asked for, and may have changed since.
+   */
+  private boolean isSame(Content earlier, Content wanted, Optional<OutgoingFile> attached) {
+    boolean mayHaveKeptUrgency =
+        correct != null && earlier.version().filter(Version::choosesUrgency).isEmpty();
+    boolean mayHaveKeptFile =
+        correct != null && earlier.version().filter(Version::choosesFile).isEmpty();
+    return earlier.text().equals(text)
+        && earlier.cites().equals(wanted.cites())
+        && (earlier.urgent() == urgent || (mayHaveKeptUrgency && !urgent))
+        && ((mayHaveKeptFile && attached.isEmpty())
+            || earlier
+                .file()
+                .map(it -> List.of(it.name(), it.size()))
+                .equals(attached.map(it -> List.of(it.name(), it.size()))));
   }
 }

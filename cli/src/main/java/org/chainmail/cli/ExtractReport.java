@@ -60,7 +60,7 @@ final class ExtractReport implements Audit.Reader {
     Set<Long> disowned = new HashSet<>(sound.extent().disowned());
     lines =
         new AuditedMessages(
-            survey, (_, index) -> disowned.contains(index), sound.extent().correctedLater());
+            survey, (_, index) -> disowned.contains(index), Optional.of(sound.extent()));
   }
 
   @Override

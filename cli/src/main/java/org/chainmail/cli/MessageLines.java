@@ -13,6 +13,7 @@ import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Version;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.protocol.UserId;
@@ -30,7 +31,9 @@ final class MessageLines {
               + message.author()
               + caveats(message, annotations)
               + ": "
-              + Wording.indented(Legible.withHarmlessFormatting(TranscriptParts.body(message)));
+              + Wording.indented(
+                  Legible.withHarmlessFormatting(
+                      TranscriptParts.body(annotations.completed(message))));
       case MembershipChange change ->
           "%d  * %s %s"
               .formatted(
@@ -47,7 +50,8 @@ final class MessageLines {
         .collect(Collectors.joining());
   }
 
-  static JsonObject json(Message message, Annotations annotations) {
+  static JsonObject json(Message written, Annotations annotations) {
+    Message message = annotations.completed(written);
     Optional<Content> content = message.content();
     Optional<Citation> cites = content.flatMap(Content::cites);
     JsonObject line =
@@ -87,6 +91,19 @@ final class MessageLines {
         line.put("departed", answers.departed());
       }
     }
+    annotations
+        .successorOf(message)
+        .map(Message::conversation)
+        .filter(part -> !part.equals(message.conversation()))
+        .ifPresent(part -> line.put("corrected_in", part));
+    if (annotations.mayBeCorrected(message)) {
+      line.put("may_be_corrected", true);
+    }
+    message
+        .content()
+        .flatMap(Content::version)
+        .flatMap(Version::answers)
+        .ifPresent(cited -> line.put("replies_to", cited.index()));
     if (annotations.isEscalated(message)) {
       line.put("escalated", true);
     }

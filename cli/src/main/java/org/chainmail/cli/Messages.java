@@ -15,6 +15,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Send;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Reading;
 
 /** What commands and programs do with a message that they name by its index. */
 final class Messages {
@@ -57,8 +58,19 @@ final class Messages {
         .findAny();
   }
 
+  /** As readers are shown it. */
+  private static Message completed(Device device, Message message) {
+    if (message.content().flatMap(Content::version).isEmpty()) {
+      return message;
+    }
+    Conversation part = device.conversation(message.conversation());
+    return new Reading(device, part)
+        .annotationsSince(message.index(), part.summary().join())
+        .completed(message);
+  }
+
   static Send acknowledge(Device device, Message message) {
-    if (message.content().filter(Content::urgent).isEmpty()
+    if (completed(device, message).content().filter(Content::urgent).isEmpty()
         || message.author().equals(device.user())) {
       throw new CommandFailure("#" + message.index() + " is not someone else's urgent message.");
     }
@@ -69,7 +81,7 @@ final class Messages {
   static void saveFile(Device device, Message message, Path path)
       throws IOException, InterruptedException {
     Attachment file =
-        message
+        completed(device, message)
             .content()
             .flatMap(Content::file)
             .orElseThrow(() -> new CommandFailure("#" + message.index() + " has no file."));

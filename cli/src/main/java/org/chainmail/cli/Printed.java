@@ -10,6 +10,7 @@ import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Sight;
+import org.chainmail.protocol.ConversationId;
 
 /**
  * What commands have printed of a conversation. Every command catches the device up, so what the
@@ -43,10 +44,10 @@ final class Printed {
   synchronized void printToProgram(Playback playback, BiConsumer<Item, Annotations> printer)
       throws InterruptedException, ExecutionException {
     ReadMark printed = playback.printNew(printer);
-    ReadMark before = givenToPrograms();
+    ReadMark before = givenToPrograms(conversation.id());
     ReadMark after = before.plus(printed);
     if (!after.equals(before)) {
-      device.putNote(noteName(), after.encode()).join();
+      device.putNote(noteName(conversation.id()), after.encode()).join();
     }
   }
 
@@ -58,14 +59,17 @@ final class Printed {
   synchronized Sight sight(ReadMark also, long head) {
     return DeviceAction.stored(conversation).isEmpty()
         ? new Sight(0, Spans.NONE)
-        : reading.sight(givenToPrograms().plus(also), head);
+        : reading.sight(
+            part ->
+                givenToPrograms(part).plus(part.equals(conversation.id()) ? also : ReadMark.NONE),
+            head);
   }
 
-  private ReadMark givenToPrograms() {
-    return device.note(noteName()).join().map(ReadMark::decode).orElse(ReadMark.NONE);
+  private ReadMark givenToPrograms(ConversationId part) {
+    return device.note(noteName(part)).join().map(ReadMark::decode).orElse(ReadMark.NONE);
   }
 
-  private String noteName() {
-    return "cli.given." + conversation.id();
+  private static String noteName(ConversationId part) {
+    return "cli.given." + part;
   }
 }

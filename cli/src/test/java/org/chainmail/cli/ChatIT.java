@@ -127,6 +127,25 @@ class ChatIT {
   }
 
   @Test
+  void goingBackToAnEarlierDoseIsAChangeThoughTheOtherVersionIsNotOnThisDevice() {
+    String chat = ward.create("alice", "Going back", "bob");
+    ward.onCluster("enroll", "alice", "--home", ward.home("alices-phone").toString()).succeeds();
+    ward.as("alice", "send", chat, "10 mg").succeeds();
+    ward.as("alices-phone", "send", chat, "5 mg", "--correct=1").succeeds();
+    ward.as("alice", "send", chat, "10 mg", "--correct=1").succeeds();
+    String request = "{\"op\":\"send\",\"conversation\":\"%s\",\"text\":\"%s\",\"correct\":1}";
+    ward.as("alice", "pipe")
+        .input(List.of(request.formatted(chat, "5 mg"), request.formatted(chat, "10 mg")))
+        .succeeds();
+
+    assertThat(ward.read("bob", chat))
+        .hasSize(5)
+        .filteredOn(message -> message.get("corrected_by").isNull())
+        .map(message -> message.get("body").asText())
+        .containsExactly("10 mg");
+  }
+
+  @Test
   void takingAnotherConversationsTitleIsPointedOut() {
     ward.create("alice", "Bay A", "bob");
     String other = ward.create("alice", "Bay B", "bob");

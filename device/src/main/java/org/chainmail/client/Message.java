@@ -76,6 +76,30 @@ public record Message(
         .map(it -> disowned ? new Content(it.text(), false, it.cites(), it.file()) : it);
   }
 
+  /** The same entry, read as holding other content. */
+  public Message saying(Content content) {
+    return new Message(
+        conversation,
+        index,
+        hash,
+        sender,
+        legibility,
+        letter.map(
+            it ->
+                new Letter(
+                    it.id(),
+                    it.writtenAtMillis(),
+                    it.seen(),
+                    it.skipped(),
+                    it.missedBeforeRestore(),
+                    content.toPayload())),
+        crossed,
+        overstated,
+        miscorrects,
+        disowned,
+        arrival);
+  }
+
   /** All of its {@link #content} as text, such as "[urgent] [corrects #12] 5 mg". */
   public Optional<String> text() {
     return content().map(it -> (disowned ? "[" + DISOWNED + "] " : "") + it.describe());

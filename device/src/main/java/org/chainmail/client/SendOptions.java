@@ -13,6 +13,7 @@ import org.chainmail.protocol.Hash;
  * @param expiry how long the device keeps trying
  * @param seen the last index that the author had read; by default, the last that the device showed
  * @param skipped the messages before {@code seen} that the author had not read
+ * @param missedBeforeRestore whether the author had not read some message of an earlier part
  * @param id by default, a random one
  * @param chunks the attachment chunks that belong to it, which the relay erases with it
  */
@@ -21,6 +22,7 @@ public record SendOptions(
     Duration expiry,
     OptionalLong seen,
     Spans skipped,
+    boolean missedBeforeRestore,
     Optional<SendId> id,
     List<Hash> chunks) {
   private static final Duration LONGEST_EXPIRY = Duration.ofDays(365);
@@ -31,6 +33,7 @@ public record SendOptions(
           Duration.ofMinutes(2),
           OptionalLong.empty(),
           Spans.NONE,
+          false,
           Optional.empty(),
           List.of());
 
@@ -53,32 +56,39 @@ public record SendOptions(
   }
 
   public SendOptions withStrict(boolean strict) {
-    return new SendOptions(strict, expiry, seen, skipped, id, chunks);
+    return new SendOptions(strict, expiry, seen, skipped, missedBeforeRestore, id, chunks);
   }
 
   public SendOptions withExpiry(Duration expiry) {
-    return new SendOptions(strict, expiry, seen, skipped, id, chunks);
+    return new SendOptions(strict, expiry, seen, skipped, missedBeforeRestore, id, chunks);
   }
 
   public SendOptions withSeen(long index) {
-    return new SendOptions(strict, expiry, OptionalLong.of(index), skipped, id, chunks);
+    return new SendOptions(
+        strict, expiry, OptionalLong.of(index), skipped, missedBeforeRestore, id, chunks);
   }
 
   /** The message is then crossed, or refused if it is strict. */
   public SendOptions withSkipped(Spans skipped) {
-    return new SendOptions(strict, expiry, seen, skipped, id, chunks);
+    return new SendOptions(strict, expiry, seen, skipped, missedBeforeRestore, id, chunks);
+  }
+
+  /** As {@link #withSkipped}, for what lies before a restore. */
+  public SendOptions withMissedBeforeRestore(boolean missedBeforeRestore) {
+    return new SendOptions(strict, expiry, seen, skipped, missedBeforeRestore, id, chunks);
   }
 
   /** For a program that posts and never reads. Readers are told that, and not what it crossed. */
   public SendOptions asFeed() {
-    return withSeen(0).withSkipped(Spans.of(0, 0));
+    return withSeen(0).withSkipped(Spans.of(0, 0)).withMissedBeforeRestore(false);
   }
 
   public SendOptions withId(SendId id) {
-    return new SendOptions(strict, expiry, seen, skipped, Optional.of(id), chunks);
+    return new SendOptions(
+        strict, expiry, seen, skipped, missedBeforeRestore, Optional.of(id), chunks);
   }
 
   public SendOptions withChunks(List<Hash> chunks) {
-    return new SendOptions(strict, expiry, seen, skipped, id, chunks);
+    return new SendOptions(strict, expiry, seen, skipped, missedBeforeRestore, id, chunks);
   }
 }

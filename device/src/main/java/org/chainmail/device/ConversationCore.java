@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.chainmail.client.Alarm;
 import org.chainmail.client.Item;
@@ -25,6 +26,7 @@ import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.content.Chunks;
+import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.KeptChunks;
 import org.chainmail.device.content.ReadMarkKeeper;
 import org.chainmail.device.content.RecentMessages;
@@ -89,10 +91,20 @@ public final class ConversationCore {
   /** The messages of some dates and their files, in a form that {@code Audit} checks. */
   public Extraction extract(long fromMillis, long untilMillis) {
     return new Extraction(
-        parts.setup.signer(), parts.conversations, chunks(), fromMillis, untilMillis);
+        parts.setup.signer(),
+        parts.conversations,
+        chunks(),
+        reading(id),
+        this::catchUp,
+        fromMillis,
+        untilMillis);
   }
 
-  public SendId send(Payload payload, SendOptions options, SendWatcher watcher) {
+  public SendId send(Payload given, SendOptions options, SendWatcher watcher) {
+    Payload payload =
+        Content.draftIn(given)
+            .map(draft -> written(draft, this::reading, List.of()).toPayload())
+            .orElse(given);
     ActiveConversation conversation =
         options.id().map(parts.store::outgoing).isPresent() || options.seen().isPresent()
             ? options.id().map(this::holding).orElseGet(this::active)
@@ -102,10 +114,49 @@ public final class ConversationCore {
     Spans skipped = options.skipped().through(seen).joinedTo(Letter.MOST_SKIPPED_SPANS);
     Outgoing.Post post =
         new Outgoing.Post(
-            payload, seen, skipped, options.strict(), Chunks.citedBy(payload, options));
+            payload,
+            seen,
+            skipped,
+            options.missedBeforeRestore(),
+            options.strict(),
+            Chunks.citedBy(payload, options),
+            List.of());
     SendId send = options.id().orElseGet(() -> SendId.random(steps.secrets()));
     conversation.outbox().enqueue(send, post, options.expiry(), watcher);
     return send;
+  }
+
+  /**
+   * Makes a {@linkplain Content#correcting draft} the next version of its message, as {@link #send}
+   * does. For a caller that sends it only later.
+   *
+   * @param alsoUnsent what the user has written that is not yet in the outbox
+   */
+  public Content written(
+      Content draft,
+      Function<ConversationId, ConversationReading> readings,
+      List<Content> alsoUnsent) {
+    Citation cited = draft.corrects().orElseThrow();
+    List<ConversationId> all = history().parts();
+    ConversationId holder =
+        all.stream()
+            .filter(
+                part ->
+                    parts.store.entries(part, cited.index(), cited.index()).stream()
+                        .anyMatch(stored -> stored.hash().equals(cited.hash())))
+            .findAny()
+            .orElse(all.getFirst());
+    Stream<Content> queued =
+        unsent().stream()
+            .filter(send -> send.outcome().equals(Outcome.PENDING) && !send.stopping())
+            .flatMap(send -> Content.in(send.payload()).stream());
+    return readings
+        .apply(holder)
+        .written(draft, Stream.concat(queued, alsoUnsent.stream()).toList());
+  }
+
+  private ConversationReading reading(ConversationId part) {
+    return new ConversationReading(parts.user(), new ConversationHistory(part, parts));
   }
 
   /**
@@ -293,7 +344,8 @@ public final class ConversationCore {
   }
 
   /**
-   * Once the device has verified all that the relay has, and has asked for any key that it lacks.
+   * Once the device has verified all that the relay has, here and in every later part, and has
+   * asked for any key that it lacks.
    */
   public void catchUp(Callback<Summary> result) {
     active()
@@ -303,11 +355,28 @@ public final class ConversationCore {
                   if (summary.restore().isPresent() && summary.successor().isEmpty()) {
                     // Its successor, if it has one, is known only from the relay's list.
                     parts.readiness.whenCaughtUp(
-                        () -> steps.task(() -> active().summarize(result)).in(0));
+                        () ->
+                            steps
+                                .task(
+                                    () ->
+                                        active()
+                                            .summarize(
+                                                result.after(now -> catchUpLater(now, result))))
+                                .in(0));
                   } else {
-                    result.accept(summary);
+                    catchUpLater(summary, result);
                   }
                 }));
+  }
+
+  /** A later part that this user may not read does not keep them from this one. */
+  private void catchUpLater(Summary summary, Callback<Summary> result) {
+    Callback<Summary> then = Callback.of(_ -> result.accept(summary), _ -> result.accept(summary));
+    summary
+        .successor()
+        .ifPresentOrElse(
+            next -> steps.task(() -> new ConversationCore(next, parts).catchUp(then)).in(0),
+            () -> result.accept(summary));
   }
 
   /** Ends the broken-link state once the chain has been mended. The alarms stay on record. */

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.chainmail.client.Arrival;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Item;
@@ -95,7 +96,7 @@ public final class ConversationHistory implements MessageSource {
     return new TranscriptParts(
         parts.steps,
         summary(),
-        () -> active().timeline(),
+        part -> parts.conversations.get(part).timeline(),
         new ConversationReading(parts.user(), this),
         parts.loadedColleagues(),
         parts.relay.isOnline(),
@@ -109,6 +110,12 @@ public final class ConversationHistory implements MessageSource {
   @Override
   public ConversationHistory of(ConversationId other) {
     return new ConversationHistory(other, parts);
+  }
+
+  @Override
+  public List<ConversationId> parts() {
+    return Stream.concat(parts.successors.before(id).stream(), parts.successors.line(id).stream())
+        .toList();
   }
 
   @Override

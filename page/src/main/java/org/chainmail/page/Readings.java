@@ -2,8 +2,10 @@ package org.chainmail.page;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.chainmail.client.Summary;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.content.ConversationReading;
@@ -15,21 +17,12 @@ final class Readings {
   /** So that an app left running does not grow for ever. */
   private static final Duration STARTED_AFRESH = Duration.ofHours(12);
 
-  private static final int ENTRIES_PER_STEP = 512;
+  private static final int PAGES_PER_STEP = 3;
 
   /** A device that has just joined shows the newest messages before it verifies older ones. */
   private static final long FIRST_SCREEN_MILLIS = 2000;
 
-  private static final class Kept {
-    final ConversationReading reading;
-    final long sinceMillis;
-    long readFrom = Long.MAX_VALUE;
-
-    Kept(ConversationReading reading, long sinceMillis) {
-      this.reading = reading;
-      this.sinceMillis = sinceMillis;
-    }
-  }
+  private record Kept(ConversationReading reading, long sinceMillis) {}
 
   private final Session session;
   private final Map<ConversationId, Kept> kept = new HashMap<>();
@@ -43,22 +36,29 @@ final class Readings {
   }
 
   /**
-   * Reads back to an index that the device holds. That can be far, so it takes as many steps as it
-   * needs, and messages get through between them.
+   * Reads back to an index that the device holds, and through every later part. That can be far, so
+   * it takes as many steps as it needs, and messages get through between them.
    */
   void readBackTo(long index, ConversationCore conversation, Call call, Runnable next) {
     Summary summary = Routes.summaryOf(conversation);
-    Kept state = kept(conversation.id());
-    long from = Math.min(state.readFrom, summary.shown()) - ENTRIES_PER_STEP;
-    if (state.reading.readOnInSuccessor(summary)) {
-      call.later(() -> readBackTo(index, conversation, call, next));
-    } else if (from <= index) {
-      next.run();
+    ConversationReading reading = of(conversation.id());
+    List<ConversationId> unfetched = reading.unfetchedLaterParts(summary);
+    Runnable again = () -> readBackTo(index, conversation, call, next);
+    if (!unfetched.isEmpty() && session.isOnline()) {
+      session
+          .device()
+          .conversation(unfetched.getFirst())
+          .history()
+          .from(0, 1, call.then(_ -> again.run()));
+    } else if (readsOn(reading, index, summary)) {
+      call.later(again);
     } else {
-      state.reading.annotationsSince(from, summary);
-      state.readFrom = from;
-      call.later(() -> readBackTo(index, conversation, call, next));
+      next.run();
     }
+  }
+
+  private static boolean readsOn(ConversationReading reading, long index, Summary summary) {
+    return IntStream.range(0, PAGES_PER_STEP).allMatch(_ -> reading.readTowards(index, summary));
   }
 
   private Kept kept(ConversationId id) {

@@ -72,7 +72,7 @@ final class Rows {
       case Message message ->
           switch (message.legibility()) {
             case READABLE ->
-                Content.in(message)
+                Content.in(excerpts.annotations().completed(message))
                     .map(content -> readable(message, content))
                     .orElseGet(() -> bare(item, "unreadable", ""));
             case AWAITING_KEY -> bare(item, "locked", "");

@@ -28,6 +28,12 @@ final class BlockingSource implements MessageSource {
   }
 
   @Override
+  public List<ConversationId> parts() {
+    return Pages.await(
+        device.thread().call(core -> core.conversation(conversation.id()).history().parts()));
+  }
+
+  @Override
   public Summary summary() {
     return Pages.await(conversation.summary());
   }

@@ -3,7 +3,6 @@ package org.chainmail.client.content;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,17 +24,23 @@ import org.chainmail.protocol.UserId;
 public final class Annotations {
   private final Corrections corrections;
   private final ListMultimap<Citation, Message> remarks = ArrayListMultimap.create();
-  private final NavigableMap<Long, Message> urgent = new TreeMap<>();
+
+  /** With every correction that may keep the urgency of a version that it did not know of. */
+  private final NavigableMap<Long, Message> mayBeUrgent = new TreeMap<>();
+
   private final NavigableMap<Long, MembershipChange> changes = new TreeMap<>();
   private Map<UserId, Access.Member> members = Map.of();
-  private final ListMultimap<Citation, Message> correctedInSuccessor = ArrayListMultimap.create();
   private long oldThrough = -1;
   private long knownToSuccessor = Long.MAX_VALUE;
   private Optional<Duty> duty = Optional.empty();
 
   /** {@code messageAt} finds the originals of corrections, wherever they lie. */
   public Annotations(LongFunction<Optional<Message>> messageAt) {
-    this.corrections = new Corrections(messageAt);
+    this(new Corrections(List.of(), cited -> messageAt.apply(cited.index())));
+  }
+
+  public Annotations(Corrections corrections) {
+    this.corrections = corrections;
   }
 
   public synchronized void add(Message message) {
@@ -45,8 +50,8 @@ public final class Annotations {
     Content content = message.content().orElse(Content.of(""));
     if (content.isRemark()) {
       remarks.put(content.cites().orElseThrow(), message);
-    } else if (content.urgent()) {
-      urgent.put(message.index(), message);
+    } else if (content.urgent() || content.version().isPresent()) {
+      mayBeUrgent.put(message.index(), message);
     }
     corrections.add(message);
   }
@@ -58,15 +63,35 @@ public final class Annotations {
     }
   }
 
-  /** For each message of the conversation that continues this one after a restore. */
+  /** For each message of the conversations that continue this one after restores. */
   public synchronized void addFromSuccessor(Message message) {
     Citation cited =
         message.content().flatMap(Content::cites).filter(_ -> !message.disowned()).orElse(null);
     if (cited != null && cited.kind().isRemark()) {
       remarks.put(cited, message);
-    } else if (cited != null && cited.kind() == Citation.Kind.CORRECTION) {
-      correctedInSuccessor.put(cited, message);
     }
+    corrections.add(message);
+  }
+
+  /** For a message from before those that are annotated, in this part or an earlier one. */
+  public synchronized void addIfVersion(Message message) {
+    corrections.add(message);
+  }
+
+  /** See {@link Corrections#setLastUnread}. */
+  public synchronized void setLastUnread(Optional<Place> lastUnread) {
+    corrections.setLastUnread(lastUnread);
+  }
+
+  /** See {@link Corrections#needs}. */
+  public synchronized boolean needs(Place entry, Place since) {
+    return corrections.needs(entry, since);
+  }
+
+  /** See {@link Corrections#written}. */
+  public synchronized Content written(
+      Content draft, UserId author, List<Content> unsent, Place head, long nowMillis) {
+    return corrections.written(draft, author, unsent, head, nowMillis);
   }
 
   /**
@@ -100,16 +125,27 @@ public final class Annotations {
     this.oldThrough = oldThrough;
   }
 
-  /** The version that stands in its place. Empty if it stands itself. */
+  /** The version that stands in its place. It may lie in another part, or before it. */
   public synchronized Optional<Message> successorOf(Message message) {
-    Optional<Message> here = corrections.successorOf(message);
-    return Stream.concat(here.stream(), Stream.of(message))
-        .flatMap(
-            version ->
-                correctedInSuccessor.get(Citation.of(Citation.Kind.CORRECTION, version)).stream())
-        .filter(later -> later.author().equals(message.author()))
-        .max(Comparator.comparingLong(Message::index))
-        .or(() -> here);
+    return corrections.successorOf(message);
+  }
+
+  /** Whether it seems to stand, though a version that is not at hand may stand in its place. */
+  public synchronized boolean mayBeCorrected(Message message) {
+    return corrections.mayBeCorrected(message);
+  }
+
+  /**
+   * A message as it is to be shown. A correction keeps the file and urgency of the version before
+   * it, even one that its own device did not know of.
+   */
+  public synchronized Message completed(Message message) {
+    return corrections.completed(message);
+  }
+
+  private boolean isUrgent(Message message) {
+    return mayBeUrgent.containsKey(message.index())
+        && completed(message).content().filter(Content::urgent).isPresent();
   }
 
   /** The version that a correction replaced. */
@@ -128,7 +164,7 @@ public final class Annotations {
   }
 
   public synchronized Acknowledgements acknowledgementsOf(Message message) {
-    if (!urgent.containsKey(message.index())) {
+    if (!isUrgent(message)) {
       return Acknowledgements.NONE;
     }
     List<Message> answers = remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, message));
@@ -163,9 +199,7 @@ public final class Annotations {
   /** Those who wrote to a role are the admins there. What the others write calls them instead. */
   private boolean callsRole(Message message) {
     Access.Member author = members.get(message.author());
-    return duty.isPresent()
-        && urgent.containsKey(message.index())
-        && (author == null || author.admin());
+    return duty.isPresent() && isUrgent(message) && (author == null || author.admin());
   }
 
   private List<UserId> called(Message message, Duty role) {
@@ -195,6 +229,8 @@ public final class Annotations {
   }
 
   private Stream<Message> recentUrgent() {
-    return urgent.tailMap(oldThrough, false).values().stream();
+    return mayBeUrgent.tailMap(oldThrough, false).values().stream()
+        .filter(this::isUrgent)
+        .map(this::completed);
   }
 }

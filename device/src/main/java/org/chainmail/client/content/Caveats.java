@@ -2,12 +2,17 @@ package org.chainmail.client.content;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
+import org.chainmail.protocol.ConversationId;
 
 /** What a reader must know of a message besides its words, for interfaces that show only text. */
 public final class Caveats {
+  public static final String MAY_BE_CORRECTED =
+      "MAY HAVE BEEN CORRECTED: messages that could replace it cannot be read here";
+
   private Caveats() {}
 
   /** Short phrases, which hold nothing that a sender wrote. {@code time} writes out a moment. */
@@ -17,9 +22,10 @@ public final class Caveats {
     if (message.disowned()) {
       caveats.add(Message.DISOWNED);
     }
-    annotations
-        .successorOf(message)
-        .ifPresent(current -> caveats.add("CORRECTED: #" + current.index() + " stands instead"));
+    annotations.successorOf(message).ifPresent(current -> caveats.add(corrected(message, current)));
+    if (annotations.mayBeCorrected(message)) {
+      caveats.add(MAY_BE_CORRECTED);
+    }
     annotations.stopOf(message).map(Caveats::stopped).ifPresent(caveats::add);
     if (message.crossed()) {
       caveats.add(message.letter().map(Caveats::crossed).orElse("crossed"));
@@ -50,7 +56,19 @@ public final class Caveats {
     return caveats;
   }
 
-  private static String stopped(Citation.Kind stop) {
+  private static String corrected(Message message, Message current) {
+    return corrected(
+        current.index(),
+        Optional.of(current.conversation()).filter(part -> !part.equals(message.conversation())));
+  }
+
+  /** Indexes start again after a restore, so one in another part needs that part's id. */
+  public static String corrected(long by, Optional<ConversationId> otherPart) {
+    return "CORRECTED: #%d%s stands instead"
+        .formatted(by, otherPart.map(part -> " of part " + part).orElse(""));
+  }
+
+  public static String stopped(Citation.Kind stop) {
     return stop == Citation.Kind.CANCELLED
         ? "went although its sender had cancelled it"
         : "went although its sender's device had given up on it";

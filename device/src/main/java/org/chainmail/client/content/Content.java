@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
@@ -17,11 +18,17 @@ import org.chainmail.protocol.MalformedException;
  * file. Plain text travels as a plain text payload, so the simplest bot needs none of this.
  *
  * <p>Anything else has the type "post/1" and the layout {@code blob text, bool urgent, bool +
- * citation, bool + attachment}.
+ * citation, bool + attachment}. A correction has the type "post/2", and its {@link Version} at the
+ * end.
  */
 public record Content(
-    String text, boolean urgent, Optional<Citation> cites, Optional<Attachment> file) {
+    String text,
+    boolean urgent,
+    Optional<Citation> cites,
+    Optional<Attachment> file,
+    Optional<Version> version) {
   private static final String TYPE = "post/1";
+  private static final String TYPE_WITH_VERSION = "post/2";
 
   public Content {
     // Readers show a remark as a mark on its original, where anything else in it would go unseen.
@@ -30,6 +37,14 @@ public record Content(
       throw new MalformedException(
           "a remark, such as an acknowledgement, holds nothing but its citation");
     }
+    if (version.isPresent()
+        && cites.filter(it -> it.kind() == Citation.Kind.CORRECTION).isEmpty()) {
+      throw new MalformedException("only a correction is a version of another message");
+    }
+  }
+
+  public Content(String text, boolean urgent, Optional<Citation> cites, Optional<Attachment> file) {
+    this(text, urgent, cites, file, Optional.empty());
   }
 
   public static Content of(String text) {
@@ -46,23 +61,40 @@ public record Content(
   }
 
   public static Optional<Content> in(Payload payload) {
-    if (!payload.type().equals(TYPE)) {
+    if (!isPost(payload)) {
       return payload.text().map(Content::of);
     }
+    boolean hasVersion = payload.type().equals(TYPE_WITH_VERSION);
     return MalformedException.orEmpty(
-        () -> Optional.of(Decoder.whole(payload.bytes(), "post", Content::read)));
+        () -> Optional.of(Decoder.whole(payload.bytes(), "post", in -> read(in, hasVersion))));
+  }
+
+  private static boolean isPost(Payload payload) {
+    return payload.type().equals(TYPE) || payload.type().equals(TYPE_WITH_VERSION);
+  }
+
+  /** The correction in a payload, if it has yet to be given its place among its versions. */
+  public static Optional<Content> draftIn(Payload payload) {
+    return payload.type().equals(TYPE_WITH_VERSION)
+        ? in(payload).filter(it -> it.version.orElseThrow().isDraft())
+        : Optional.empty();
   }
 
   /** The chunks of the file that a payload carries, if any. */
   public static List<Hash> chunksIn(Payload payload) {
-    return payload.type().equals(TYPE)
+    return isPost(payload)
         ? in(payload).flatMap(Content::file).map(Attachment::chunks).orElse(List.of())
         : List.of();
   }
 
   /** Asks every reader to acknowledge it. */
   public Content asUrgent() {
-    return new Content(text, true, cites, file);
+    return withUrgency(true);
+  }
+
+  /** A correction that is given none has that of the version which it replaces. */
+  public Content withUrgency(boolean chosen) {
+    return new Content(text, chosen, cites, file, version.map(Version::choosingUrgency));
   }
 
   public Content citing(Citation citation) {
@@ -70,31 +102,63 @@ public record Content(
   }
 
   /**
-   * In place of the author's earlier message. It is urgent if that was, so nobody misses it, and
-   * has that message's file unless it is given another.
+   * In place of whichever version of the author's earlier message stands. It is urgent if that is,
+   * so nobody misses it, and has that version's file unless it is given another.
    */
-  public Content correcting(Message original) {
-    Content correction =
+  public Content correcting(Message anyVersion) {
+    Content earlier = anyVersion.content().orElse(of(""));
+    Content kept =
         new Content(
             text,
-            urgent,
-            Optional.of(Citation.of(Citation.Kind.CORRECTION, original)),
-            file.or(() -> original.content().flatMap(Content::file)));
-    return original.content().filter(Content::urgent).isPresent()
-        ? correction.asUrgent()
-        : correction;
+            earlier.urgent,
+            Optional.of(Citation.of(Citation.Kind.CORRECTION, anyVersion)),
+            earlier.file,
+            Optional.of(Version.after(anyVersion)));
+    Content correction = urgent ? kept.asUrgent() : kept;
+    return file.map(correction::with).orElse(correction);
+  }
+
+  /** For sending again what was not saved. A correction then follows what has come since. */
+  public Content writtenAnew() {
+    return new Content(text, urgent, cites, file, version.map(Version::asDraft));
+  }
+
+  /** The version that it cites, if it is a correction. */
+  public Optional<Citation> corrects() {
+    return cites.filter(cited -> cited.kind() == Citation.Kind.CORRECTION);
+  }
+
+  /** False if either is no correction, or they name different first versions. */
+  public boolean mayCorrectTheSameAs(Content other) {
+    Optional<Citation> first = version.flatMap(Version::first);
+    Optional<Citation> othersFirst = other.version.flatMap(Version::first);
+    return corrects().isPresent()
+        && other.corrects().isPresent()
+        && (first.isEmpty() || othersFirst.isEmpty() || first.equals(othersFirst));
+  }
+
+  /** What it replies to. A correction keeps that of its first version. */
+  public Optional<Citation> answers() {
+    return version
+        .flatMap(Version::answers)
+        .or(() -> cites.filter(cited -> cited.kind() == Citation.Kind.REPLY));
   }
 
   /** With a correction's citation as no more than a reply's. */
   public Content correctingNothing() {
-    return cites
-        .filter(cited -> cited.kind() == Citation.Kind.CORRECTION)
+    return corrects()
         .map(cited -> citing(new Citation(Citation.Kind.REPLY, cited.index(), cited.hash())))
         .orElse(this);
   }
 
   public Content with(Attachment attachment) {
-    return new Content(text, urgent, cites, Optional.of(attachment));
+    return new Content(
+        text, urgent, cites, Optional.of(attachment), version.map(Version::choosingFile));
+  }
+
+  /** For a correction that withdraws the file. */
+  public Content withoutFile() {
+    return new Content(text, urgent, cites, Optional.empty(), version.map(Version::choosingFile));
   }
 
   public boolean isAcknowledgement() {
@@ -112,7 +176,7 @@ public record Content(
 
   /** Costs nothing for plain text. */
   public static Optional<Citation> citationIn(Payload payload) {
-    return payload.type().equals(TYPE) ? in(payload).flatMap(Content::cites) : Optional.empty();
+    return isPost(payload) ? in(payload).flatMap(Content::cites) : Optional.empty();
   }
 
   public <S> S sendTo(Carrier<S, ?, ?> conversation, SendOptions options) {
@@ -123,9 +187,10 @@ public record Content(
     if (!urgent && cites.isEmpty() && file.isEmpty()) {
       return Payload.ofText(text);
     }
-    Encoder out = new Encoder().blob(text.getBytes(StandardCharsets.UTF_8)).bool(urgent);
+    Encoder out = new Encoder().blob(Payload.utf8(text)).bool(urgent);
     out.optional(cites, Citation::write).optional(file, Attachment::write);
-    return new Payload(TYPE, out.toBytes());
+    version.ifPresent(it -> it.write(out));
+    return new Payload(version.isPresent() ? TYPE_WITH_VERSION : TYPE, out.toBytes());
   }
 
   /** All of it as text, such as "[urgent] [corrects #12] 5 mg", for readers that show no more. */
@@ -134,7 +199,8 @@ public record Content(
     if (urgent) {
       parts.add("[urgent]");
     }
-    cites.ifPresent(cited -> parts.add("[%s #%d]".formatted(verb(cited.kind()), cited.index())));
+    Stream.concat(cites.stream(), version.flatMap(Version::answers).stream())
+        .forEach(cited -> parts.add("[%s #%d]".formatted(verb(cited.kind()), cited.index())));
     file.ifPresent(it -> parts.add("[file %s, %d bytes]".formatted(it.name(), it.size())));
     if (!text.isEmpty()) {
       parts.add(text);
@@ -153,12 +219,13 @@ public record Content(
     };
   }
 
-  private static Content read(Decoder in) {
+  private static Content read(Decoder in, boolean hasVersion) {
     return new Content(
         new String(in.blob(), StandardCharsets.UTF_8),
         in.bool(),
         in.optional(Citation::read),
-        in.optional(Attachment::read));
+        in.optional(Attachment::read),
+        hasVersion ? Optional.of(Version.read(in)) : Optional.empty());
   }
 
   /** Leaves the text out, so that logs cannot leak it. */
@@ -168,6 +235,6 @@ public record Content(
   }
 
   public static boolean isUrgent(Payload payload) {
-    return payload.type().equals(TYPE) && in(payload).filter(Content::urgent).isPresent();
+    return isPost(payload) && in(payload).filter(Content::urgent).isPresent();
   }
 }

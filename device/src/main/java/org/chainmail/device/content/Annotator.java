@@ -1,6 +1,8 @@
 package org.chainmail.device.content;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
@@ -10,38 +12,41 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Corrections;
+import org.chainmail.client.content.Place;
+import org.chainmail.device.content.PartsRead.Part;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a conversation's {@link Annotations} and {@link RecentMessages} complete from some index to
- * the head. A correction can come any distance after its original, so nothing can be said of a
- * message until all after it are read.
+ * the head. A correction can come any distance after its original, and in any later part, so
+ * nothing can be said of a message until all after it are read.
  */
 final class Annotator {
-
-  private final MessageSource source;
   private final UserId me;
-  private Annotations annotations = new Annotations(this::stored);
+  private final MessageSource source;
+  private final PartsRead parts;
+  private Annotations annotations = new Annotations(_ -> Optional.empty());
   private RecentMessages recent;
   private @Nullable Message last;
   private long revision;
   private long from;
   private long through = -1;
-  private long oldest;
-  private int disowning;
-  private long lackedOriginal = -1;
-  private long awaitingKey = -1;
-  private Spans readInSuccessor = Spans.NONE;
-  private long awaitingKeyInSuccessor = -1;
+  private boolean hadAllLaterParts;
 
-  /** A list of conversations makes do with the start of a successor, where most answers are. */
-  private long wantedInSuccessor = DeviceListener.LOOK_BACK;
+  /** How far into each later part it reads. */
+  private long wantedLater;
 
-  Annotator(MessageSource source, UserId me) {
+  /** Entries read before {@link #from}, since no member may make a device fetch any number. */
+  private long readForVersions;
+
+  Annotator(MessageSource source, UserId me, long wantedLater) {
     this.source = source;
     this.me = me;
-    this.recent = new RecentMessages(me);
+    this.wantedLater = wantedLater;
+    parts = new PartsRead(source);
+    recent = new RecentMessages(me);
   }
 
   Annotations annotations() {
@@ -50,6 +55,10 @@ final class Annotator {
 
   RecentMessages recent() {
     return recent;
+  }
+
+  PartsRead parts() {
+    return parts;
   }
 
   Optional<Message> last() {
@@ -67,92 +76,126 @@ final class Annotator {
 
   /** Takes in what is new, or starts again if what was read may now read differently. */
   void advance(Summary summary) {
-    oldest = summary.oldest();
-    Optional<MessageSource> successor = summary.successor().map(source::of);
-    if (through < 0
-        || through + 1 < oldest
-        || lackedOriginal >= oldest
-        || disowning != summary.disowning()
-        || isUnlocked(source, awaitingKey)
-        || successor.filter(next -> isUnlocked(next, awaitingKeyInSuccessor)).isPresent()) {
-      annotations = new Annotations(this::stored);
+    if (parts.refresh(summary) || through < 0 || through + 1 < summary.oldest()) {
+      parts.forget();
+      annotations = new Annotations(new Corrections(parts.ids(), parts::find));
       recent = new RecentMessages(me);
       // From the clock, so that a page which outlives the process sees a new revision.
       revision = Math.max(revision + 1, 1000 * source.nowMillis());
       through = summary.shown();
       from = through + 1;
-      disowning = summary.disowning();
       last = null;
-      readInSuccessor = Spans.NONE;
-      awaitingKeyInSuccessor = -1;
-      lackedOriginal = -1;
-      awaitingKey = -1;
+      readForVersions = 0;
     }
     while (through < summary.shown()) {
       long end = Math.min(summary.shown(), through + MessageSource.PAGE_ENTRIES);
-      for (Item item : source.between(through + 1, end)) {
-        take(item);
-        if (bearsOnEarlier(item)) {
-          revision++;
-        }
-      }
+      read(parts.own(), through + 1, end, item -> takeAsNews(item, this::take));
       through = end;
     }
-    successor.ifPresent(this::advanceSuccessor);
+    parts.later().stream()
+        .findFirst()
+        .flatMap(next -> next.summary.charter().restored())
+        .ifPresent(from -> revision += annotations.onContinuedAfter(from.lastAgreed()) ? 1 : 0);
+    parts.later().forEach(this::advanceLater);
+    boolean hasAllLaterParts = parts.lastUnread().equals(parts.lastUnreadSoFar());
+    revision += hasAllLaterParts == hadAllLaterParts ? 0 : 1;
+    hadAllLaterParts = hasAllLaterParts;
+    annotations.setLastUnread(parts.lastUnread());
   }
 
-  private void advanceSuccessor(MessageSource successor) {
-    Summary next = successor.summary();
-    next.charter()
-        .restored()
-        .ifPresent(from -> revision += annotations.onContinuedAfter(from.lastAgreed()) ? 1 : 0);
-    Spans held = Spans.of(next.oldest(), Math.min(next.shown(), wantedInSuccessor));
-    for (Spans.Span unread : held.minus(readInSuccessor).list()) {
+  private void advanceLater(Part part) {
+    Spans held = Spans.of(part.summary.oldest(), Math.min(part.summary.shown(), wantedLater));
+    for (Spans.Span unread : held.minus(part.read).list()) {
       for (long at = unread.from(); at <= unread.through(); at += MessageSource.PAGE_ENTRIES) {
         long end = Math.min(unread.through(), at + MessageSource.PAGE_ENTRIES - 1);
-        Item.messagesIn(successor.between(at, end)).forEach(this::takeFromSuccessor);
-        readInSuccessor = readInSuccessor.plus(Spans.of(at, end));
+        read(part, at, end, item -> takeAsNews(item, this::takeFromElsewhere));
       }
     }
   }
 
-  private void takeFromSuccessor(Message message) {
-    annotations.addFromSuccessor(message);
-    revision += bearsOnEarlier(message) ? 1 : 0;
-    if (message.legibility() == Message.Legibility.AWAITING_KEY) {
-      awaitingKeyInSuccessor = Math.max(awaitingKeyInSuccessor, message.index());
+  /**
+   * Has each later {@link #advance} read another page of the later parts. False once that is all.
+   */
+  boolean extendIntoLaterParts() {
+    Optional<Summary> unfinished =
+        parts.later().stream()
+            .map(part -> part.summary)
+            .filter(part -> wantedLater < part.shown())
+            .findFirst();
+    if (!parts.later().isEmpty()) {
+      wantedLater =
+          unfinished
+              .map(part -> Math.max(wantedLater, part.oldest()) + MessageSource.PAGE_ENTRIES)
+              .orElse(Long.MAX_VALUE);
     }
-  }
-
-  /** Has each later {@link #advance} read another page of it. False once that is all of it. */
-  boolean extendInto(Summary successor) {
-    boolean hasMore = wantedInSuccessor < successor.shown();
-    wantedInSuccessor =
-        hasMore
-            ? Math.max(wantedInSuccessor, successor.oldest()) + MessageSource.PAGE_ENTRIES
-            : Long.MAX_VALUE;
-    return hasMore;
+    return unfinished.isPresent();
   }
 
   void extendBack(long index) {
-    source.between(index, from - 1).forEach(this::take);
+    read(parts.own(), index, from - 1, this::take);
     from = Math.min(from, index);
+    readForVersions = 0;
+    annotations.setLastUnread(parts.lastUnread());
   }
 
-  private static boolean isUnlocked(MessageSource source, long awaitingKey) {
-    return source
-        .messageAt(awaitingKey)
-        .filter(message -> message.legibility() != Message.Legibility.AWAITING_KEY)
-        .isPresent();
+  /**
+   * Reads a page further back, if a correction from an index on may have landed after a version
+   * that was written later. False if none is needed, or can be had.
+   *
+   * @param fetches whether to ask the source for what the device lacks
+   */
+  boolean seekEarlierVersions(long since, boolean fetches) {
+    Place gap = parts.lastUnreadSoFar().orElse(null);
+    if (gap == null || !annotations.needs(gap, new Place(parts.own().summary.id(), since))) {
+      return false;
+    }
+    Part part = parts.of(gap);
+    long oldest = part.summary.oldest();
+    long start =
+        Math.max(gap.index() < oldest ? 0 : oldest, gap.index() - MessageSource.PAGE_ENTRIES + 1);
+    if (gap.index() > part.summary.shown()
+        || (readForVersions >= DeviceListener.LOOK_BACK && (start < oldest || !fetches))
+        || (start < oldest && (!fetches || part.source.tryBetween(start, start).isEmpty()))) {
+      return false;
+    }
+    read(part, start, gap.index(), this::takeVersion);
+    readForVersions += gap.index() - start + 1;
+    annotations.setLastUnread(parts.lastUnread());
+    revision++;
+    return true;
+  }
+
+  private static void read(Part part, long from, long through, Consumer<Item> taker) {
+    List<Item> items = part.source.between(from, through);
+    part.onRead(from, through, items);
+    items.forEach(taker);
+  }
+
+  private void takeAsNews(Item item, Consumer<Item> taker) {
+    taker.accept(item);
+    revision += bearsOnEarlier(item) ? 1 : 0;
   }
 
   private static boolean bearsOnEarlier(Item item) {
     return !(item instanceof Message message)
+        || Corrections.isIllegible(message)
         || message
             .content()
             .flatMap(Content::cites)
             .filter(cited -> cited.kind() != Citation.Kind.REPLY)
             .isPresent();
+  }
+
+  private void takeFromElsewhere(Item item) {
+    if (item instanceof Message message) {
+      annotations.addFromSuccessor(message);
+    }
+  }
+
+  private void takeVersion(Item item) {
+    if (item instanceof Message message) {
+      annotations.addIfVersion(message);
+    }
   }
 
   private void take(Item item) {
@@ -164,21 +207,9 @@ final class Annotator {
 
   private void take(Message message) {
     annotations.add(message);
-    if (message.legibility() == Message.Legibility.AWAITING_KEY) {
-      awaitingKey = Math.max(awaitingKey, message.index());
-    }
     if (message.payload().filter(Content::isRemark).isEmpty()) {
       recent.add(message);
       last = last == null || last.index() <= message.index() ? message : last;
     }
-  }
-
-  /** Never from the relay: a correction of something ancient must not hold up the rest. */
-  private Optional<Message> stored(long index) {
-    if (index < oldest) {
-      lackedOriginal = Math.max(lackedOriginal, index);
-      return Optional.empty();
-    }
-    return source.messageAt(index);
   }
 }

@@ -1,7 +1,12 @@
 package org.chainmail.device.content;
 
 import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.chainmail.client.DeviceListener;
@@ -9,10 +14,14 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.client.content.Unread;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Charter;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -36,6 +45,8 @@ public class ConversationReading {
 
   private final LongConsumer prefetch;
   private final Annotator annotator;
+  private final Map<ConversationId, MessageSource> others = new ConcurrentHashMap<>();
+  private final Map<ConversationId, ConversationReading> ofEarlierParts = new HashMap<>();
 
   public ConversationReading(UserId me, MessageSource source) {
     this(me, source, source::prefetch);
@@ -43,10 +54,16 @@ public class ConversationReading {
 
   /** {@code prefetch} chooses when to call the source's. */
   public ConversationReading(UserId me, MessageSource source, LongConsumer prefetch) {
+    // A list of conversations makes do with the start of a later part, where most answers are.
+    this(me, source, prefetch, DeviceListener.LOOK_BACK);
+  }
+
+  private ConversationReading(
+      UserId me, MessageSource source, LongConsumer prefetch, long wantedLater) {
     this.prefetch = prefetch;
     this.me = me;
     this.source = source;
-    this.annotator = new Annotator(source, me);
+    this.annotator = new Annotator(source, me, wantedLater);
   }
 
   /** Changes when messages that were already read may now read differently. */
@@ -55,39 +72,72 @@ public class ConversationReading {
   }
 
   /**
-   * Complete from an index on, and for as much of a successor as the device holds. The rest of that
-   * is fetched, in time if the source waits. Other calls get in between pages, so a long read
+   * Complete from an index on, through every later part. What the device lacks is fetched, in time
+   * if the source waits. Until it is there, the annotations say which messages {@linkplain
+   * Annotations#mayBeCorrected may be corrected}. Other calls get in between pages, so a long read
    * delays none.
    */
   public Annotations annotationsSince(long index, Summary summary) {
     long nowMillis = source.nowMillis();
-    summary
-        .successor()
-        .map(source::of)
-        .filter(next -> next.summary().oldest() > 0)
-        .ifPresent(next -> next.tryBetween(0, 0));
+    unfetchedLaterParts(summary).forEach(this::fetchWhole);
     while (true) {
       synchronized (this) {
-        if (readOnInSuccessor(summary)) {
-          continue;
-        }
-        annotator.advance(summary);
-        if (annotator.from() <= index) {
+        if (!readTowards(index, summary)) {
           return annotations(summary, nowMillis);
         }
-        annotator.extendBack(Math.max(index, annotator.from() - MessageSource.PAGE_ENTRIES));
       }
     }
   }
 
-  /** Reads one more page, since a correction can lie anywhere there. False if none was left. */
-  public synchronized boolean readOnInSuccessor(Summary summary) {
-    boolean hadMore =
-        summary.successor().filter(id -> annotator.extendInto(source.of(id).summary())).isPresent();
-    if (hadMore) {
-      annotator.advance(summary);
+  /** The later parts whose start the device lacks. A correction can lie anywhere there. */
+  public List<ConversationId> unfetchedLaterParts(Summary summary) {
+    if (summary.successor().isEmpty()) {
+      return List.of();
     }
-    return hadMore;
+    List<ConversationId> parts = source.parts();
+    return parts.subList(parts.indexOf(summary.id()) + 1, parts.size()).stream()
+        .filter(part -> source.of(part).summary().oldest() > 0)
+        .toList();
+  }
+
+  private void fetchWhole(ConversationId id) {
+    MessageSource part = others.computeIfAbsent(id, source::of);
+    long oldest;
+    do {
+      oldest = part.summary().oldest();
+    } while (part.tryBetween(0, 0).isEmpty() && part.summary().oldest() < oldest);
+  }
+
+  /** Reads one more page for {@link #annotationsSince}. False if none was left. */
+  public synchronized boolean readTowards(long index, Summary summary) {
+    annotator.advance(summary);
+    if (annotator.extendIntoLaterParts()) {
+      return true;
+    }
+    if (annotator.from() > index) {
+      annotator.extendBack(Math.max(index, annotator.from() - MessageSource.PAGE_ENTRIES));
+      return true;
+    }
+    return annotator.seekEarlierVersions(index, /* fetches= */ true);
+  }
+
+  /**
+   * Makes a {@linkplain Content#correcting draft} the next version of its message. Ask the reading
+   * of the part that holds the version which it cites.
+   *
+   * @param unsent what the user has written that may yet land
+   */
+  public Content written(Content draft, List<Content> unsent) {
+    Summary summary = source.summary();
+    long cited = Math.max(summary.oldest(), draft.corrects().orElseThrow().index());
+    annotationsSince(cited, summary);
+    synchronized (this) {
+      Annotations annotations = annotationsSince(cited, summary);
+      List<PartsRead.Part> later = annotator.parts().later();
+      Summary newest = later.isEmpty() ? summary : later.getLast().summary;
+      Place head = new Place(newest.id(), Math.max(0, newest.shown()));
+      return annotations.written(draft, me, unsent, head, source.nowMillis());
+    }
   }
 
   /**
@@ -106,6 +156,9 @@ public class ConversationReading {
     boolean complete = lookBack(summary, needsMore);
     if (!complete && summary.oldest() > horizon(summary)) {
       prefetch.accept(Math.max(horizon(summary), summary.oldest() - MessageSource.PAGE_ENTRIES));
+    }
+    while (annotator.seekEarlierVersions(annotator.from(), /* fetches= */ false)) {
+      // An urgent correction calls nobody if a version that landed before it was written later.
     }
     long unchecked = complete ? 0 : annotator.from() - 1 - beforeAdmission(summary).last();
     Spans spans = unseen(settled).plus(unexamined(settled, examinedFrom() - 1));
@@ -137,21 +190,75 @@ public class ConversationReading {
    * @param also what the author has been given besides what their mark holds
    * @param head the newest index that they could have known of
    */
-  public synchronized Sight sight(ReadMark also, long head) {
+  public Sight sight(ReadMark also, long head) {
+    ConversationId own = source.summary().id();
+    return sight(part -> part.equals(own) ? also : ReadMark.NONE, head);
+  }
+
+  /** The same, with what the author has been given of each part. */
+  public synchronized Sight sight(Function<ConversationId, ReadMark> also, long head) {
     Summary summary = source.summary();
-    ReadMark mark = source.readMark().plus(also);
-    Spans seen = mark.seen().plus(beforeAdmission(summary));
+    ReadMark mark = source.readMark().plus(also.apply(summary.id()));
     long nowMillis = source.nowMillis();
+    Spans unseen = unseenOrUnexamined(mark, summary, nowMillis);
+    Spans ahead =
+        unseen.minus(Spans.of(0, known(mark.seen().plus(beforeAdmission(summary))).last()));
+    long reached = ahead.isEmpty() ? summary.shown() : ahead.list().getFirst().from() - 1;
+    reached = Math.max(0, Math.min(reached, head));
+    return new Sight(
+        reached,
+        unseen.minus(excused(mark, summary, nowMillis)).through(reached),
+        missesEarlierPart(also, mark.setAside() > 0, summary));
+  }
+
+  private Spans unseenOrUnexamined(ReadMark mark, Summary summary, long nowMillis) {
+    Spans seen = mark.seen().plus(beforeAdmission(summary));
     lookBack(
         summary,
         from ->
             !unexamined(seen, from - 1).minus(excused(mark, summary, nowMillis)).isEmpty()
                 && unreadCount(seen) < Unread.MOST_COUNTED);
-    Spans unseen = unseen(seen).plus(unexamined(seen, examinedFrom() - 1));
-    Spans ahead = unseen.minus(Spans.of(0, known(seen).last()));
-    long reached = ahead.isEmpty() ? summary.shown() : ahead.list().getFirst().from() - 1;
-    reached = Math.max(0, Math.min(reached, head));
-    return new Sight(reached, unseen.minus(excused(mark, summary, nowMillis)).through(reached));
+    return unseen(seen).plus(unexamined(seen, examinedFrom() - 1));
+  }
+
+  /**
+   * Whether a message that is written now crosses one from before the restore that led here.
+   *
+   * @param setAside whether the user has set aside what came before some later message
+   */
+  private boolean missesEarlierPart(
+      Function<ConversationId, ReadMark> also, boolean setAside, Summary summary) {
+    Charter.Restored restored = summary.charter().restored().orElse(null);
+    if (restored == null || horizon(summary) > 0 || beforeAdmission(summary).last() > 0) {
+      return false;
+    }
+    lookBack(summary, _ -> !annotator.recent().declaredEarlierParts());
+    boolean declared = annotator.recent().declaredEarlierParts();
+    if (annotator.parts().earlier().isEmpty()) {
+      return !declared;
+    }
+    ConversationReading old =
+        ofEarlierParts.computeIfAbsent(
+            restored.predecessor(),
+            id -> {
+              MessageSource part = source.of(id);
+              return new ConversationReading(me, part, part::prefetch, /* wantedLater= */ -1);
+            });
+    Summary before = old.source.summary();
+    ReadMark mark =
+        old.source
+            .readMark()
+            .plus(also.apply(before.id()))
+            .plus(
+                new ReadMark(
+                    Spans.of(0, declared ? restored.lastAgreed() : -1),
+                    setAside ? before.shown() + 1 : 0));
+    long nowMillis = source.nowMillis();
+    Spans unseen = old.unseenOrUnexamined(mark, before, nowMillis);
+    return !unseen.minus(old.excused(mark, before, nowMillis)).isEmpty()
+        || (!declared
+            && (before.head().index() < restored.lastAgreed()
+                || old.missesEarlierPart(also, mark.setAside() > 0, before)));
   }
 
   /** What is skipped without crossing: set aside and over a shift old, or past the bound. */

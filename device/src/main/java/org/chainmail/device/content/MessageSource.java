@@ -30,6 +30,9 @@ public interface MessageSource {
   /** Another conversation of the same device. */
   MessageSource of(ConversationId other);
 
+  /** The parts into which restores have divided it, as far as the device has them, oldest first. */
+  List<ConversationId> parts();
+
   ReadMark readMark();
 
   /** True if that changed it. */

@@ -43,6 +43,7 @@ public final class RecentMessages {
   private final NavigableSet<Line> oldestFirst = new TreeSet<>(BY_AGE);
 
   private Spans declared = Spans.NONE;
+  private boolean declaredEarlierParts;
   private long forgottenThrough = -1;
   private long oldThrough = -1;
 
@@ -70,12 +71,18 @@ public final class RecentMessages {
       Letter letter = message.letter().get();
       Spans read = Spans.of(0, Math.min(letter.seen(), message.index())).minus(letter.skipped());
       declared = declared.plus(read);
+      declaredEarlierParts |= !letter.missedBeforeRestore() && !letter.isFromFeed();
     }
   }
 
   /** What the user's own messages, from any device, say that they had read. */
   Spans declared() {
     return declared;
+  }
+
+  /** Whether one of them says that they had read all that came before a restore. */
+  boolean declaredEarlierParts() {
+    return declaredEarlierParts;
   }
 
   long forgottenThrough() {

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
@@ -24,6 +23,7 @@ import org.chainmail.device.directory.ColleagueLookups;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 
 /** A whole conversation as plain text, for people to read. It proves nothing by itself. */
@@ -41,7 +41,7 @@ public final class TranscriptParts implements Parts {
 
   private final Steps steps;
   private final Summary summary;
-  private final Supplier<Timeline> timeline;
+  private final Function<ConversationId, Timeline> timelines;
   private final ConversationReading reading;
   private final ColleagueLookups colleagues;
   private final boolean online;
@@ -53,19 +53,18 @@ public final class TranscriptParts implements Parts {
   public TranscriptParts(
       Steps steps,
       Summary summary,
-      Supplier<Timeline> timeline,
+      Function<ConversationId, Timeline> timelines,
       ConversationReading reading,
       ColleagueLookups colleagues,
       boolean online,
       LongFunction<String> time) {
     this.steps = steps;
     this.summary = summary;
-    this.timeline = timeline;
+    this.timelines = timelines;
     this.reading = reading;
     this.colleagues = colleagues;
     this.online = online;
     this.time = time;
-    next = summary.shown();
   }
 
   @Override
@@ -78,8 +77,12 @@ public final class TranscriptParts implements Parts {
     Callback<String> text = part.from(words -> words.getBytes(StandardCharsets.UTF_8));
     switch (stage) {
       case FETCH -> {
-        stage = online ? Stage.LOOK_UP : Stage.ANNOTATE;
-        read(0, text.from(_ -> "")); // Fetches all the rest, faster than reading back to it would.
+        List<ConversationId> later = reading.unfetchedLaterParts(summary);
+        if (later.isEmpty()) {
+          stage = online ? Stage.LOOK_UP : Stage.ANNOTATE;
+        }
+        // Fetches all the rest, faster than reading back to it would.
+        read(later.isEmpty() ? summary.id() : later.getFirst(), 0, text.from(_ -> ""));
       }
       case LOOK_UP -> {
         stage = Stage.ANNOTATE;
@@ -87,25 +90,23 @@ public final class TranscriptParts implements Parts {
             summary.members().keySet(), Callback.of(_ -> text.accept(""), _ -> text.accept("")));
       }
       case ANNOTATE -> {
-        next = Math.max(0, next - BATCH);
-        reading.annotationsSince(next, summary);
-        stage = next > 0 ? stage : Stage.WRITE;
-        steps.deferred(text).accept(next > 0 ? "" : heading());
+        stage = reading.readTowards(0, summary) ? stage : Stage.WRITE;
+        steps.deferred(text).accept(stage == Stage.WRITE ? heading() : "");
       }
       case WRITE -> {
         Annotations annotations = reading.annotationsSince(0, summary);
-        read(next, text.from(items -> entries(items, annotations)));
+        read(summary.id(), next, text.from(items -> entries(items, annotations)));
       }
       case WHOLE -> throw new IllegalStateException("the transcript is whole");
     }
   }
 
-  private void read(long index, Callback<List<Item>> result) {
+  private void read(ConversationId part, long index, Callback<List<Item>> result) {
     Callback<List<Item>> caller = steps.deferred(result);
     Runnable giveUp = () -> caller.fail("the relay has not supplied entry " + index);
     Consumer<Runnable> first = steps.within(Duration.ofMinutes(1), giveUp, Runnable::run);
-    timeline
-        .get()
+    timelines
+        .apply(part)
         .from(
             index,
             BATCH,
@@ -214,7 +215,7 @@ public final class TranscriptParts implements Parts {
           heading
               + circumstances(message, annotations)
               + "\n"
-              + Legible.text(body(message)).indent(4);
+              + Legible.text(body(annotations.completed(message))).indent(4);
     };
   }
 

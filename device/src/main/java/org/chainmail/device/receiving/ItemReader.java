@@ -12,6 +12,8 @@ import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.protocol.Charter;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
@@ -88,28 +90,41 @@ public final class ItemReader {
       return false;
     }
     UserId author = stored.entry().sender().subject();
-    boolean beforeRestore =
-        state.view().access().charter().restored().stream()
-            .flatMap(
-                restored ->
-                    state
-                        .store()
-                        .entries(restored.predecessor(), cited.index(), cited.index())
-                        .stream())
-            .anyMatch(
-                original ->
-                    original.hash().equals(cited.hash())
-                        && original.entry().sender().subject().equals(author));
-    if (beforeRestore) {
-      return false;
+    boolean isLacked = false;
+    for (Optional<ConversationId> part = Optional.of(state.id());
+        part.isPresent();
+        part = partBefore(part.get())) {
+      for (StoredEntry original : state.store().entries(part.get(), cited.index(), cited.index())) {
+        if (original.hash().equals(cited.hash())) {
+          return original.entry().header().kind() != Kind.MESSAGE
+              || !original.entry().sender().subject().equals(author);
+        }
+      }
+      isLacked |= mayLack(part.get(), cited.index(), stored);
     }
-    return cited.index() >= stored.index()
-        || state.entries(cited.index(), cited.index()).stream()
-            .anyMatch(
-                original ->
-                    !original.hash().equals(cited.hash())
-                        || original.entry().header().kind() != Kind.MESSAGE
-                        || !original.entry().sender().subject().equals(author));
+    return !isLacked;
+  }
+
+  private Optional<ConversationId> partBefore(ConversationId part) {
+    return viewOf(part)
+        .flatMap(view -> view.access().charter().restored())
+        .map(Charter.Restored::predecessor);
+  }
+
+  /** Entries can be handed back to an earlier part at any time. */
+  private boolean mayLack(ConversationId part, long index, StoredEntry citing) {
+    boolean isOwn = part.equals(state.id());
+    return viewOf(part)
+        .map(
+            view ->
+                isOwn
+                    ? index < Math.min(view.origin().oldest(), citing.index())
+                    : index < view.origin().oldest() || index > view.head().index())
+        .orElse(true);
+  }
+
+  private Optional<View> viewOf(ConversationId part) {
+    return Optional.ofNullable(part.equals(state.id()) ? state.view() : state.store().view(part));
   }
 
   static Optional<Letter> open(View view, Entry entry) {

@@ -492,7 +492,9 @@ public final class Outbox {
     for (Outgoing send : sends) {
       if (send.intent() instanceof Outgoing.Post post
           && post.strict()
-          && (state.view().head().index() > post.seen() || !post.skipped().isEmpty())) {
+          && (state.view().head().index() > post.seen()
+              || !post.skipped().isEmpty()
+              || post.missedBeforeRestore())) {
         outcomes.refuse(
             send, Objects.requireNonNullElse(send.stopReason(), Refusal.POSITION_TAKEN));
         changed = true;

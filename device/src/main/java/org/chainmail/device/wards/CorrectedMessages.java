@@ -3,48 +3,56 @@ package org.chainmail.device.wards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.function.LongFunction;
 import org.chainmail.client.Message;
+import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Citation;
-import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Corrections;
 import org.chainmail.protocol.evidence.Extent;
 
-/** Finds the messages of a range that would seem to stand, to a reader who has only that range. */
+/** Finds what a reader who has only a range of messages could not know of them. */
 final class CorrectedMessages {
-  private final LongFunction<Optional<Message>> messageAt;
-  private final Corrections corrections;
+  private record Replaced(Message message, Message standing) {}
 
-  /** The indexes of all corrections, and of what they cite. */
-  private final SortedSet<Long> versions = new TreeSet<>();
+  private final Corrections withinRange = new Corrections(List.of(), _ -> Optional.empty());
+  private final List<Replaced> replaced = new ArrayList<>();
+  private final List<Extent.Mark> marks = new ArrayList<>();
 
-  CorrectedMessages(LongFunction<Optional<Message>> messageAt) {
-    this.messageAt = messageAt;
-    corrections = new Corrections(messageAt);
-  }
-
-  void add(Message message) {
-    corrections.add(message);
-    message
-        .content()
-        .flatMap(Content::cites)
-        .filter(cited -> cited.kind() == Citation.Kind.CORRECTION)
-        .ifPresent(cited -> versions.addAll(List.of(cited.index(), message.index())));
-  }
-
-  List<Extent.Correction> after(long first, long last) {
-    List<Extent.Correction> found = new ArrayList<>();
-    for (long index : versions) {
-      if (index >= first && index <= last) {
-        messageAt
-            .apply(index)
-            .flatMap(corrections::successorOf)
-            .filter(standing -> standing.index() > last)
-            .ifPresent(standing -> found.add(new Extent.Correction(index, standing.index())));
-      }
+  /** For each message of the range. The annotations must be complete for it. */
+  void add(Message message, Annotations annotations) {
+    withinRange.add(message);
+    annotations.successorOf(message).ifPresent(by -> replaced.add(new Replaced(message, by)));
+    if (annotations.mayBeCorrected(message)) {
+      marks.add(new Extent.Mark(message.index(), Extent.Mark.Kind.MAY_BE_CORRECTED));
     }
-    return found;
+    annotations
+        .stopOf(message)
+        .map(
+            stop ->
+                stop == Citation.Kind.CANCELLED
+                    ? Extent.Mark.Kind.CANCELLED
+                    : Extent.Mark.Kind.EXPIRED)
+        .ifPresent(kind -> marks.add(new Extent.Mark(message.index(), kind)));
+  }
+
+  List<Extent.Correction> corrections() {
+    return replaced.stream()
+        .filter(
+            it ->
+                withinRange
+                    .successorOf(it.message)
+                    .filter(shown -> shown.hash().equals(it.standing.hash()))
+                    .isEmpty())
+        .map(
+            it ->
+                new Extent.Correction(
+                    it.message.index(),
+                    it.standing.index(),
+                    Optional.of(it.standing.conversation())
+                        .filter(part -> !part.equals(it.message.conversation()))))
+        .toList();
+  }
+
+  List<Extent.Mark> marks() {
+    return marks;
   }
 }

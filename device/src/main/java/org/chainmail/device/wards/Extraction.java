@@ -15,6 +15,8 @@ import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
@@ -22,6 +24,7 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.EntryProof;
 import org.chainmail.device.content.Chunks;
+import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.content.Parts;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
@@ -69,7 +72,9 @@ public final class Extraction implements Parts {
   private final List<Long> disowned = new ArrayList<>();
   private final Deque<StoredEntry> page = new ArrayDeque<>();
   private final DatedRange range;
-  private final CorrectedMessages corrected = new CorrectedMessages(this::messageAt);
+  private final CorrectedMessages corrected = new CorrectedMessages();
+  private final ConversationReading reading;
+  private final Consumer<Callback<Summary>> catchUp;
   private long first = -1;
   private long last = -1;
   private long messages;
@@ -83,15 +88,20 @@ public final class Extraction implements Parts {
     void run() throws IOException;
   }
 
+  /** {@code catchUp} brings this part and every later one up to date. */
   public Extraction(
       Signer signer,
       ActiveConversations conversations,
       Chunks chunks,
+      ConversationReading reading,
+      Consumer<Callback<Summary>> catchUp,
       long fromMillis,
       long untilMillis) {
     this.signer = signer;
     this.conversations = conversations;
     this.chunks = chunks;
+    this.reading = reading;
+    this.catchUp = catchUp;
     id = chunks.id();
     steps = chunks.steps();
     requests = chunks.requests();
@@ -117,17 +127,16 @@ public final class Extraction implements Parts {
   }
 
   private void start() {
-    active()
-        .whenCaughtUp(
-            result.after(
-                summary -> {
-                  if (summary.status().waitingFor().contains(Status.Wait.KEY)) {
-                    result.fail(
-                        "this device has yet to be given the conversation's key: a member's device must come online");
-                  } else {
-                    later(() -> findRange(0, summary.shown()));
-                  }
-                }));
+    catchUp.accept(
+        result.after(
+            summary -> {
+              if (summary.status().waitingFor().contains(Status.Wait.KEY)) {
+                result.fail(
+                    "this device has yet to be given the conversation's key: a member's device must come online");
+              } else {
+                later(() -> findRange(0, summary.shown()));
+              }
+            }));
   }
 
   private void findRange(long from, long through) {
@@ -146,8 +155,6 @@ public final class Extraction implements Parts {
                     }
                     if (message.disowned()) {
                       disowned.add(message.index());
-                    } else {
-                      corrected.add(message);
                     }
                   }
                   if (!items.isEmpty() && items.getLast().index() < through) {
@@ -162,18 +169,38 @@ public final class Extraction implements Parts {
                 }));
   }
 
-  private Optional<Message> messageAt(long index) {
-    return active()
-        .timeline()
-        .stored(index, index)
-        .map(Item::messagesIn)
-        .flatMap(found -> found.stream().findAny());
-  }
-
   private void onRangeFound(Spans.Span span) {
     first = span.from();
     last = span.through();
-    prove(Objects.requireNonNull(active().state.view().receipt()));
+    later(this::annotate);
+  }
+
+  /** A correction can lie anywhere after the range, in this part or a later one. */
+  private void annotate() {
+    Summary summary = active().summary();
+    List<ConversationId> unfetched = reading.unfetchedLaterParts(summary);
+    if (!unfetched.isEmpty()) {
+      conversations
+          .get(unfetched.getFirst())
+          .timeline()
+          .from(0, 1, result.after(_ -> later(this::annotate)));
+    } else if (reading.readTowards(first, summary)) {
+      later(this::annotate);
+    } else {
+      Annotations annotations = reading.annotationsSince(first, summary);
+      later(() -> findCorrected(first, annotations));
+    }
+  }
+
+  private void findCorrected(long from, Annotations annotations) {
+    long through = Math.min(last, from + PAGE_ENTRIES - 1);
+    Item.messagesIn(active().timeline().stored(from, through).orElseThrow())
+        .forEach(message -> corrected.add(message, annotations));
+    if (through < last) {
+      later(() -> findCorrected(through + 1, annotations));
+    } else {
+      prove(Objects.requireNonNull(active().state.view().receipt()));
+    }
   }
 
   private void prove(Receipt receipt) {
@@ -234,7 +261,8 @@ public final class Extraction implements Parts {
             fromMillis,
             untilMillis,
             disowned,
-            corrected.after(first, last));
+            corrected.corrections(),
+            Optional.of(corrected.marks()));
     write(
         () ->
             copy(

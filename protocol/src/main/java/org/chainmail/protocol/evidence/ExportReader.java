@@ -26,13 +26,12 @@ import org.chainmail.protocol.Trust;
 final class ExportReader {
   static final byte[] MAGIC = "CMEX".getBytes(StandardCharsets.US_ASCII);
   static final int VERSION = 2;
-  static final int EXTRACT_VERSION = 4;
+  static final int EXTRACT_VERSION = 5;
   private static final int MOST_CHUNKS = 128;
 
   /** It lists epoch keys in its opening, and has no disclosures and no closing signature. */
   private static final int FIRST_VERSION = 1;
 
-  /** It does not list later corrections. */
   private static final int FIRST_EXTRACT_VERSION = 3;
 
   record Row(Entry entry, Disclosure disclosure, List<byte[]> chunks) {}
@@ -63,7 +62,7 @@ final class ExportReader {
       }
     }
     if (version >= FIRST_EXTRACT_VERSION) {
-      extent = Optional.of(Extent.read(opening, version > FIRST_EXTRACT_VERSION));
+      extent = Optional.of(Extent.read(opening, version));
     }
     return signed;
   }

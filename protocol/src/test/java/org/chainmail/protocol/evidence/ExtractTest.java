@@ -64,7 +64,15 @@ class ExtractTest {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     Extent extent =
         new Extent(
-            snapshot, first, chain.prove(last).orElseThrow(), "Ward 7", 0, 1, List.of(), List.of());
+            snapshot,
+            first,
+            chain.prove(last).orElseThrow(),
+            "Ward 7",
+            0,
+            1,
+            List.of(),
+            List.of(),
+            Optional.of(List.of()));
     ExportWriter writer = new ExportWriter(chain.receipt(), Optional.of(extent), WARD.bob, file);
     List<Entry> entries = tamper.apply(chain.entries);
     for (int index = snapshot.length == 0 ? 0 : Limits.CHECKPOINT_INTERVAL;

@@ -1,0 +1,136 @@
+package org.chainmail.client.content;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.chainmail.client.Message;
+import org.chainmail.protocol.Hash;
+import org.jspecify.annotations.Nullable;
+
+/** The versions of one message that a reader has, in their author's order of writing. */
+final class VersionLine {
+  /** What one version says, with the orders of {@link Version}. */
+  record Said(Content content, long order, long fileOrder, long urgencyOrder) {
+    static Said of(Content content, Version version) {
+      long order = Math.min(version.order(), Version.LAST_ORDER);
+      return new Said(
+          content,
+          order,
+          Math.min(version.fileOrder(), order),
+          Math.min(version.urgencyOrder(), order));
+    }
+  }
+
+  private record Ranked(Message message, Said said) {}
+
+  private final Comparator<Message> alongTheChain;
+  private final Map<Hash, Message> versions = new HashMap<>();
+
+  /** Of every version that is known to exist, whether or not it is at hand. */
+  private final Set<Hash> names = new HashSet<>();
+
+  private @Nullable List<Ranked> ranked;
+
+  VersionLine(Comparator<Message> alongTheChain) {
+    this.alongTheChain = alongTheChain;
+  }
+
+  Set<Hash> names() {
+    return names;
+  }
+
+  boolean holds(Message version) {
+    return versions.containsKey(version.hash());
+  }
+
+  void add(Message version) {
+    versions.put(version.hash(), version);
+    ranked = null;
+  }
+
+  void absorb(VersionLine other) {
+    names.addAll(other.names);
+    other.versions.values().forEach(this::add);
+  }
+
+  List<Message> inOrder() {
+    return ranked().stream().map(Ranked::message).toList();
+  }
+
+  List<Said> said() {
+    return ranked().stream().map(Ranked::said).toList();
+  }
+
+  /** Empty if no version at hand is the first, or names it. */
+  Optional<Citation> first() {
+    return drafts().flatMap(it -> it.first().stream()).findFirst();
+  }
+
+  Optional<Citation> answers() {
+    return drafts().flatMap(it -> it.answers().stream()).findFirst();
+  }
+
+  boolean holdsFirst() {
+    return first().filter(it -> versions.containsKey(it.hash())).isPresent();
+  }
+
+  private Stream<Version> drafts() {
+    return inOrder().stream().map(Version::after);
+  }
+
+  /** With the file and urgency of any version before it that its device did not know of. */
+  Message completed(Message version) {
+    List<Said> through = new ArrayList<>();
+    for (Ranked each : ranked()) {
+      through.add(each.said);
+      if (each.message.hash().equals(version.hash())) {
+        Content own = each.said.content;
+        Content whole =
+            new Content(
+                own.text(),
+                latest(through, Said::urgencyOrder).content.urgent(),
+                own.cites(),
+                latest(through, Said::fileOrder).content.file(),
+                own.version());
+        return whole.equals(own) ? version : version.saying(whole);
+      }
+    }
+    return version;
+  }
+
+  /** The last of those that hold the latest choice. */
+  static Said latest(List<Said> versions, ToLongFunction<Said> chosenAt) {
+    return versions.stream()
+        .reduce((one, next) -> chosenAt.applyAsLong(next) >= chosenAt.applyAsLong(one) ? next : one)
+        .orElseThrow();
+  }
+
+  /** A correction that states no order comes after all that landed before it. */
+  private List<Ranked> ranked() {
+    if (ranked == null) {
+      List<Ranked> all = new ArrayList<>();
+      long highest = 0;
+      for (Message message : versions.values().stream().sorted(alongTheChain).toList()) {
+        Content content = message.content().orElse(Content.of(""));
+        long unstated = content.corrects().isPresent() ? Math.max(highest, message.atMillis()) : 0;
+        Said said =
+            content
+                .version()
+                .map(version -> Said.of(content, version))
+                .orElseGet(() -> new Said(content, unstated, unstated, unstated));
+        highest = Math.max(highest, said.order);
+        all.add(new Ranked(message, said));
+      }
+      all.sort(Comparator.comparingLong(each -> each.said.order));
+      ranked = all;
+    }
+    return ranked;
+  }
+}

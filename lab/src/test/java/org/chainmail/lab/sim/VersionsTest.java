@@ -1,0 +1,188 @@
+package org.chainmail.lab.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.chainmail.client.Message;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.Spans;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.client.content.ReadMark;
+import org.chainmail.client.content.Sight;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.evidence.Audit;
+import org.chainmail.protocol.evidence.Extent;
+import org.junit.jupiter.api.Test;
+
+/** A message has one line of versions, and one reading spans all the parts of a conversation. */
+class VersionsTest extends RestorableWard {
+  VersionsTest() {
+    super(1);
+  }
+
+  @Test
+  void aCorrectionKeepsTheFileUrgencyAndQuotationOfTheVersionThatStood() {
+    post(nurse, Content.of("which chart?"));
+    Citation question = Citation.of(Citation.Kind.REPLY, held(doctor, "which chart?"));
+    post(doctor, Content.of("this one").citing(question).with(file("wrong")));
+    Message first = held(doctor, "this one");
+    post(doctor, Content.of("no, this").with(file("right")).asUrgent().correcting(first));
+    post(doctor, Content.of("no, this one").correcting(first));
+
+    assertThat(held(nurse, "no, this one").text())
+        .contains("[urgent] [corrects #2] [replies to #1] [file right, 1 bytes] no, this one");
+  }
+
+  @Test
+  void theLastWrittenStandsThoughAnEarlierOneLandsAfterIt() {
+    SimulatedDevice phone = enrol("doctor");
+    post(doctor, Content.of("10 mg").with(file("wrong")));
+    Attachment right = file("right");
+    Message first = held(phone, "10 mg");
+    phone.run(DeviceCore::suspend);
+    post(phone, Content.of("5 mg").with(right).asUrgent().correcting(first));
+    post(doctor, Content.of("2 mg").correcting(first));
+    phone.run(DeviceCore::resume);
+    settle();
+
+    Message late = held(nurse, "5 mg");
+    Annotations said = from(late, nurse);
+    assertThat(said.successorOf(late).flatMap(Message::text))
+        .contains("[urgent] [corrects #1] [file right, 1 bytes] 2 mg");
+    assertThat(from(first, nurse).owedBy(nurse.user()))
+        .map(it -> words(it))
+        .containsExactly("2 mg");
+  }
+
+  @Test
+  void oneVersionStandsOnADeviceThatLacksThoseBetween() {
+    branchAfterALongTime(Content::correcting);
+    SimulatedDevice tablet = joiner();
+
+    Message withdrawn = held(tablet, "20 mg");
+    assertThat(from(withdrawn, tablet).successorOf(withdrawn).map(it -> words(it)))
+        .contains("2 mg");
+  }
+
+  @Test
+  void aDeviceThatCannotJoinCorrectionsOfAnEarlierReleaseSaysSo() {
+    branchAfterALongTime((next, old) -> next.citing(Citation.of(Citation.Kind.CORRECTION, old)));
+    SimulatedDevice tablet = joiner();
+
+    Message withdrawn = held(tablet, "20 mg");
+    Message standing = held(tablet, "2 mg");
+    assertThat(from(withdrawn, tablet).mayBeCorrected(withdrawn)).isTrue();
+    assertThat(from(withdrawn, tablet).mayBeCorrected(standing)).isFalse();
+    messagesOn(tablet);
+    assertThat(from(withdrawn, tablet).successorOf(withdrawn)).contains(standing);
+  }
+
+  private void branchAfterALongTime(BiFunction<Content, Message, Content> correcting) {
+    post(doctor, Content.of("10 mg"));
+    Message first = held(doctor, "10 mg");
+    post(doctor, correcting.apply(Content.of("5 mg"), first));
+    Message second = held(doctor, "5 mg");
+    fill();
+    post(doctor, correcting.apply(Content.of("20 mg"), first));
+    post(doctor, correcting.apply(Content.of("2 mg"), second));
+  }
+
+  @Test
+  void versionsOnEverySideOfTwoRestoresAreOneLine() throws IOException {
+    post(doctor, Content.of("10 mg"));
+    Message first = held(doctor, "10 mg");
+    post(doctor, Content.of("5 mg").correcting(first));
+    restoreAndGoOn();
+    restoreAndGoOn();
+    post(doctor, Content.of("2 mg").correcting(first));
+
+    Message last = held(nurse, "2 mg");
+    assertThat(partsOn(nurse)).hasSize(3);
+    assertThat(last.text()).contains("[corrects #1] 2 mg");
+    assertThat(List.of(first, held(nurse, "5 mg")))
+        .allSatisfy(old -> assertThat(from(old, nurse).successorOf(old)).contains(last));
+    byte[] extract = whole(nurse, it -> it.conversation(ward).extract(0, Long.MAX_VALUE));
+    Audit audit = new Audit(site.authority().trust(), _ -> false);
+    assertThat(audit.check(new ByteArrayInputStream(extract), (_, _, _) -> {}))
+        .isInstanceOfSatisfying(
+            Audit.SoundExtract.class,
+            sound ->
+                assertThat(sound.extent().correctedLater())
+                    .containsExactly(
+                        new Extent.Correction(1, last.index(), Optional.of(last.conversation())),
+                        new Extent.Correction(2, last.index(), Optional.of(last.conversation()))));
+  }
+
+  @Test
+  void aNewDeviceShowsNoOldMessageAsStandingBeforeItHasAllOfALongSuccessor() {
+    post(doctor, Content.of("10 mg"));
+    Message first = held(doctor, "10 mg");
+    restoreAndGoOn();
+    post(doctor, Content.of("5 mg").correcting(first));
+    fill();
+    SimulatedDevice tablet = joiner();
+    tablet.run(DeviceCore::suspend);
+
+    assertThat(from(first, tablet).mayBeCorrected(first)).isTrue();
+    tablet.run(DeviceCore::resume);
+    settle();
+    assertThat(
+            new String(
+                whole(tablet, it -> it.conversation(ward).history().transcript(Long::toString)),
+                UTF_8))
+        .contains("CORRECTED: #2 of part " + partsOn(tablet).getLast() + " stands instead");
+  }
+
+  @Test
+  void whatIsUnreadFromBeforeRestoresIsCrossed() {
+    post(doctor, Content.of("stop dose"));
+    restoreAndGoOn();
+    restoreAndGoOn();
+    List<ConversationId> parts = partsOn(nurse);
+    parts.subList(1, 3).forEach(this::readAll);
+
+    post(nurse, parts.getLast(), Content.of("strict"), sight().declareIn(PATIENT.withStrict(true)));
+    assertThat(outcomes.getLast()).isEqualTo(new Outcome.Refused(Refusal.POSITION_TAKEN));
+    post(nurse, parts.getLast(), Content.of("give dose"), sight().declareIn(PATIENT));
+    assertThat(held(doctor, "give dose").crossed()).isTrue();
+
+    readAll(ward);
+    post(nurse, parts.getLast(), Content.of("stopped"), sight().declareIn(PATIENT));
+    assertThat(held(doctor, "stopped").crossed()).isFalse();
+  }
+
+  private void readAll(ConversationId part) {
+    now(nurse, it -> reading(it, part).saw(Spans.of(0, 100)));
+  }
+
+  private Sight sight() {
+    ConversationId newest = partsOn(nurse).getLast();
+    return now(nurse, it -> reading(it, newest).sight(ReadMark.NONE, Long.MAX_VALUE));
+  }
+
+  private SimulatedDevice joiner() {
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+    settle();
+    ConversationId newest = partsOn(tablet).getLast();
+    assertThat(tablet.view(newest).orElseThrow().origin().oldest()).isPositive();
+    return tablet;
+  }
+
+  private Attachment file(String name) {
+    OutgoingFile file = new OutgoingFile(name, "text/plain", new byte[1]);
+    return await(doctor, (it, result) -> it.conversation(ward).chunks().upload(file, result));
+  }
+}

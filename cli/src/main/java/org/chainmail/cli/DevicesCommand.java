@@ -50,7 +50,7 @@ final class DevicesCommand extends DeviceAction {
                 OwnDevice.fingerprint(own.id()),
                 Wording.device(own.label(), own.enrolledAtMillis(), own.lastUsedAtMillis()),
                 own.exposed()
-                    ? "  (spare key that opens only earlier messages: run 'chainmail spare-key')"
+                    ? "  (spare key that opens only earlier messages: run 'chainmail recover', then 'chainmail spare-key')"
                     : own.spareKey() ? "  (spare key)" : current ? "  (this device)" : ""),
         new JsonObject()
             .put("device", own.id())

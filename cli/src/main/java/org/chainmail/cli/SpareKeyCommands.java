@@ -10,6 +10,7 @@ import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.device.spare.SpareKeys;
+import org.chainmail.protocol.Certificate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,17 +47,21 @@ final class SpareKeyCommands {
               : invitation != null ? Lines.argumentOrInput(invitation) : "";
       await(device.catchUp());
       RecoveryPhrase phrase = RecoveryPhrase.generate(new SecureRandom());
-      SpareKeys.Added added = device.addSpareKey(phrase.key(), "Recovery phrase", vouched).get();
-      String words = String.join(" ", phrase.words());
-      print(
-          words,
-          new JsonObject()
-              .put("phrase", words)
-              .put("device", added.id())
-              .put("waiting", added.waiting())
-              .put("replaced", added.replaced()));
-      tell(
-          "Write these words down, and keep them apart from this device. Nobody can show them again.");
+      Certificate spare = device.certifySpareKey(phrase.key(), "Recovery phrase", vouched).get();
+      show(device, spare, String.join(" ", phrase.words()));
+      // Only now may it replace a phrase that the user holds.
+      CompletableFuture<SpareKeys.Added> adopted = device.adoptSpareKey(spare);
+      if (!finishes(adopted, patience)) {
+        tell(
+            "It does not cover all of your conversations yet. This device goes on when it next can.");
+        return Exit.DONE;
+      }
+      SpareKeys.Added added = adopted.get();
+      if (added.kept() > 0) {
+        tell(
+            "Your earlier spare key still works, since it may open more than this device can. Keep"
+                + " it, and run 'chainmail recover' with it here. It is replaced after that.");
+      }
       if (added.replaced() > 0) {
         tell("Your earlier spare keys no longer work, since they may be in the wrong hands.");
       }
@@ -66,6 +71,26 @@ final class SpareKeyCommands {
                 .formatted(added.waiting()));
       }
       return Exit.DONE;
+    }
+
+    private void show(Device device, Certificate spare, String words) throws Exception {
+      JsonObject line = new JsonObject().put("phrase", words).put("device", spare.id());
+      if (json) {
+        CompletableFuture<SpareKeys.Added> stocked = device.stockSpareKey(spare);
+        SpareKeys.Added added =
+            finishes(stocked, patience)
+                ? stocked.get()
+                : new SpareKeys.Added(spare.id(), device.conversations().get().size(), 0, 0);
+        line.put("waiting", added.waiting())
+            .put("replaced", added.replaced())
+            .put("kept", added.kept());
+      }
+      print(words, line);
+      if (out().checkError()) {
+        throw new CommandFailure("The phrase could not be printed, so it replaces no other.");
+      }
+      tell(
+          "Write these words down, and keep them apart from this device. Nobody can show them again.");
     }
   }
 

@@ -260,13 +260,30 @@ public final class Device implements AutoCloseable {
   }
 
   /**
-   * Adds a spare key, through which a new device or a shared PC reads this user's history.
+   * Adds a spare key, through which a new device or a shared PC reads this user's history. It may
+   * replace an earlier one, so the user must hold it already.
    *
    * @param invitation from a sign-in or an operator. Empty will do in the device's first hour.
    */
   public CompletableFuture<SpareKeys.Added> addSpareKey(
       SpareKey key, String label, String invitation) {
     return thread.ask((core, result) -> core.spareKeys().add(key, label, invitation, result));
+  }
+
+  /** The first half of {@link #addSpareKey}, for a key that is shown once it is sure to work. */
+  public CompletableFuture<Certificate> certifySpareKey(
+      SpareKey key, String label, String invitation) {
+    return thread.ask((core, result) -> core.spareKeys().certify(key, label, invitation, result));
+  }
+
+  /** Gives a spare key the history, and says what {@link #adoptSpareKey} would now replace. */
+  public CompletableFuture<SpareKeys.Added> stockSpareKey(Certificate spare) {
+    return thread.ask((core, result) -> core.spareKeys().stock(spare, result));
+  }
+
+  /** The second half of {@link #addSpareKey}, once the user holds the key. */
+  public CompletableFuture<SpareKeys.Added> adoptSpareKey(Certificate spare) {
+    return thread.ask((core, result) -> core.spareKeys().adopt(spare, result));
   }
 
   /** Takes the keys that this device lacks from a spare key, with no colleague online. */

@@ -14,7 +14,6 @@ import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.BodyEraser;
 import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.restoring.ErasureCourier;
 import org.chainmail.device.restoring.HandBack;
 import org.chainmail.device.restoring.Restoration;
@@ -22,8 +21,10 @@ import org.chainmail.device.sending.Wakes;
 import org.chainmail.device.wards.Escalations;
 import org.chainmail.device.wards.WarrantSweep;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +69,13 @@ final class BackgroundWork implements ActiveConversation.Features {
   }
 
   @Override
-  public Optional<KeyFinder.Borrowed> spareKey() {
-    return parts.spareKeys.opened();
+  public List<Certificate> spareKeys() {
+    return parts.spareKeys.unrevoked();
+  }
+
+  @Override
+  public Optional<UserId> recordsKeeper() {
+    return parts.decrees.policy().flatMap(RecordsPolicy::keeper);
   }
 
   @Override
@@ -115,6 +121,7 @@ final class BackgroundWork implements ActiveConversation.Features {
   void sweep() {
     if (parts.readiness.hasCaughtUp() && parts.revocations.isCurrent(parts.clock.nowMillis())) {
       warrantSweep.review();
+      parts.spareKeys.sweep();
       if (BodyEraser.isNeeded(parts.store) && parts.readiness.isListening()) {
         erasureSweep().review();
       }

@@ -153,6 +153,7 @@ final class DeviceParts {
             directory,
             newDevices,
             revocations,
+            decrees,
             this::askAuthority);
     ConversationState.Shared shared =
         new ConversationState.Shared(

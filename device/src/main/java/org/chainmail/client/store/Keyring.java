@@ -14,6 +14,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * A conversation's secrets on one device.
@@ -34,7 +35,8 @@ public record Keyring(
     TreePMap<Hash, Unproved> unproved,
     TreePMap<Hash, Opener> openers,
     List<Hash> recent,
-    long newestSinceMillis) {
+    long newestSinceMillis,
+    Roots roots) {
 
   public static final Keyring EMPTY =
       new Keyring(
@@ -45,7 +47,8 @@ public record Keyring(
           TreePMap.empty(),
           TreePMap.empty(),
           List.of(),
-          0);
+          0,
+          Roots.NONE);
 
   private static final int RECENT_EPOCHS = 8;
 
@@ -89,24 +92,62 @@ public record Keyring(
   /** With a key that is known to belong to this chain, as then are all that it led to. */
   public Keyring with(EpochKey key) {
     TreePMap<Hash, Unproved> left = unproved;
+    Keyring next = this;
     Deque<Hash> proved = new ArrayDeque<>(List.of(key.commitment()));
     for (Hash epoch = proved.poll(); epoch != null; epoch = proved.poll()) {
-      Optional.ofNullable(left.get(epoch)).ifPresent(doubt -> proved.addAll(doubt.leadsTo));
+      Unproved doubt = left.get(epoch);
+      if (doubt != null) {
+        proved.addAll(doubt.leadsTo);
+        next = next.afterPassingOn(epoch, doubt.leadsTo);
+      }
       left = left.minus(epoch);
     }
-    return withKeys(keys.plus(key.commitment(), key), left);
+    return next.withKey(key, left);
+  }
+
+  /** The entry of a proved epoch holds the keys of these. */
+  public Keyring afterPassingOn(Hash epoch, List<Hash> earlier) {
+    return with(roots.minus(earlier.stream().filter(each -> !each.equals(epoch)).toList()));
+  }
+
+  /** The roots without those that an unproved key leads to, for whoever may be given any key. */
+  public Set<Hash> unledRoots() {
+    TreePSet<Hash> left = roots.epochs();
+    for (Unproved doubt : unproved.values()) {
+      left = left.minusAll(doubt.leadsTo);
+    }
+    return left;
+  }
+
+  /** Whether it holds the key of every epoch that it knows of. */
+  public boolean lacksNone() {
+    return unopened.keySet().stream().allMatch(this::has);
+  }
+
+  public Keyring with(Roots next) {
+    return new Keyring(
+        title, founding, keys, unopened, unproved, openers, recent, newestSinceMillis, next);
   }
 
   /** With a key that came from anywhere. One that is proved already stays so. */
   public Keyring withUnproved(EpochKey key, Unproved doubt) {
     Hash epoch = key.commitment();
-    return proved(epoch) != null
-        ? this
-        : withKeys(keys.plus(epoch, key), unproved.plus(epoch, doubt));
+    return proved(epoch) != null ? this : withKey(key, unproved.plus(epoch, doubt));
   }
 
-  private Keyring withKeys(TreePMap<Hash, EpochKey> held, TreePMap<Hash, Unproved> doubts) {
-    return new Keyring(title, founding, held, unopened, doubts, openers, recent, newestSinceMillis);
+  private Keyring withKey(EpochKey key, TreePMap<Hash, Unproved> doubts) {
+    Hash epoch = key.commitment();
+    Roots next = has(epoch) ? roots : roots.plus(epoch);
+    return new Keyring(
+        title,
+        founding,
+        keys.plus(epoch, key),
+        unopened,
+        doubts,
+        openers,
+        recent,
+        newestSinceMillis,
+        next);
   }
 
   /** After an epoch opens at the head. */
@@ -125,7 +166,8 @@ public record Keyring(
         unproved,
         openers.minus(epoch),
         List.copyOf(newest),
-        nowMillis);
+        nowMillis,
+        roots);
   }
 
   public Keyring withUnopened(Hash epoch, long index) {
@@ -137,25 +179,35 @@ public record Keyring(
   }
 
   private Keyring withUnopened(TreePMap<Hash, Long> epochs) {
-    return new Keyring(title, founding, keys, epochs, unproved, openers, recent, newestSinceMillis);
+    return new Keyring(
+        title, founding, keys, epochs, unproved, openers, recent, newestSinceMillis, roots);
   }
 
   /** Also forgets the openers of epochs that are no longer open. */
   public Keyring withOpener(Hash epoch, Opener opener, Set<Hash> open) {
     List<Hash> closed = openers.keySet().stream().filter(each -> !open.contains(each)).toList();
     TreePMap<Hash, Opener> known = openers.minusAll(closed).plus(epoch, opener);
-    return new Keyring(title, founding, keys, unopened, unproved, known, recent, newestSinceMillis);
+    return new Keyring(
+        title, founding, keys, unopened, unproved, known, recent, newestSinceMillis, roots);
   }
 
   public Keyring withFounding(Founding first) {
     return new Keyring(
-        title, Optional.of(first), keys, unopened, unproved, openers, recent, newestSinceMillis);
+        title,
+        Optional.of(first),
+        keys,
+        unopened,
+        unproved,
+        openers,
+        recent,
+        newestSinceMillis,
+        roots);
   }
 
   public Keyring withTitle(String founded) {
     Optional<Founding> opened = founding.map(first -> new Founding(first.epoch, new byte[0]));
     return new Keyring(
-        founded, opened, keys, unopened, unproved, openers, recent, newestSinceMillis);
+        founded, opened, keys, unopened, unproved, openers, recent, newestSinceMillis, roots);
   }
 
   public Encoder write(Encoder out) {
@@ -165,13 +217,14 @@ public record Keyring(
     out.list(
         unproved.entrySet(),
         (e, o) -> o.hash(e.getKey()).u64(e.getValue().searchFrom).hashes(e.getValue().leadsTo));
-    return out.list(
+    out.list(
         openers.entrySet(),
         (e, o) ->
             o.hash(e.getKey())
                 .name(e.getValue().user.name())
                 .hash(e.getValue().device)
                 .u64(e.getValue().base));
+    return roots.write(out);
   }
 
   /** Version 1 ends before the founding. Having no openers, its keys seal nothing more. */
@@ -186,7 +239,15 @@ public record Keyring(
     long since = in.u64();
     if (!in.hasMore()) {
       return new Keyring(
-          title, EMPTY.founding, keys, unopened, EMPTY.unproved, EMPTY.openers, recent, since);
+          title,
+          EMPTY.founding,
+          keys,
+          unopened,
+          EMPTY.unproved,
+          EMPTY.openers,
+          recent,
+          since,
+          Roots.untraced(keys.keySet()));
     }
     return new Keyring(
         title,
@@ -196,6 +257,7 @@ public record Keyring(
         in.map(Decoder::hash, d -> new Unproved(d.u64(), d.hashes())),
         in.map(Decoder::hash, d -> new Opener(UserId.read(d), d.hash(), d.u64())),
         recent,
-        since);
+        since,
+        in.hasMore() ? Roots.read(in) : Roots.untraced(keys.keySet()));
   }
 }

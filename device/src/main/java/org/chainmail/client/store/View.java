@@ -80,6 +80,8 @@ public record View(
     return !standing.isForked()
         && (shown < head().index()
             || !keyring.unopened().isEmpty()
+            || !keyring.roots().isTraced()
+            || keyring.roots().owed()
             || standing.owed() != null
             || standing.provisional()
             || !roster.isVerified()

@@ -21,6 +21,7 @@ import org.chainmail.device.joining.RosterCheck;
 import org.chainmail.device.keys.Grants;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.keys.PushedWraps;
+import org.chainmail.device.keys.Safekeeping;
 import org.chainmail.device.receiving.Announcer;
 import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.receiving.JoinBacklog;
@@ -47,10 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class ActiveConversation
     implements Outbox.Events, Intake.Events, Announcer.Events, KeyFinder.Events, Fetcher.Detours {
   /** What only some conversations have to do with. */
-  public interface Features {
-    /** The user's spare key, while it is open. */
-    Optional<KeyFinder.Borrowed> spareKey();
-
+  public interface Features extends Safekeeping.Keepers {
     void onMessageToRole(Message message);
 
     Restorer restorer();
@@ -78,6 +76,7 @@ public final class ActiveConversation
   public final Gap gap;
   public final Waiters waiters;
   public final KeyFinder keys;
+  public final Safekeeping safekeeping;
   final Intake intake;
   private final ActiveConversations all;
   private final DeviceServices device;
@@ -107,6 +106,9 @@ public final class ActiveConversation
     keys =
         new KeyFinder(
             state, catchUp, gap, waiters, device.wrappingKey(), device.verifier().trust(), this);
+    safekeeping =
+        new Safekeeping(
+            state, catchUp, gap, device.features(), device.sending().directory(), this::grants);
     intake = new Intake(state, catchUp, gap, device.verifier(), device.verified(), this);
     announcer = new Announcer(state, intake, keys, this);
   }
@@ -141,6 +143,10 @@ public final class ActiveConversation
     receiving |= keys.seek();
     announcer.announce();
     receiving |= verifyRoster();
+    receiving |= safekeeping.advance();
+    if (keys.owesMending()) {
+      outbox().startUpkeep();
+    }
     if (state.isRestored()) {
       device.features().restorer().review(this);
     }
@@ -150,7 +156,7 @@ public final class ActiveConversation
       farBehind = !farBehind;
       state.markChanged();
     }
-    if (outbox != null || grants != null) {
+    if (outbox != null || grants != null || state.view().keyring().roots().owed()) {
       examineEarlierParts();
     }
     if (outbox != null) {
@@ -219,6 +225,9 @@ public final class ActiveConversation
     }
     announcer.onVerified(entries);
     device.findings().onAdvanced(state, previousIndex);
+    if (entries.stream().anyMatch(stored -> stored.entry().header().kind() == Kind.MEMBERS)) {
+      safekeeping.onMembersChanged();
+    }
     if (entries.getLast().changesRoster()) {
       inspect();
     }
@@ -293,8 +302,8 @@ public final class ActiveConversation
   }
 
   @Override
-  public Optional<KeyFinder.Borrowed> spareKey() {
-    return device.features().spareKey();
+  public void onNewKey() {
+    safekeeping.renew();
   }
 
   @Override
@@ -364,7 +373,9 @@ public final class ActiveConversation
 
   /** Whether closing the device now would leave other members' keys undone. */
   boolean isServingOthers() {
-    return (outbox != null && outbox.hasChores()) || (grants != null && !grants.isIdle());
+    return (outbox != null && outbox.hasChores())
+        || safekeeping.isUnderWay()
+        || (grants != null && !grants.isIdle());
   }
 
   public boolean isIdle() {

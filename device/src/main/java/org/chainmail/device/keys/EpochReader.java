@@ -17,6 +17,8 @@ import org.chainmail.protocol.Trust;
 
 /** Decrypts the entry of each epoch whose key has arrived, which may bring further keys. */
 final class EpochReader {
+  private static final int TRACED_PER_STEP = 1024;
+
   private final ConversationState state;
   private final Task task;
   private final Trust trust;
@@ -29,10 +31,13 @@ final class EpochReader {
   }
 
   boolean isAsking() {
-    return asking;
+    return asking || !keyring().roots().isTraced();
   }
 
   void openEpochs() {
+    if (!keyring().roots().isTraced()) {
+      trace();
+    }
     if (!keyring().unopened().isEmpty()) {
       for (Map.Entry<Hash, Long> epoch : Epochs.newest(keyring().unopened(), Integer.MAX_VALUE)) {
         EpochKey key = keyring().keys().get(epoch.getKey());
@@ -46,6 +51,19 @@ final class EpochReader {
     }
     keyring().founding().filter(first -> first.sealed().length > 0).ifPresent(this::seekTitle);
     state.view().roster().lastRename().ifPresent(this::seekKeyOf);
+  }
+
+  /** Reads one page further back, until a single key is known to lead to all. */
+  private void trace() {
+    Keyring keyring = keyring();
+    long end = Math.min(keyring.roots().untraced(), state.view().head().index() + 1);
+    long from = Math.max(0, end - TRACED_PER_STEP);
+    for (StoredEntry stored : state.entries(from, end - 1)) {
+      keyring = Epochs.afterTracing(keyring, stored.entry());
+    }
+    boolean isDone = keyring.roots().epochs().size() < 2 || from <= state.view().origin().oldest();
+    state.put(state.view().with(keyring.with(keyring.roots().withUntraced(isDone ? 0 : from))));
+    task.in(0);
   }
 
   /** Each epoch passes it on, so it is asked for only if none has. */

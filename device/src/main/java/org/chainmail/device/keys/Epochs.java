@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a keyring in step with the epochs on a chain. */
 public final class Epochs {
-  /** Several times what an honest entry holds. */
-  private static final int MOST_EARLIER_KEYS = 32;
+  /** In one epoch's entry. */
+  public static final int MOST_EARLIER_KEYS = 32;
 
   private Epochs() {}
 
@@ -58,10 +58,7 @@ public final class Epochs {
     Hash epoch = key.commitment();
     Keyring keyring = view.keyring().afterOpening(epoch);
     Control control = Seats.controlOf(entry);
-    Sealing.EpochSecrets secrets =
-        epoch.equals(opened(control))
-            ? Sealing.openEpoch(key, secretsIn(control)).orElse(null)
-            : null;
+    Sealing.EpochSecrets secrets = secretsOf(key, control).orElse(null);
     if (secrets == null) {
       return keyring;
     }
@@ -81,6 +78,23 @@ public final class Epochs {
     return founds ? keyring.withTitle(secrets.title()) : keyring;
   }
 
+  private static Optional<Sealing.EpochSecrets> secretsOf(EpochKey key, Control control) {
+    return key.commitment().equals(opened(control))
+        ? Sealing.openEpoch(key, secretsIn(control))
+        : Optional.empty();
+  }
+
+  /** For an entry that an earlier release has read, without noting which keys it passes on. */
+  static Keyring afterTracing(Keyring keyring, Entry entry) {
+    EpochKey key =
+        entry.header().kind() == Kind.EPOCH ? of(entry).map(keyring::proved).orElse(null) : null;
+    return key == null
+        ? keyring
+        : secretsOf(key, Seats.controlOf(entry))
+            .map(secrets -> withEarlierKeys(keyring, key, secrets.earlierKeys()))
+            .orElse(keyring);
+  }
+
   private static Keyring withEarlierKeys(Keyring keyring, EpochKey key, List<EpochKey> listed) {
     List<EpochKey> earlier = listed.stream().limit(MOST_EARLIER_KEYS).toList();
     Keyring.Unproved doubt = keyring.unproved().get(key.commitment());
@@ -93,7 +107,7 @@ public final class Epochs {
     }
     List<Hash> leadsTo = earlier.stream().map(EpochKey::commitment).toList();
     return doubt == null
-        ? keyring
+        ? keyring.afterPassingOn(key.commitment(), leadsTo)
         : keyring.withUnproved(key, new Keyring.Unproved(doubt.searchFrom(), leadsTo));
   }
 
@@ -103,6 +117,29 @@ public final class Epochs {
         .with(key)
         .withTitle(
             Sealing.openEpoch(key, founding.sealed()).map(Sealing.EpochSecrets::title).orElse(""));
+  }
+
+  /** Whether this device has taken all that it can from the keys that it holds. */
+  static boolean isFullyRead(Keyring keyring) {
+    return keyring.roots().isTraced()
+        && keyring.unopened().keySet().stream().noneMatch(keyring::has);
+  }
+
+  /**
+   * Whether the chain has gone on without passing on a key that this device holds, so that a new
+   * epoch must. Keys that are still open are left, or two that opened at once would call for more.
+   */
+  public static boolean needMending(View view) {
+    Keyring keyring = view.keyring();
+    if (keyring.roots().epochs().size() < 2 || keyring.recent().isEmpty()) {
+      return false;
+    }
+    Hash newest = keyring.recent().getLast();
+    return keyring.has(newest)
+        && isFullyRead(keyring)
+        && keyring.roots().epochs().stream()
+            .filter(root -> !root.equals(newest) && keyring.proved(root) != null)
+            .anyMatch(root -> !view.access().openEpochs().containsKey(root));
   }
 
   /** The newest key that only confirmed members can hold, if the device has one. */

@@ -1,15 +1,21 @@
 package org.chainmail.device.keys;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.chainmail.client.crypto.EpochKey;
+import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
@@ -27,6 +33,7 @@ import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Grant;
 import org.chainmail.wire.relay.KeysWanted;
 import org.chainmail.wire.relay.Wrap;
+import org.jspecify.annotations.Nullable;
 
 /** Gives keys to other devices, once the verified chain shows that their users are members. */
 public final class Grants {
@@ -82,7 +89,10 @@ public final class Grants {
     task.soon();
   }
 
-  /** Gives a device the newest keys unasked. {@code then} hears whether the relay has them all. */
+  /**
+   * Gives a device, unasked, the keys that lead to all that this one may pass on to it. {@code
+   * then} hears whether the relay has them all.
+   */
   public void give(Certificate device, Consumer<Boolean> then) {
     gifts.add(new Gift(device, then));
     task.soon();
@@ -107,7 +117,11 @@ public final class Grants {
     if (gap.awaitsDebt()) {
       takeGifts().forEach(gift -> gift.then.accept(false));
     }
-    if (pending == 0 && !isIdle() && gap.mayAct() && !wrapper.awaitsTheTime()) {
+    if (pending == 0
+        && !isIdle()
+        && gap.mayAct()
+        && !wrapper.awaitsTheTime()
+        && state.view().keyring().roots().isTraced()) {
       pending++;
       Set<UserId> users = ImmutableSet.copyOf(newcomers);
       newcomers.clear();
@@ -119,13 +133,12 @@ public final class Grants {
     pending--;
     View view = state.view();
     List<Wrap> wraps = new ArrayList<>();
-    boolean mayGrant =
-        state.isMember() && !gap.awaitsDebt() && !view.standing().isForked() && wrapper.mayWrap();
-    takeGifts().forEach(gift -> hand(gift, mayGrant ? newestKeys(view) : List.of()));
-    if (mayGrant) {
+    boolean mayGrant = !gap.awaitsDebt() && !view.standing().isForked() && wrapper.mayWrap();
+    takeGifts().forEach(gift -> hand(gift, mayGrant ? keysFor(gift.device) : List.of()));
+    if (mayGrant && state.isMember()) {
       byte[] head = signedHead(view);
-      wrap(newestKeys(view), head, newDevices, wraps);
-      wishes.forEach((device, epochs) -> wrap(epochs, head, List.of(device), wraps));
+      wrap(proved(leadingEpochs(view)), head, newDevices, wraps);
+      wishes.forEach((device, epochs) -> wrap(keysWishedFor(epochs), head, List.of(device), wraps));
     }
     wishes.clear(); // Whoever is left out asks again.
     for (List<Wrap> some : Lists.partition(wraps, WRAPS_PER_FRAME)) {
@@ -139,13 +152,39 @@ public final class Grants {
     return taken;
   }
 
-  private void hand(Gift gift, List<Hash> epochs) {
+  /** A copied commitment could draw an unproved key out, but only to another user. */
+  private List<EpochKey> keysFor(Certificate device) {
+    View view = state.view();
+    return device.subject().equals(state.user())
+        ? held(
+            Iterables.concat(leadingEpochs(view), view.keyring().unledRoots()),
+            view.keyring().keys()::get)
+        : proved(leadingEpochs(view));
+  }
+
+  /** With the roots, since the wisher may find only later that what it asked for leads nowhere. */
+  private List<EpochKey> keysWishedFor(List<Hash> epochs) {
+    return proved(epochs).isEmpty()
+        ? List.of()
+        : proved(Iterables.concat(epochs, state.view().keyring().roots().epochs()));
+  }
+
+  private List<EpochKey> proved(Iterable<Hash> epochs) {
+    return held(epochs, state.view().keyring()::proved);
+  }
+
+  private static List<EpochKey> held(
+      Iterable<Hash> epochs, Function<Hash, @Nullable EpochKey> keyOf) {
+    return Streams.stream(epochs).distinct().map(keyOf).filter(Objects::nonNull).toList();
+  }
+
+  private void hand(Gift gift, List<EpochKey> keys) {
     List<Wrap> wraps = new ArrayList<>();
-    wrap(epochs, signedHead(state.view()), List.of(gift.device), wraps);
+    wrap(keys, signedHead(state.view()), List.of(gift.device), wraps);
     if (wraps.isEmpty()) {
       gift.then.accept(false);
     } else {
-      send(wraps, stored -> gift.then.accept(stored && wraps.size() == epochs.size()));
+      send(wraps, stored -> gift.then.accept(stored && wraps.size() == keys.size()));
     }
   }
 
@@ -162,23 +201,20 @@ public final class Grants {
         });
   }
 
-  private void wrap(List<Hash> epochs, byte[] head, List<Certificate> devices, List<Wrap> wraps) {
-    View view = state.view();
-    for (Hash epoch : epochs) {
-      EpochKey key = view.keyring().proved(epoch);
-      if (key != null) {
-        wraps.addAll(wrapper.wrap(state, key, head, devices, view.access()::isMember));
-      }
+  private void wrap(List<EpochKey> keys, byte[] head, List<Certificate> devices, List<Wrap> wraps) {
+    for (EpochKey key : keys) {
+      wraps.addAll(wrapper.wrap(state, key, head, devices, state.view().access()::isMember));
     }
   }
 
-  /** The open epochs, or failing any the last that was. Their entries lead to all the others. */
-  private static List<Hash> newestKeys(View view) {
-    List<Hash> open =
-        Epochs.newest(view.access().openEpochs(), EPOCHS_FOR_NEWCOMERS).stream()
-            .map(Map.Entry::getKey)
-            .toList();
-    return open.isEmpty() ? view.keyring().recent().reversed().stream().limit(1).toList() : open;
+  /** The newest open epochs, to write under, and the proved roots, which lead to all the others. */
+  private static List<Hash> leadingEpochs(View view) {
+    Keyring keyring = view.keyring();
+    return Stream.concat(
+            Epochs.newest(view.access().openEpochs(), EPOCHS_FOR_NEWCOMERS).stream()
+                .map(Map.Entry::getKey),
+            keyring.roots().epochs().stream().filter(root -> keyring.proved(root) != null))
+        .toList();
   }
 
   /** Only a device that joins at a checkpoint has a use for it. */

@@ -1,7 +1,12 @@
 package org.chainmail.device.keys;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +18,7 @@ import java.util.function.Function;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.client.store.Keyring;
+import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.Waiters;
@@ -37,6 +43,8 @@ public final class KeyFinder {
   /** Each epoch passes on earlier keys, so the newest few are enough to ask for. */
   private static final int ASKED_AT_ONCE = 8;
 
+  private static final int MOST_NAMED = 256;
+
   /** How long messages are held back for a key once members have been asked. */
   private static final long PATIENCE_MILLIS = 3000;
 
@@ -44,9 +52,6 @@ public final class KeyFinder {
   private static final int FEW_CONVERSATIONS = 256;
 
   private static final long SPREAD_MILLIS_EACH = 500;
-
-  /** A spare key that the user has opened, and the id of its certificate. */
-  public record Borrowed(Hash id, WrappingKey key) {}
 
   /** The rest of the device. */
   public interface Events {
@@ -59,7 +64,8 @@ public final class KeyFinder {
     /** How many of the device's conversations have work under way. */
     int busyConversations();
 
-    Optional<Borrowed> spareKey();
+    /** A key has come that may lead to more than those before it. */
+    void onNewKey();
 
     PushedWraps pushedWraps();
   }
@@ -139,9 +145,47 @@ public final class KeyFinder {
     return state.view().keyring().unopened().getOrDefault(epoch, -1L) > givenUpThrough;
   }
 
+  /**
+   * Whether this device should open an epoch, to pass on keys that the chain has dropped. It waits
+   * while any key may come, since an unread epoch may be the one that passes them on.
+   */
+  public boolean owesMending() {
+    View view = state.view();
+    return Epochs.needMending(view)
+        && !isWorthAwaiting()
+        && state.isMember()
+        && view.isTrusted()
+        && !view.standing().isForked()
+        && !state.isRestored()
+        && !gap.isClosed()
+        && !state.roster().cutoffs().isUnconfirmed(state.user());
+  }
+
   /** For a key that this device made. */
   public void add(EpochKey key) {
     state.put(state.view().with(state.view().keyring().with(key)));
+    events.onNewKey();
+  }
+
+  /** As many of the epochs whose keys are missing as one request can name. */
+  public List<Hash> newestMissing() {
+    Keyring keyring = state.view().keyring();
+    return Lists.transform(
+        Epochs.newest(
+            Maps.filterKeys(keyring.unopened(), epoch -> !keyring.has(epoch)), MOST_NAMED),
+        Map.Entry::getKey);
+  }
+
+  /** Takes every key that the wraps give a spare key, whether or not its epoch is known here. */
+  public void takeAll(Hash spare, WrappingKey secret, List<Wrap> wraps) {
+    ListMultimap<Hash, Wrap> byEpoch =
+        Multimaps.index(
+            Iterables.filter(wraps, wrap -> wrap.getEpoch().size() == Hash.BYTES),
+            wrap -> Protos.hash(wrap.getEpoch()));
+    Keyring keyring = state.view().keyring();
+    unwrapAny(
+        spare, secret, byEpoch::get, Sets.filter(byEpoch.keySet(), epoch -> !keyring.has(epoch)));
+    task.soon();
   }
 
   /** Opens what it can, and asks for the rest. False if there is nothing to wait for. */
@@ -160,7 +204,7 @@ public final class KeyFinder {
       givenUpThrough = -1;
       patientUntilMillis = Long.MAX_VALUE;
       if (fetchDue && fetching == null) {
-        fetch(Map.of(), false);
+        fetch(Map.of(), List.of(), false);
       }
       hurryUnlessCrowded();
       return isAsking();
@@ -179,10 +223,21 @@ public final class KeyFinder {
             || !missing.keySet().equals(lastWished)
             || (mayBeMember() && wishes.isReady() && isTurnToRepeat());
     if (fetching == null && (mayWish || fetchDue)) {
-      fetch(missing, mayWish);
+      fetch(missing, mayWish ? olderInTurn(unopened) : List.of(), mayWish);
     }
     hurryUnlessCrowded();
     return isAsking() || mayBeMember();
+  }
+
+  /** The newest keys may be lost or lead nowhere, so each repeat also asks for some of the rest. */
+  private List<Hash> olderInTurn(Map<Hash, Long> unopened) {
+    if (wishes == null || unopened.size() <= ASKED_AT_ONCE) {
+      return List.of();
+    }
+    List<List<Map.Entry<Hash, Long>>> turns =
+        Lists.partition(Epochs.newest(unopened, Integer.MAX_VALUE), ASKED_AT_ONCE);
+    return Lists.transform(
+        turns.get(1 + wishes.failures() % (turns.size() - 1)), Map.Entry::getKey);
   }
 
   /**
@@ -208,23 +263,25 @@ public final class KeyFinder {
     return state.isMember() || !gap.isLevel();
   }
 
-  private void fetch(Map<Hash, Long> missing, boolean mayWish) {
+  private void fetch(Map<Hash, Long> missing, List<Hash> older, boolean mayWish) {
     fetchDue = false;
+    Set<Hash> wanted = ImmutableSet.copyOf(Iterables.concat(missing.keySet(), older));
     // To name no epoch would fetch every wrap, when only the wishes of others are of interest.
-    Set<Hash> epochs = missing.isEmpty() ? Set.of(Hash.ZERO) : missing.keySet();
+    Set<Hash> epochs = wanted.isEmpty() ? Set.of(Hash.ZERO) : wanted;
     FetchKeys.Builder fetch = FetchKeys.newBuilder().setConversation(Protos.bytes(state.id()));
     epochs.forEach(epoch -> fetch.addEpochs(Protos.bytes(epoch)));
-    events.spareKey().ifPresent(spare -> fetch.setSpareKey(Protos.bytes(spare.id())));
     Consumer<RelayFrame> onReply =
         reply -> {
           fetching = null;
           extendPatience();
           reply.getKeys().getWantedList().forEach(events::onWanted);
           if (!unwrapAny(
+                  state.device(),
+                  own,
                   epoch -> Unwrapper.naming(epoch, reply.getKeys().getWrapsList()),
-                  missing.keySet())
+                  wanted)
               && mayWish) {
-            wish(missing);
+            wish(missing, wanted);
           }
         };
     askedAtMillis = state.steps().nowMillis();
@@ -239,7 +296,7 @@ public final class KeyFinder {
   }
 
   /** Patience is spent once, so a member who keeps posting bad wraps delays nobody again. */
-  private void wish(Map<Hash, Long> missing) {
+  private void wish(Map<Hash, Long> missing, Set<Hash> wanted) {
     lastWished = missing.keySet();
     newestWished = Collections.max(missing.values());
     wishes = wishes == null ? new Backoff(task, 500, 30_000) : wishes;
@@ -249,7 +306,7 @@ public final class KeyFinder {
     long patience = mayBeMember() ? PATIENCE_MILLIS : 0;
     patientUntilMillis = Math.min(patientUntilMillis, state.steps().nowMillis() + patience);
     if (mayBeMember()) {
-      askMembers(missing.keySet());
+      askMembers(wanted);
     }
   }
 
@@ -269,29 +326,26 @@ public final class KeyFinder {
     if (!keyring.unopened().isEmpty()) {
       PushedWraps pushed = events.pushedWraps();
       Set<Hash> missing = Sets.filter(keyring.unopened().keySet(), epoch -> !keyring.has(epoch));
-      unwrapAny(pushed::naming, missing);
+      unwrapAny(state.device(), own, pushed::naming, missing);
       missing.forEach(pushed::forget);
     }
   }
 
-  /** A push also holds the wraps for the user's other devices. */
-  private Optional<WrappingKey> keyFor(Wrap wrap) {
-    return wrap.getDevice().equals(Protos.bytes(state.device()))
-        ? Optional.of(own)
-        : events
-            .spareKey()
-            .filter(spare -> Protos.bytes(spare.id()).equals(wrap.getDevice()))
-            .map(Borrowed::key);
-  }
-
-  private boolean unwrapAny(Function<Hash, List<Wrap>> wrapsFor, Set<Hash> missing) {
-    Unwrapper unwrapper = new Unwrapper(state.id(), this::keyFor, wrapsFor);
+  /** A push or a reply also holds wraps for the user's other devices. */
+  private boolean unwrapAny(
+      Hash holder, WrappingKey secret, Function<Hash, List<Wrap>> wrapsFor, Set<Hash> missing) {
+    Unwrapper unwrapper =
+        new Unwrapper(
+            state.id(),
+            wrap -> Optional.of(secret).filter(_ -> wrap.getDevice().equals(Protos.bytes(holder))),
+            wrapsFor);
     boolean found = false;
     for (Hash epoch : missing) {
       for (WrappingKey.Unwrapped contents : unwrapper.open(epoch)) {
         found = true;
         state.put(state.view().with(KeyProof.withUnproved(state.view().keyring(), contents.key())));
         events.onGrantersHead(contents.signedHead());
+        events.onNewKey();
       }
     }
     return found;

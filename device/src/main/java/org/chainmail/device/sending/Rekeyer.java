@@ -75,7 +75,7 @@ final class Rekeyer {
   /** Whether it has something to write even if the outbox is empty. */
   boolean hasChores() {
     return rotating
-        || (owesEpoch() && !lacksRevocations)
+        || ((owesEpoch() || keys.owesMending()) && !lacksRevocations)
         || RosterUpkeep.isUrgent(state)
         || isInspecting();
   }
@@ -165,7 +165,7 @@ final class Rekeyer {
       return false;
     }
     if (isRosterUpToDate(run)) {
-      var _ = owesEpoch() ? openEpoch(run) : rotate(run);
+      var _ = owesEpoch() ? openEpoch(run) : rotating ? rotate(run) : mend(run);
     }
     return !run.entries.isEmpty();
   }
@@ -173,6 +173,10 @@ final class Rekeyer {
   private boolean rotate(Run run) {
     rotating &= isWorn(state.view()) && !lacksRevocations;
     return rotating && isMyTurn() && openEpoch(run);
+  }
+
+  private boolean mend(Run run) {
+    return keys.owesMending() && isMyTurn() && openEpoch(run);
   }
 
   private boolean isWorn(View view) {
@@ -285,10 +289,12 @@ final class Rekeyer {
     return Streams.concat(
             founding.stream(),
             state.view().rename().map(Control.Rename::epoch).stream(),
-            keyring.recent().stream())
+            keyring.recent().stream(),
+            keyring.roots().epochs().stream())
         .distinct()
         .map(keyring::proved)
         .filter(Objects::nonNull)
+        .limit(Epochs.MOST_EARLIER_KEYS)
         .toList();
   }
 

@@ -167,6 +167,8 @@ public record Warrants(
                 policy.keeper().isPresent()
                     ? policy.coversChats() || charter.policy() > 0 || !isChat(state)
                     : charter.keeper().isPresent())
+        // A keeper who is the last member holds the only keys, and stays to hand them to the next.
+        .filter(policy -> policy.keeper().isPresent() || !view.chosenMembers().isEmpty())
         .filter(_ -> revocations.isCurrent(clock.nowMillis()))
         .map(policy -> policy.change(view.access()))
         .filter(

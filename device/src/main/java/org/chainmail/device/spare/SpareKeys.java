@@ -1,11 +1,8 @@
 package org.chainmail.device.spare;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.people.OwnDevice;
@@ -13,24 +10,21 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.FirstFetch;
 import org.chainmail.device.conversation.Readiness;
+import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.NewDevices;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
-import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.device.link.AuthorityAsker;
-import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Steps;
-import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.Enrolling;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
-import org.chainmail.wire.authority.AuthorityReply;
-import org.chainmail.wire.authority.AuthorityRequest;
-import org.chainmail.wire.authority.Revoke;
 import org.jspecify.annotations.Nullable;
 
 /** A user's spare keys, from one of their devices: adding one, and reading history through one. */
@@ -38,11 +32,15 @@ public final class SpareKeys {
   /**
    * A spare key that is now in the directory.
    *
-   * @param waiting how many conversations this device could not give it yet. It keeps trying.
+   * @param waiting how many conversations this device could not give it whole yet. It keeps trying.
    * @param replaced how many {@linkplain OwnDevice#exposed exposed} spare keys have been revoked.
-   *     That is put off while any conversation waits.
+   * @param kept how many of them stay, since they may open more than the new one. They are revoked
+   *     once this device has {@linkplain #recover taken their keys} and no conversation waits.
    */
-  public record Added(Hash id, int waiting, int replaced) {}
+  public record Added(Hash id, int waiting, int replaced, int kept) {}
+
+  private static final String NOTE = "spare-keys";
+  private static final int SWEPT_AT_ONCE = 64;
 
   private final Signer signer;
   private final Trust trust;
@@ -55,9 +53,10 @@ public final class SpareKeys {
   private final NewDevices newDevices;
   private final Revocations revocations;
   private final AuthorityAsker authority;
-  private @Nullable SpareKeyGrants grants;
+  private final Replacement replacement;
+  private final Sweep sweep;
+  private List<Certificate> listed = List.of();
   private @Nullable HeadKeeper headKeeper;
-  private KeyFinder.@Nullable Borrowed opened;
 
   public SpareKeys(
       Signer signer,
@@ -70,6 +69,7 @@ public final class SpareKeys {
       DirectoryLookups directory,
       NewDevices newDevices,
       Revocations revocations,
+      KnownDecrees decrees,
       AuthorityAsker authority) {
     this.signer = signer;
     this.trust = trust;
@@ -82,6 +82,16 @@ public final class SpareKeys {
     this.newDevices = newDevices;
     this.revocations = revocations;
     this.authority = authority;
+    replacement =
+        new Replacement(
+            signer.certificate().subject(), steps, store, conversations, readiness, authority);
+    sweep =
+        new Sweep(
+            "swept/keys",
+            steps,
+            store,
+            SWEPT_AT_ONCE,
+            new SafekeepingSweep(conversations, () -> listed, decrees));
   }
 
   public RecoveryPhrase newPhrase() {
@@ -89,11 +99,16 @@ public final class SpareKeys {
   }
 
   /**
-   * Has the key certified, and gives it this device's conversations. The secret is not kept.
+   * {@link #certify} and {@link #adopt}, for a key that its user holds already.
    *
    * @param invitation from a sign-in or an operator. Empty will do in the device's first hour.
    */
   public void add(SpareKey key, String label, String invitation, Callback<Added> result) {
+    certify(key, label, invitation, result.after(spare -> adopt(spare, result)));
+  }
+
+  /** Puts a key in the directory. The secret is not kept. */
+  public void certify(SpareKey key, String label, String invitation, Callback<Certificate> result) {
     Enrolling enrolling = new Enrolling(Certificate.noSigningKey(), key.publicKey(), label);
     newDevices.expect(key.publicKey());
     readiness.whenCaughtUp(
@@ -101,43 +116,24 @@ public final class SpareKeys {
             authority.ask(
                 enrolling.redeem(invitation),
                 result.after(
-                    reply -> grantAll(enrolling.accept(reply.getEnrolled(), trust), result))));
+                    reply -> {
+                      refresh();
+                      result.accept(enrolling.accept(reply.getEnrolled(), trust));
+                    })));
   }
 
-  private void grantAll(Certificate spare, Callback<Added> result) {
-    grants()
-        .add(spare, (waiting, replaced) -> result.accept(new Added(spare.id(), waiting, replaced)));
-    refresh();
+  /** Gives it this device's conversations, and says what {@link #adopt} would now replace. */
+  public void stock(Certificate spare, Callback<Added> result) {
+    replacement.stock(
+        spare, stock -> result.accept(stock.asAdded(spare.id(), stock.covered().size())));
   }
 
-  /** Only now, since until another opens the whole history they are the way to it. */
-  private void revokeExposed(List<Hash> complete, IntConsumer then) {
-    String user = signer.certificate().subject().name();
-    Consumer<AuthorityReply> onListed =
-        reply -> {
-          List<OwnDevice> own = OwnDevice.allIn(reply);
-          boolean hasSound =
-              own.stream().anyMatch(it -> complete.contains(it.id()) && !it.exposed());
-          List<Hash> revoked = new ArrayList<>();
-          Countdown.forEach(
-              own.stream().filter(it -> hasSound && it.exposed()).map(OwnDevice::id).toList(),
-              (id, done) ->
-                  authority.ask(
-                      AuthorityRequest.newBuilder()
-                          .setRevoke(
-                              Revoke.newBuilder()
-                                  .setSubject(user)
-                                  .setCertificate(Protos.bytes(id))),
-                      Callback.of(
-                          _ -> {
-                            revoked.add(id);
-                            done.run();
-                          },
-                          _ -> done.run())),
-              () -> then.accept(revoked.size()));
-        };
-    authority.ask(
-        AuthorityRequest.newBuilder().setPerson(user), Callback.of(onListed, _ -> then.accept(0)));
+  /**
+   * Gives it this device's conversations, and has it replace the exposed keys. Its user must hold
+   * it.
+   */
+  public void adopt(Certificate spare, Callback<Added> result) {
+    replacement.begin(spare, result::accept);
   }
 
   /** Takes from a spare key's wraps all that this device lacks, and then forgets the secret. */
@@ -150,29 +146,40 @@ public final class SpareKeys {
             result.fail("that is not one of your spare keys, or it has been revoked");
             return;
           }
-          opened = new KeyFinder.Borrowed(spare.get().id(), key.wrappingKey());
-          store.unfinished().forEach(id -> conversations.review(id).keys.fetchAgain());
-          readiness.whenCaughtUp(
-              () -> {
-                opened = null;
-                result.accept(Done.DONE);
-              });
+          Recovery recovery =
+              new Recovery(steps, store, conversations, spare.get().id(), key.wrappingKey());
+          Runnable done = () -> replacement.resume(() -> result.accept(Done.DONE));
+          readiness.whenCaughtUp(() -> recovery.run(() -> readiness.whenCaughtUp(done)));
         });
   }
 
-  public Optional<KeyFinder.Borrowed> opened() {
-    return Optional.ofNullable(opened);
+  /** As last listed. A sign-in at a shared PC leaves them to the user's own devices. */
+  public List<Certificate> unrevoked() {
+    return listed.isEmpty()
+        ? listed
+        : listed.stream().filter(spare -> !revocations.isRevoked(spare.id())).toList();
   }
 
   public void start() {
-    if (SpareKeyGrants.isUnfinished(store)) {
-      grants().resume();
+    listed = store.note(NOTE, in -> in.list(Certificate::read)).orElse(List.of());
+    replacement.resume(() -> {});
+  }
+
+  /** Once the device has caught up, and whenever there is news from the authority. */
+  public void sweep() {
+    if (signer.certificate().signIn().isEmpty()) {
+      sweep.review();
     }
   }
 
   /** With all of the user's devices. Most users have no spare key, and then nothing is made. */
   public void onListed(List<Certificate> devices) {
     List<Certificate> spareKeys = devices.stream().filter(Certificate::isSpareKey).toList();
+    if (!spareKeys.equals(listed) && signer.certificate().signIn().isEmpty()) {
+      listed = spareKeys;
+      store.putNote(NOTE, new Encoder().list(listed, Certificate::write).toBytes());
+      readiness.whenCaughtUp(this::sweep);
+    }
     if (headKeeper == null && !spareKeys.isEmpty()) {
       headKeeper = new HeadKeeper(steps, store, signer, authority, firstFetch);
     }
@@ -192,20 +199,5 @@ public final class SpareKeys {
     } else {
       headKeeper.beforeClosing(then);
     }
-  }
-
-  private SpareKeyGrants grants() {
-    if (grants == null) {
-      grants =
-          new SpareKeyGrants(
-              steps,
-              store,
-              signer.certificate().subject(),
-              (id, device, then) -> conversations.review(id).grants().give(device, then),
-              this::revokeExposed,
-              revocations::isRevoked,
-              readiness::whenCaughtUp);
-    }
-    return grants;
   }
 }

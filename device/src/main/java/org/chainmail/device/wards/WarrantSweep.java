@@ -13,6 +13,8 @@ public record WarrantSweep(Warrants warrants, ActiveConversations conversations,
   /** With 150,000 devices, that is about 5,000 changes a second at most. */
   private static final long MOST_PAUSE_MILLIS = 60_000;
 
+  private static final long LIST_AWAITED_MILLIS = 5000;
+
   @Override
   public long version() {
     long policy = warrants.decrees().policy().map(RecordsPolicy::serial).orElse(0L);
@@ -21,16 +23,32 @@ public record WarrantSweep(Warrants warrants, ActiveConversations conversations,
 
   @Override
   public void visit(ConversationId id, Runnable then) {
-    if (!warrants.areDue(conversations.get(id).state)) {
-      then.run();
-      return;
+    whenListIsCurrent(
+        () -> {
+          if (warrants.areDue(conversations.get(id).state)) {
+            steps.task(() -> inspect(id, then)).in(steps.chance().nextLong(MOST_PAUSE_MILLIS));
+          } else {
+            then.run();
+          }
+        });
+  }
+
+  private void inspect(ConversationId id, Runnable then) {
+    whenListIsCurrent(
+        () -> {
+          conversations.get(id).inspect();
+          then.run();
+        });
+  }
+
+  /**
+   * A new policy revokes the last, and nothing seems due until that revocation has been fetched.
+   */
+  private void whenListIsCurrent(Runnable work) {
+    if (warrants.revocations().isCurrent(warrants.clock().nowMillis())) {
+      work.run();
+    } else {
+      steps.task(() -> whenListIsCurrent(work)).in(LIST_AWAITED_MILLIS);
     }
-    steps
-        .task(
-            () -> {
-              conversations.get(id).inspect();
-              then.run();
-            })
-        .in(steps.chance().nextLong(MOST_PAUSE_MILLIS));
   }
 }

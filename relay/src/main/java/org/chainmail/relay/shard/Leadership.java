@@ -242,14 +242,18 @@ final class Leadership {
         RelayFrame.newBuilder()
             .setKeysGranted(KeysGranted.newBuilder().setConversation(conversation))
             .build();
-    return stored(() -> wishingUsers(grant))
+    Operation operation =
+        op().setDevice(id(caller)).setUser(caller.user().name()).setGrant(grant).build();
+    return stored(
+            () -> {
+              var _ = reads.asGranter(caller.user(), grant, services.directory());
+              return wishingUsers(grant);
+            })
         .thenCompose(
             users ->
-                save(
-                        caller,
-                        conversation,
-                        op().setDevice(id(caller)).setUser(caller.user().name()).setGrant(grant))
-                    .thenApply(done -> announce(granted, users, done)));
+                sequencer
+                    .commit(List.of(operation))
+                    .thenApply(_ -> announce(granted, users, DONE)));
   }
 
   /** Whatever stops this also stops the request that brought them, which is then answered. */

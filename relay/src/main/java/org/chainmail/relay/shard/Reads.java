@@ -22,6 +22,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.LateOrders;
 import org.chainmail.relay.store.StoredEntries;
+import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.relay.Checkpoint;
 import org.chainmail.wire.relay.Chunk;
 import org.chainmail.wire.relay.Delivery;
@@ -32,6 +33,7 @@ import org.chainmail.wire.relay.FetchLineage;
 import org.chainmail.wire.relay.FetchRoster;
 import org.chainmail.wire.relay.GetChunk;
 import org.chainmail.wire.relay.GetMarks;
+import org.chainmail.wire.relay.Grant;
 import org.chainmail.wire.relay.Keys;
 import org.chainmail.wire.relay.Marks;
 import org.chainmail.wire.relay.Proofs;
@@ -121,6 +123,8 @@ final class Reads {
           epochs.add(Protos.hash(forAll.getSealed().substring(0, Hash.BYTES)));
         }
       }
+    } else if (!request.getSpareKey().isEmpty()) {
+      keys.addAllWraps(store.keys().wraps(view.id(), Hash.ZERO, epochs));
     }
     keys.addAllWraps(store.keys().wraps(view.id(), device.id(), epochs));
     if (!request.getSpareKey().isEmpty()) {
@@ -236,6 +240,24 @@ final class Reads {
   ChainState asMember(UserId user, ByteString conversation) {
     ChainState state = store.chain(Protos.conversation(conversation)).state();
     if (!state.access().isMember(user)) {
+      throw RequestRefused.noSuchConversation();
+    }
+    return state;
+  }
+
+  /** A member may give keys to anyone. A former keeper must still give them to the next. */
+  ChainState asGranter(UserId user, Grant grant, DirectoryState directory) {
+    ChainState state = view(user, grant.getConversation()).state;
+    if (state.access().isMember(user)) {
+      return state;
+    }
+    List<ByteString> keepersDevices =
+        state.access().charter().keeper().stream()
+            .flatMap(keeper -> directory.devices(keeper.user()).stream())
+            .map(device -> Protos.bytes(device.id()))
+            .toList();
+    if (grant.getWrapsCount() == 0
+        || !grant.getWrapsList().stream().map(Wrap::getDevice).allMatch(keepersDevices::contains)) {
       throw RequestRefused.noSuchConversation();
     }
     return state;

@@ -252,6 +252,7 @@ public final class Genesis {
       keyring =
           keyring
               .with(key)
+              .afterPassingOn(epoch, earlier.stream().map(EpochKey::commitment).toList())
               .withNewest(epoch, state.head().index() + 1, assignment.getCreatedMillis())
               .afterOpening(epoch)
               .withOpener(epoch, opener(opener, state.head().index()), Set.of());

@@ -149,6 +149,11 @@ public final class SimulatedDevice implements Program {
     return Optional.ofNullable(host).map(it -> it.store().view(conversation));
   }
 
+  /** From inside a step: changes a stored view behind the device's back. */
+  public void rewrite(ConversationId conversation, UnaryOperator<View> change) {
+    Objects.requireNonNull(host).store().put(change.apply(view(conversation).orElseThrow()));
+  }
+
   /** Looks into the store, which tells the device nothing. */
   public List<View> views() {
     return Objects.requireNonNull(host).store().conversations().stream()

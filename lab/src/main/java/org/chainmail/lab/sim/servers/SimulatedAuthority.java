@@ -189,6 +189,11 @@ public final class SimulatedAuthority {
     publish(change.addRevocations(revocationOf(device)));
   }
 
+  /** Revoking a retired spare key again has its wraps deleted. */
+  void deleteRetired(Certificate spare) {
+    publish(DirectoryChange.newBuilder().addRevocations(revocationOf(spare)));
+  }
+
   private ByteString revocationOf(Certificate device) {
     return Protos.bytes(Revocation.issue(device.id(), device.subject(), key).encode());
   }

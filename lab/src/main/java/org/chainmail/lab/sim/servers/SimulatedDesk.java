@@ -10,10 +10,15 @@ import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.SimulatedThread;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.DeviceRecord;
 import org.chainmail.wire.authority.Enrolled;
+import org.chainmail.wire.authority.People;
+import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
@@ -61,8 +66,29 @@ final class SimulatedDesk implements Gate {
         Certificate spare = authority.addSpareKey(device.subject(), key);
         yield reply.setEnrolled(Enrolled.newBuilder().setCertificate(Protos.bytes(spare.encode())));
       }
+      case PERSON -> reply.setPeople(People.newBuilder().addPeople(describe(device.subject())));
+      case REVOKE -> {
+        Hash id = Protos.hash(request.getRevoke().getCertificate());
+        authority.directory().retiredSpareKeys(device.subject()).stream()
+            .filter(spare -> spare.id().equals(id))
+            .toList()
+            .forEach(authority::deleteRetired);
+        yield reply.setDone(true);
+      }
       default -> reply.setRefused("a simulation does not answer that");
     };
+  }
+
+  private PersonRecord.Builder describe(UserId user) {
+    PersonRecord.Builder person = PersonRecord.newBuilder().setUser(user.name());
+    for (Certificate own : authority.directory().devicesAndRetiredKeys(user)) {
+      person.addDevices(
+          DeviceRecord.newBuilder()
+              .setId(Protos.bytes(own.id()))
+              .setSpareKey(own.isSpareKey())
+              .setExposed(authority.isRevoked(own)));
+    }
+    return person;
   }
 
   private AuthorityReply.Builder handOver(Handover.Request request) {

@@ -39,20 +39,29 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
     tellAuthor();
   }
 
-  /** Of messages that went against the user's will, once, and of a clock that is wrong. */
+  /**
+   * Of messages that went against the user's will, until readers know, and of a clock that is
+   * wrong.
+   */
   void tellAuthor() {
     List<Overruled> overruled = conversation.explainOverruled().join();
+    if (!overruled.isEmpty()) {
+      boolean _ = Waiting.until(action.patience, () -> !device.isOnline() || !hasPendingRemark());
+    }
     for (Overruled message : overruled) {
+      Outcome remark = device.outcome(message.remark().remarkId()).join().orElse(Outcome.PENDING);
       action.tell(
-          "#%d WAS SENT: it had already left when %s. Readers are told so. To withdraw it, send with --correct %d."
+          "#%d WAS SENT: it had already left when %s. %s To withdraw it, send with --correct %d."
               .formatted(
                   message.index(),
                   message.stop() == Refusal.CANCELLED ? "you cancelled it" : "it expired",
+                  remark instanceof Outcome.Saved
+                      ? "Readers are told so."
+                      : "Readers have not been told so yet.",
                   message.index()));
-      conversation.dismiss(message.id());
-    }
-    if (!overruled.isEmpty()) {
-      boolean _ = Waiting.until(action.patience, () -> !device.isOnline() || !hasPendingRemark());
+      if (!remark.equals(Outcome.PENDING)) {
+        conversation.dismiss(message.id());
+      }
     }
     long errorMinutes = Duration.ofMillis(device.time().join().errorMillis()).toMinutes();
     if (errorMinutes != 0) {

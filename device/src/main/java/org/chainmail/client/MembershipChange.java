@@ -15,6 +15,7 @@ import org.chainmail.protocol.UserId;
  * legal hold.
  *
  * @param staying those of {@code added} who were members already, so that only their rights change
+ * @param absent those of {@code removed} whom an earlier change had removed already
  * @param detail the new title if this device can read it, or the new keeper's login, or nothing
  */
 public record MembershipChange(
@@ -25,6 +26,7 @@ public record MembershipChange(
     List<UserId> removed,
     List<Control.Seat> added,
     List<UserId> staying,
+    List<UserId> absent,
     Cause cause,
     String detail)
     implements Item {
@@ -51,6 +53,25 @@ public record MembershipChange(
       List<UserId> removed,
       List<Control.Seat> added) {
     this(conversation, index, hash, sender, removed, added, List.of(), Cause.CHOSEN, "");
+  }
+
+  /** One that removes only members. */
+  public MembershipChange(
+      ConversationId conversation,
+      long index,
+      Hash hash,
+      Certificate sender,
+      List<UserId> removed,
+      List<Control.Seat> added,
+      List<UserId> staying,
+      Cause cause,
+      String detail) {
+    this(conversation, index, hash, sender, removed, added, staying, List.of(), cause, detail);
+  }
+
+  /** Those whose membership it ended. */
+  public List<UserId> leavers() {
+    return removed.stream().filter(user -> !absent.contains(user)).toList();
   }
 
   /** Those whom it made members. */

@@ -3,15 +3,19 @@ package org.chainmail.page;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
+import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 
 /**
@@ -22,13 +26,32 @@ import org.chainmail.protocol.Entry;
 record DoubtfulMessages(Session session, Unfinished unfinished) implements DeviceListener {
   private static final String LOCKED =
       "This computer locked before it was saved. Check that it still applies.";
+
+  /** What refuses this sign-in's void for one of these reasons refuses an earlier one's message. */
+  private static final Set<Refusal> BARRING =
+      Set.of(Refusal.SIGNED_IN_ELSEWHERE, Refusal.NOT_A_MEMBER, Refusal.DEVICE_REVOKED);
+
   private static final int ENTRIES_PER_STEP = 512;
   private static final Duration RETRY = Duration.ofSeconds(5);
 
   void check(WaitingMessage message) {
+    look(message, /* barred= */ false);
+  }
+
+  /** {@code barred} says that the earlier sign-in can no longer add to the chain. */
+  private void look(WaitingMessage message, boolean barred) {
     if (message.state() instanceof WaitingMessage.Doubtful doubt) {
       conversationOf(message)
-          .catchUp(resuming(message, summary -> scan(message, doubt, doubt.seen() + 1, summary)));
+          .catchUp(
+              resuming(
+                  message,
+                  summary ->
+                      scan(
+                          message,
+                          doubt.seen() + 1,
+                          summary,
+                          false,
+                          erased -> onAbsent(message, doubt, summary, erased, barred))));
     }
   }
 
@@ -43,31 +66,75 @@ record DoubtfulMessages(Session session, Unfinished unfinished) implements Devic
     }
   }
 
+  /** {@code absent} hears whether an erased message of the user's, which has no id, may be it. */
   private void scan(
-      WaitingMessage message, WaitingMessage.Doubtful doubt, long from, Summary summary) {
+      WaitingMessage message,
+      long from,
+      Summary summary,
+      boolean erased,
+      Consumer<Boolean> absent) {
     if (from > summary.head().index()) {
-      String reason = doubt.stop().map(Outboxes::inPlainWords).orElse(LOCKED);
-      // A restored relay may have lost it after colleagues had read it.
-      boolean restored = summary.restore().isPresent();
-      unfinished.put(
-          message.in(restored ? new WaitingMessage.Unknown() : new WaitingMessage.Stopped(reason)));
+      absent.accept(erased);
       return;
     }
     Consumer<List<StoredEntry>> search =
-        entries ->
-            entries.stream()
-                .filter(stored -> carries(stored.entry(), message))
-                .findAny()
-                .ifPresentOrElse(
-                    stored -> landed(message, stored.index()),
-                    () -> scan(message, doubt, from + ENTRIES_PER_STEP, summary));
+        entries -> {
+          List<StoredEntry> own =
+              entries.stream()
+                  .filter(stored -> stored.entry().sender().subject().equals(session.user()))
+                  .toList();
+          boolean anyErased = erased || own.stream().anyMatch(stored -> stored.entry().isErased());
+          own.stream()
+              .filter(stored -> carries(stored.entry(), message))
+              .findAny()
+              .ifPresentOrElse(
+                  stored -> landed(message, stored.index()),
+                  () -> scan(message, from + ENTRIES_PER_STEP, summary, anyErased, absent));
+        };
     conversationOf(message).history().entries(from, ENTRIES_PER_STEP, resuming(message, search));
+  }
+
+  private void onAbsent(
+      WaitingMessage message,
+      WaitingMessage.Doubtful doubt,
+      Summary summary,
+      boolean erased,
+      boolean barred) {
+    // A restored relay may have lost it after colleagues had read it.
+    if (erased || summary.restore().isPresent() || summary.status().isStopped()) {
+      unfinished.put(message.in(new WaitingMessage.Unknown()));
+    } else if (barred) {
+      String reason = doubt.stop().map(Outboxes::inPlainWords).orElse(LOCKED);
+      unfinished.put(message.in(new WaitingMessage.Stopped(reason)));
+    } else {
+      bar(message);
+    }
+  }
+
+  /**
+   * It may still be somewhere on its way. Once a later sign-in has written, an earlier one cannot,
+   * so a void decides.
+   */
+  private void bar(WaitingMessage message) {
+    Callback<Boolean> decided = resuming(message, barred -> look(message, barred));
+    SendWatcher watcher =
+        new SendWatcher() {
+          @Override
+          public void onSettled(Outcome outcome) {
+            if (outcome instanceof Outcome.Saved
+                || (outcome instanceof Outcome.Refused(Refusal why) && BARRING.contains(why))) {
+              decided.accept(true);
+            } else {
+              decided.fail("the void did not land");
+            }
+          }
+        };
+    conversationOf(message).change(new Control.Voided(), session.device().newSendId(), watcher);
   }
 
   /** A send's id can be read without the conversation's key. */
   private boolean carries(Entry entry, WaitingMessage message) {
-    return entry.sender().subject().equals(session.user())
-        && message.id().equals(MessageBody.sendId(entry));
+    return message.id().equals(MessageBody.sendId(entry));
   }
 
   private void landed(WaitingMessage message, long index) {

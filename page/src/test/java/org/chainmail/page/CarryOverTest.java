@@ -8,7 +8,9 @@ import java.util.Map;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
+import org.chainmail.client.store.StoredEntry;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Kind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,44 @@ class CarryOverTest extends WritingTest {
 
     assertThat(outbox()).isEmpty();
     assertThat(doctor.texts()).containsExactly("stop dose");
+  }
+
+  @Test
+  void aMessageIsCalledUnsentOnlyOnceTheChainBarsTheEarlierSignIn() {
+    nurse.cutOff();
+    send(1, "give 50 mg", Map.of());
+
+    signIn();
+
+    assertThat(outbox()).singleElement().asString().startsWith("refused: give 50 mg");
+    assertThat(store.entries(ward, 0, store.headIndex(ward)).getLast().entry())
+        .matches(
+            it -> it.header().kind() == Kind.VOID && it.sender().subject().name().equals("nurse"));
+  }
+
+  @Test
+  void aMessageThatLandedAndWasErasedIsNotCalledUnsent() {
+    nurse.hearNothing();
+    send(1, "stop dose", Map.of());
+    Leftovers atLock = left;
+    left = new Leftovers(new byte[0], 0, false);
+    nurse.cutOff();
+    signIn();
+    nurse.inStep(
+        (_, page) -> {
+          for (StoredEntry it : store.entries(ward, 1, store.headIndex(ward))) {
+            if (it.entry().header().kind() == Kind.MESSAGE) {
+              store.replace(
+                  ward,
+                  new StoredEntry(
+                      it.index(), it.previous(), it.link(), it.entry().withBodyErased()));
+            }
+          }
+          page.carryOver(store, List.of(atLock.bytes()), now -> left = now);
+        });
+    hospital.pass(Duration.ofSeconds(1));
+
+    assertThat(outbox()).containsExactly("unknown: stop dose.");
   }
 
   @Test

@@ -25,7 +25,7 @@ import org.chainmail.protocol.MalformedException;
  * not its name.
  */
 final class Photos {
-  private static final byte[] END_OF_JPEG = {(byte) 0xff, (byte) 0xd9};
+  private static final String END_OF_JPEG = "\u00ff\u00d9";
   private static final int JFIF_WITHOUT_THUMBNAIL_BYTES = 14;
   private static final int PNG_SIGNATURE_BYTES = 8;
   private static final Set<String> PNG_KEPT =
@@ -42,6 +42,7 @@ final class Photos {
       Set.of(
           "heic", "heix", "heim", "heis", "hevc", "hevx", "mif1", "mif2", "msf1", "avif", "avis");
   private static final String CANON_RAW = "crx ";
+  private static final Set<String> BIG_TIFF = Set.of("II+\0\10\0\0\0", "MM\0+\0\10\0\0");
   private static final String OLYMPUS_RAW = "IIRO\10\0\0\0";
 
   private Photos() {}
@@ -83,8 +84,7 @@ final class Photos {
       throw new MalformedException(
           "a photo of this kind can hide where it was taken; save it as JPEG or PNG, and send that");
     }
-    if (Exif.embedsPosition(file)
-        || (contains(file, "<x:xmpmeta") && contains(file, "exif:GPSLatitude"))) {
+    if (Exif.embedsPosition(file) || (contains(file, "<x:xmpmeta") && Xmp.hasPosition(file))) {
       throw new MalformedException(
           "a photo in this file records where it was taken; send it as a JPEG, or remove its location");
     }
@@ -96,11 +96,11 @@ final class Photos {
     if (holds(file, 4, "ftyp")) {
       return !isHeif(file) || contains(file, "Exif") || contains(file, "application/rdf+xml");
     }
-    if (holds(file, 0, OLYMPUS_RAW)) {
+    if (holds(file, 0, OLYMPUS_RAW) || BIG_TIFF.stream().anyMatch(it -> holds(file, 0, it))) {
       return true;
     }
     return (holds(file, 0, "II*\0") || holds(file, 0, "MM\0*"))
-        && (Exif.hasPosition(file) || contains(file, "GPSLatitude"));
+        && (Exif.hasPosition(file) || Xmp.hasPosition(file));
   }
 
   private static boolean isHeif(byte[] file) {
@@ -152,9 +152,28 @@ final class Photos {
 
     @Override
     public void visitSos(int marker, byte[] markerBytes, byte[] scans) {
-      int end = Bytes.indexOf(scans, END_OF_JPEG);
-      out.writeBytes(markerBytes);
-      out.write(scans, 0, end < 0 ? scans.length : end + END_OF_JPEG.length);
+      ByteBuffer in = ByteBuffer.wrap(Bytes.concat(markerBytes, scans));
+      // A progressive picture has several scans, and any segment may lie between two of them.
+      while (in.hasRemaining() && !holds(in.array(), in.position(), END_OF_JPEG)) {
+        if (startsSegment(in)) {
+          byte[] next = take(in, 2);
+          byte[] data = take(in, in.getChar() - 2);
+          if (draws(0xff00 | Byte.toUnsignedInt(next[1]), data)) {
+            write(next, data);
+          }
+        } else {
+          out.write(in.get());
+        }
+      }
+      out.writeBytes(take(in, Math.min(in.remaining(), END_OF_JPEG.length())));
+    }
+
+    /** Within a scan, 0xff comes only before a zero, another 0xff or a restart marker. */
+    private static boolean startsSegment(ByteBuffer in) {
+      int marker = in.remaining() < 2 ? 0 : in.getChar(in.position());
+      return marker >= JpegConstants.SOF0_MARKER
+          && marker != 0xffff
+          && (marker < JpegConstants.RST0_MARKER || marker > JpegConstants.RST7_MARKER);
     }
   }
 

@@ -28,7 +28,7 @@ record Tenure(UserId user, long from, long until) {
         (user, member) -> tenures.add(new Tenure(user, member.admittedAt(), Long.MAX_VALUE)));
     Map<UserId, Long> admittedAt = new HashMap<>();
     for (MembershipChange change : changes) {
-      for (UserId user : change.removed()) {
+      for (UserId user : change.leavers()) {
         tenures.add(new Tenure(user, admittedAt.getOrDefault(user, 0L), change.index()));
       }
       change.newcomers().forEach(user -> admittedAt.put(user, change.index()));

@@ -89,7 +89,19 @@ public record Outgoing(
 
   /** Whether it ended otherwise than its author meant, who must be told. */
   public boolean isSetback() {
-    return outcome instanceof Outcome.Refused || isUnknown() || isOverruled();
+    return !isEmpty() && (outcome instanceof Outcome.Refused || isUnknown() || isOverruled());
+  }
+
+  /** Whether it carries nothing: it only uses up a seq, or has been {@link #dismissed}. */
+  public boolean isEmpty() {
+    return intent instanceof Change(Control.Voided _);
+  }
+
+  /** Only its id and outcome, so that a repeat under that id still posts nothing. */
+  public Outgoing dismissed() {
+    Intent nothing = new Change(new Control.Voided());
+    return new Outgoing(
+        id, conversation, nothing, writtenAtMillis, expiresAtMillis, exposed, null, outcome);
   }
 
   public Outgoing asExposed() {

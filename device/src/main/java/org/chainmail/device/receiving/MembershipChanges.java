@@ -10,6 +10,7 @@ import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Seats;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
@@ -27,16 +28,20 @@ public final class MembershipChanges {
   /** Empty for one that only concerns devices. */
   public static Optional<MembershipChange> of(StoredEntry stored, View view) {
     return of(
-        stored.head(), stored.entry(), view.keyring().keys(), view.access().role().isPresent());
+        stored.head(),
+        stored.entry(),
+        view.keyring().keys(),
+        view.access().role().isPresent(),
+        view.roster().steps());
   }
 
   /** For a reader who has no key, and nothing but the entry. */
   public static Optional<MembershipChange> of(Head head, Entry entry) {
-    return of(head, entry, Map.of(), false);
+    return of(head, entry, Map.of(), false, List.of());
   }
 
   private static Optional<MembershipChange> of(
-      Head head, Entry entry, Map<Hash, EpochKey> keys, boolean withRole) {
+      Head head, Entry entry, Map<Hash, EpochKey> keys, boolean withRole, List<RosterStep> steps) {
     Control control = Seats.controlOf(entry);
     List<UserId> removed = control instanceof Control.Members change ? change.removed() : List.of();
     List<Control.Seat> added =
@@ -55,8 +60,20 @@ public final class MembershipChanges {
                     removed,
                     added,
                     control instanceof Control.Members change ? change.present() : List.of(),
+                    removed.stream().filter(user -> wasOut(user, head.index(), steps)).toList(),
                     cause,
                     detailOf(control, keys).orElse("")));
+  }
+
+  /** Two admins may race to remove one person, and both entries land. */
+  private static boolean wasOut(UserId user, long index, List<RosterStep> steps) {
+    for (int i = steps.size() - 1; i >= 0; i--) {
+      RosterStep step = steps.get(i);
+      if (step.index() < index && step.names(user)) {
+        return !Seats.usersAddedBy(step.control()).contains(user);
+      }
+    }
+    return false;
   }
 
   /** In a conversation with a role, only the rota gives such seats. */

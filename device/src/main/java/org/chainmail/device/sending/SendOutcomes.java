@@ -1,5 +1,6 @@
 package org.chainmail.device.sending;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.time.Duration;
@@ -9,12 +10,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.DeviceStore;
@@ -23,6 +26,7 @@ import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Task;
@@ -134,6 +138,9 @@ final class SendOutcomes {
    * back, and only the chain can then tell the device not to send it.
    */
   void cancel(Outgoing send) {
+    if (warnsReaders(send)) {
+      return;
+    }
     if (isFounding(send)) {
       stop(send, Refusal.CANCELLED);
     } else if (send.outcome() instanceof Outcome.Saved
@@ -159,9 +166,13 @@ final class SendOutcomes {
             Outcome.PENDING));
   }
 
-  /** Release 0.1.0 queued a void of its own after a cancellation. */
-  private static boolean isTrace(Outgoing send) {
-    return send.intent() instanceof Outgoing.Change(Control.Voided _);
+  /** A remark that a message went against its author's will. Nobody would send it again. */
+  private static boolean warnsReaders(Outgoing send) {
+    return send.intent() instanceof Outgoing.Post post
+        && Content.citationIn(post.payload())
+            .map(Citation::kind)
+            .filter(kind -> kind == Citation.Kind.CANCELLED || kind == Citation.Kind.EXPIRED)
+            .isPresent();
   }
 
   static boolean isFounding(Outgoing send) {
@@ -208,15 +219,17 @@ final class SendOutcomes {
       return;
     }
     Outgoing first = store.pending(state.id(), 1).stream().findFirst().orElse(null);
-    if (first == null || (kind == Kind.VOID && first.stopReason() != null)) {
+    if (first != null && kind == Kind.VOID && first.stopReason() != null) {
       return;
     }
     Outgoing landed = first;
-    if (!isCarriedBy(first, entry)) {
+    if (first != null && !isCarriedBy(first, entry)) {
       landed = isAlreadySaved(stored) || mayBeChore(entry) ? null : supersedeUpTo(stored);
     }
     if (landed != null) {
       onSaved(landed, stored, receipt);
+    } else if (kind != Kind.FOUND) {
+      ForgottenEntries.add(state, stored.index());
     }
   }
 
@@ -301,11 +314,13 @@ final class SendOutcomes {
 
   /**
    * For a restored conversation. A send that may have reached it must never move, or it could be on
-   * two chains. One that has stopped has no chain for its void. False if there is neither.
+   * two chains. False if none ended.
    */
   boolean endThoseThatStay() {
     List<Outgoing> staying =
-        allPending().stream().filter(send -> send.exposed() || send.stopReason() != null).toList();
+        allPending().stream()
+            .filter(send -> mayHaveLeft(send) || (send.stopReason() != null && !needsVoid(send)))
+            .toList();
     for (Outgoing send : staying) {
       if (mayHaveLeft(send)) {
         abandon(send);
@@ -326,10 +341,28 @@ final class SendOutcomes {
     return !staying.isEmpty();
   }
 
+  /**
+   * A stopped send goes on to the successor to be voided there, if a rollback of the disk could
+   * revive it, or may have hidden that it landed there.
+   */
+  private boolean needsVoid(Outgoing send) {
+    boolean inTime = state.steps().wallMillis() < send.expiresAtMillis();
+    return (send.stopReason() == Refusal.CANCELLED && inTime)
+        || (isInherited(send) && KnownSuccessor.of(state.id(), store).successor().isPresent());
+  }
+
   /** Moves sends that never left to the successor, ahead of those written there since. */
   void moveAllTo(SendOutcomes next) {
     List<Outgoing> later = HeldBackSends.takeAll(next.state);
-    allPending().forEach(send -> moveTo(next, send));
+    Supplier<ForgottenEntries> there = Suppliers.memoize(() -> ForgottenEntries.in(next.state));
+    for (Outgoing send : allPending()) {
+      if (isInherited(send)) {
+        moveInherited(next, send, there.get());
+      } else {
+        moveTo(next, send);
+      }
+    }
+    ForgottenEntries.clear(next.state);
     putLast(later);
     state.markChanged();
     next.state.markChanged();
@@ -346,10 +379,34 @@ final class SendOutcomes {
     return store.pending(state.id(), Integer.MAX_VALUE);
   }
 
+  /** The disk may have been rolled back since it first moved, and the successor then shows that. */
+  private void moveInherited(SendOutcomes next, Outgoing send, ForgottenEntries there) {
+    Optional<StoredEntry> carrier =
+        there.stored().stream().filter(it -> isCarriedBy(send, it.entry())).findFirst();
+    if (carrier.isPresent() && send.intent() instanceof Outgoing.Post) {
+      Receipt receipt = Objects.requireNonNull(next.state.view().receipt());
+      next.onSaved(handOver(next, send, send.intent()), carrier.get(), receipt);
+    } else if (carrier.isPresent()
+        || !there.whole()
+        || there.stored().stream().anyMatch(it -> it.entry().isErased())) {
+      abandon(send);
+    } else {
+      boolean overtaken = there.stored().stream().anyMatch(this::isUnaccountedFor);
+      moveTo(
+          next,
+          overtaken && send.stopReason() == null ? send.stoppedFor(Refusal.SUPERSEDED) : send);
+    }
+  }
+
+  private boolean isUnaccountedFor(StoredEntry own) {
+    Kind kind = own.entry().header().kind();
+    return kind == Kind.VOID || (kind == Kind.MESSAGE && !isAlreadySaved(own));
+  }
+
   /** Indexes mean nothing in the successor, so what rests on one is refused. */
   private void moveTo(SendOutcomes next, Outgoing send) {
-    if (isTrace(send) || send.intent() instanceof Outgoing.Change(Control.Erase _)) {
-      refuse(send, Refusal.RESTORED);
+    if (send.isEmpty() || send.intent() instanceof Outgoing.Change(Control.Erase _)) {
+      refuse(send, Objects.requireNonNullElse(send.stopReason(), Refusal.RESTORED));
       return;
     }
     Outgoing.Intent intent = send.intent();
@@ -358,13 +415,16 @@ final class SendOutcomes {
           state.view().standing().owed() != null
               || Crossings.hasNewsFor(state.user(), post.seen(), state);
       if (post.strict() && (missed || state.view().head().index() > post.seen())) {
-        refuse(send, Refusal.POSITION_TAKEN);
+        refuse(send, Objects.requireNonNullElse(send.stopReason(), Refusal.POSITION_TAKEN));
         return;
       }
       intent = post.inSuccessor(missed);
     }
-    store.forget(send.id());
-    store.put(
+    handOver(next, send, intent);
+  }
+
+  private Outgoing handOver(SendOutcomes next, Outgoing send, Outgoing.Intent intent) {
+    Outgoing moved =
         new Outgoing(
             send.id(),
             next.state.id(),
@@ -372,19 +432,22 @@ final class SendOutcomes {
             send.writtenAtMillis(),
             send.expiresAtMillis(),
             false,
-            null,
-            Outcome.PENDING));
+            send.stopReason(),
+            Outcome.PENDING);
+    store.forget(send.id());
+    store.put(moved);
     for (Ticket ticket : tickets.removeAll(send.id())) {
       next.tickets.put(send.id(), ticket);
       state.steps().afterCommit(() -> ticket.watcher.onQueued(next.state.id()));
     }
+    return moved;
   }
 
   /** Every run that held these sends competed for the seq that a void has now taken. */
   void onVoided(Set<SendId> victims) {
     for (SendId id : victims) {
       Outgoing send = store.outgoing(id);
-      if (send != null && send.isPending()) {
+      if (send != null && send.isPending() && (send.stopReason() != null || !warnsReaders(send))) {
         refuse(send, Objects.requireNonNullElse(send.stopReason(), Refusal.EARLIER_SEND_VOIDED));
       }
     }
@@ -460,10 +523,11 @@ final class SendOutcomes {
     }
     Outgoing settled = send.settled(outcome);
     store.put(settled);
-    if (isTrace(send)) {
-      store.forget(send.id()); // Nobody asked for it, so nobody hears of it.
-      task.soon();
+    if (send.isEmpty()) {
+      store.forget(send.id()); // It is no news to listeners.
+      answerTickets(settled);
     } else {
+      Changes.onSettled(settled, hasTicket(send.id()), state);
       report(settled);
     }
   }
@@ -473,12 +537,16 @@ final class SendOutcomes {
       return false;
     }
     state.listeners().tell(listener -> listener.onSettled(state.id(), send.id(), send.outcome()));
+    state.markChanged();
+    answerTickets(send);
+    return true;
+  }
+
+  private void answerTickets(Outgoing send) {
     tickets
         .removeAll(send.id())
         .forEach(
             ticket -> state.steps().afterCommit(() -> ticket.watcher.onSettled(send.outcome())));
-    state.markChanged();
     task.soon();
-    return true;
   }
 }

@@ -149,6 +149,32 @@ class PhotosTest {
     return Bytes.concat(described.toByteArray(), located.toByteArray());
   }
 
+  @Test
+  void aPositionOfZeroInXmpIsNoPosition() {
+    String xmp =
+        "%%PDF-1.7 <x:xmpmeta><d exif:GPSLatitude=\"0,0.00N\" a='1'/><exif:GPSLongitude>%s</exif:GPSLongitude> 2027";
+
+    assertThat(Photos.withoutMetadata(bytes(xmp.formatted("0,0.0E")))).isNotEmpty();
+    assertThatThrownBy(() -> Photos.withoutMetadata(bytes(xmp.formatted("32,35.0E"))))
+        .hasMessageContaining("where it was taken");
+  }
+
+  @Test
+  void whatLiesAfterAScanIsRemovedToo() throws IOException {
+    byte[] clean = Photos.withoutMetadata(picture("jpeg"));
+    String comment = "\u00ff\u00fe\0" + (char) (SECRET.length() + 2) + SECRET;
+    byte[] marked =
+        Bytes.concat(Arrays.copyOf(clean, clean.length - 2), bytes(comment + "\u00ff\u00d9"));
+
+    assertThat(Photos.withoutMetadata(marked)).isEqualTo(clean);
+  }
+
+  @Test
+  void aBigTiffIsRefusedSinceItsPositionCannotBeRead() {
+    assertThatThrownBy(() -> Photos.withoutMetadata(bytes("II+\0\10\0\0\0\20\0\0\0\0\0\0\0")))
+        .hasMessageContaining("where it was taken");
+  }
+
   static byte[] png() throws IOException {
     byte[] plain = picture("png");
     int afterHeader = 33;

@@ -1,0 +1,80 @@
+package org.chainmail.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.client.Item;
+import org.chainmail.client.MembershipChange;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Overruled;
+import org.chainmail.client.SendId;
+import org.chainmail.client.SendOptions;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.ConversationId;
+import org.junit.jupiter.api.Test;
+
+/** What ends otherwise than its author meant. */
+class SetbacksTest {
+  private final TestWard ward = new TestWard(1);
+  private final TestDevice doctor = ward.enrol("doctor");
+  private final TestDevice nurse = ward.enrol("nurse");
+  private final ConversationId id = ward.found(doctor, nurse);
+
+  @Test
+  void aRemovalThatExpiresLeavesANotice() {
+    doctor.cutOff();
+    removeNurse();
+
+    ward.pass(Duration.ofMinutes(3));
+
+    assertThat(doctor.call(DeviceCore::notices))
+        .singleElement()
+        .matches(it -> it.text().contains("(remove nurse) was NOT MADE"));
+  }
+
+  @Test
+  void aRemarkOutlastsTheVoidOfAMessageThatItTravelledWith() {
+    SendId order = doctor.send(id, "give 5 mg");
+    ward.settle();
+    doctor.step(() -> doctor.core.conversation(id).cancel(order));
+    Overruled went =
+        doctor.call(
+            core -> {
+              doctor.send(id, "pulse 80", SendOptions.DEFAULT.withExpiry(Duration.ofSeconds(3)));
+              return core.conversation(id).explainOverruled().getFirst();
+            });
+    doctor.connection.written.clear();
+    doctor.cutOff();
+    ward.pass(Duration.ofSeconds(10));
+
+    doctor.reachable = true;
+    ward.pass(Duration.ofMinutes(1));
+
+    assertThat(doctor.outcomes.get(went.remark().remarkId())).isInstanceOf(Outcome.Saved.class);
+    assertThat(nurse.texts).hasSize(2).doesNotContain("pulse 80");
+  }
+
+  @Test
+  void aSecondRemovalOfOnePersonEndsNoMembership() {
+    removeNurse();
+    removeNurse();
+    ward.settle();
+
+    List<Item> items = doctor.call(core -> core.conversation(id).history().between(1, 10));
+    assertThat(items)
+        .map(it -> ((MembershipChange) it).leavers())
+        .containsExactly(List.of(nurse.user()), List.of());
+  }
+
+  private SendId removeNurse() {
+    SendId send = doctor.call(DeviceCore::newSendId);
+    doctor.step(
+        () ->
+            doctor
+                .core
+                .conversation(id)
+                .changeMembers(List.of(nurse.user()), List.of(), send, SendWatcher.NONE));
+    return send;
+  }
+}

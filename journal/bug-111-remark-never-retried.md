@@ -1,0 +1,15 @@
+# The remark on a cancelled message was lost behind another send
+
+**Found by.** An independent check by a model, on real processes.
+
+**How it showed.** A cancelled message had landed. Its remark travelled behind a send that expired, and was refused with it. Its author was told that readers knew.
+
+**Cause.** A void refused all that was in flight, and any record under the remark's id counted as done.
+
+**Fix.** Such a remark stays queued through a void, and cannot be cancelled. A command says that readers are told only once the remark is saved, and repeats its warning until then.
+
+**Test.** `SetbacksTest.aRemarkOutlastsTheVoidOfAMessageThatItTravelledWith`.
+
+**What was weighed, or went wrong.** The other half is open: a message that was saved in time, while its device was off until after the expiry, is marked as expired. A receipt bears no time, so that device cannot tell it from one that a paused node saved late. Dropping the mark would hide the late one.
+
+**Cost.** None.

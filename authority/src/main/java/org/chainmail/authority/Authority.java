@@ -25,6 +25,7 @@ import org.chainmail.frames.directory.Invitation;
 import org.chainmail.frames.identity.ServerName;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.RecordsPolicy;
@@ -68,6 +69,7 @@ public final class Authority implements AutoCloseable {
   private final Registrar registrar;
   private final Decreer decreer;
   private final Certifier certifier;
+  private final Salvage salvage;
 
   private Authority(Path folder, Issuer issuer, InstantSource clock) throws IOException {
     this.folder = folder;
@@ -79,6 +81,7 @@ public final class Authority implements AutoCloseable {
     registrar = new Registrar(directory, ledger.numbers, issuer.signingKey());
     decreer = new Decreer(directory, issuer.signingKey());
     certifier = new Certifier(ledger, registrar, issuer, clock);
+    salvage = new Salvage(ledger, registrar, decreer, anchor().newTrust(Ed25519.fastest()));
     recordEarlierDepartures();
     retireEarlierSpareKeys();
     signHead();
@@ -308,6 +311,10 @@ public final class Authority implements AutoCloseable {
 
   Ledger ledger() {
     return ledger;
+  }
+
+  Salvage salvage() {
+    return salvage;
   }
 
   Certifier certifier() {

@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
  * made, so stopping needs no tidying up.
  */
 public final class AuthorityMain {
+  static final String STANDBY = "standby";
+
   private static final Logger LOG = LoggerFactory.getLogger(AuthorityMain.class);
 
   private AuthorityMain() {}
@@ -78,6 +80,6 @@ public final class AuthorityMain {
   static DirectoryMirror startStandby(Path folder, Issuer issuer, HostAndPort primary)
       throws IOException {
     return DirectoryMirror.start(
-        issuer.newIdentity(Role.OPERATOR, "standby"), folder, List.of(primary), _ -> {});
+        issuer.newIdentity(Role.OPERATOR, STANDBY), folder, List.of(primary), _ -> {});
   }
 }

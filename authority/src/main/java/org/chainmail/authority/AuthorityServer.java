@@ -39,13 +39,14 @@ import org.slf4j.LoggerFactory;
 public final class AuthorityServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuthorityServer.class);
   private static final Duration RESIGN_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration PATIENCE_WITH_SERVERS = Duration.ofSeconds(15);
   private static final int REQUESTS_IN_FLIGHT = 256;
   private static final int DEVICE_REQUESTS_IN_FLIGHT = 8;
   private static final int GUEST_REQUESTS_IN_FLIGHT = 1;
 
   private final Authority authority;
   private final AuthorityConfig config;
-  private final Followers followers = new Followers();
+  private final Copies copies;
   private final DeviceDesk devices;
   private final Desk desk;
   private final EventLoopGroup group = Transport.newGroup("authority", 2);
@@ -53,11 +54,13 @@ public final class AuthorityServer implements AutoCloseable {
   private final WebSocketServer server;
   private @Nullable TlsCredentials tls;
 
-  private AuthorityServer(Authority authority, AuthorityConfig config) throws IOException {
+  private AuthorityServer(Authority authority, AuthorityConfig config, Duration patience)
+      throws IOException {
     this.authority = authority;
     this.config = config;
     this.devices = new DeviceDesk(authority, config, this::advertised);
-    this.desk = new Desk(authority, devices, this::advertised, followers);
+    this.copies = new Copies(authority, patience);
+    this.desk = new Desk(authority, devices, this::advertised, copies);
 
     try {
       this.server =
@@ -77,10 +80,15 @@ public final class AuthorityServer implements AutoCloseable {
   }
 
   /** The caller keeps the authority, and closes it after this. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the group.
   public static AuthorityServer start(Authority authority, AuthorityConfig config)
       throws IOException {
-    AuthorityServer server = new AuthorityServer(authority, config);
+    return start(authority, config, PATIENCE_WITH_SERVERS);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the group.
+  static AuthorityServer start(Authority authority, AuthorityConfig config, Duration patience)
+      throws IOException {
+    AuthorityServer server = new AuthorityServer(authority, config, patience);
     long millis = RESIGN_INTERVAL.toMillis();
     server.group.scheduleAtFixedRate(
         () -> server.requests.execute(server::refresh), millis, millis, TimeUnit.MILLISECONDS);
@@ -99,13 +107,13 @@ public final class AuthorityServer implements AutoCloseable {
   }
 
   public Optional<String> whyNotReady() {
-    return desk.whyBehind();
+    return copies.whyBehind();
   }
 
   public void bindTo(MeterRegistry registry) {
     authority.directory().bindTo(registry);
     devices.bindTo(registry);
-    Gauge.builder("chainmail.authority.mirrors", followers::count).register(registry);
+    Gauge.builder("chainmail.authority.mirrors", copies.followers::count).register(registry);
   }
 
   @Override
@@ -201,7 +209,12 @@ public final class AuthorityServer implements AutoCloseable {
       AuthorityReply.Builder reply;
       try {
         reply = desk.answer(request, connection, peer);
-      } catch (AuthorityRefusal | MalformedException e) {
+      } catch (AuthorityRefusal e) {
+        reply =
+            AuthorityReply.newBuilder()
+                .setRefused(String.valueOf(e.getMessage()))
+                .setStored(e.isStored());
+      } catch (MalformedException e) {
         reply = AuthorityReply.newBuilder().setRefused(String.valueOf(e.getMessage()));
       } catch (IOException | RuntimeException e) {
         LOG.error("Could not serve {}", request.getKindCase(), e);

@@ -3,6 +3,7 @@ package org.chainmail.authority;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -55,21 +56,68 @@ final class Decreer {
     if (directory
         .decrees()
         .policy()
+        .filter(it -> !directory.isRevoked(it.id()))
         .filter(it -> it.keeper().equals(keeper) && it.coversChats() == order.getCoversChats())
         .isEmpty()) {
-      replacePolicy(keeper, order.getCoversChats(), change);
+      replacePolicy(keeper, order.getCoversChats(), 0, change);
     }
     return change;
   }
 
   private void replacePolicy(
-      Optional<UserId> keeper, boolean coversChats, DirectoryChange.Builder change) {
+      Optional<UserId> keeper, boolean coversChats, long above, DirectoryChange.Builder change) {
     Optional<RecordsPolicy> old = directory.decrees().policy();
     old.ifPresent(it -> revoke(it.id(), RecordsPolicy.SUBJECT, change));
-    RecordsPolicy next =
-        RecordsPolicy.issue(
-            old.map(RecordsPolicy::serial).orElse(0L) + 1, keeper, coversChats, key);
+    long revoked = directory.replacedDecrees(RecordsPolicy.SUBJECT) + change.getRevocationsCount();
+    long serial = Longs.max(above, revoked, old.map(RecordsPolicy::serial).orElse(0L)) + 1;
+    RecordsPolicy next = RecordsPolicy.issue(serial, keeper, coversChats, key);
     change.getDecreedBuilder().setRecordsPolicy(Protos.bytes(next.encode()));
+  }
+
+  /**
+   * For a policy that the directory has lost. It takes the place of one that it had replaced. One
+   * that was ordered since is signed again, so that devices rank it higher.
+   */
+  DirectoryChange.Builder meet(RecordsPolicy lost) {
+    DirectoryChange.Builder change = DirectoryChange.newBuilder();
+    RecordsPolicy held = directory.decrees().policy().orElse(null);
+    if (held != null && (held.serial() > lost.serial() || held.id().equals(lost.id()))) {
+      return change;
+    }
+    if (held == null || directory.isRevoked(held.id())) {
+      change.getDecreedBuilder().setRecordsPolicy(Protos.bytes(lost.encode()));
+    } else {
+      replacePolicy(held.keeper(), held.coversChats(), lost.serial(), change);
+    }
+    return change;
+  }
+
+  /** As {@link #meet(RecordsPolicy)}. */
+  DirectoryChange.Builder meet(Rota lost) {
+    DirectoryChange.Builder change = DirectoryChange.newBuilder();
+    Rota held = directory.decrees().rota(lost.role()).orElse(null);
+    if (held != null && (held.serial() > lost.serial() || held.id().equals(lost.id()))) {
+      return change;
+    }
+    if (held == null || directory.isRevoked(held.id())) {
+      change.getDecreedBuilder().addRotas(Protos.bytes(lost.encode()));
+    } else {
+      replaceRota(
+          held.role(), held.name(), held.people(), held.patienceSeconds(), lost.serial(), change);
+    }
+    return change;
+  }
+
+  /** Devices take a policy for replaced once as many have been revoked as its serial. */
+  DirectoryChange.Builder renumberPolicy() {
+    DirectoryChange.Builder change = DirectoryChange.newBuilder();
+    directory
+        .decrees()
+        .policy()
+        .filter(it -> !directory.isRevoked(it.id()))
+        .filter(it -> it.serial() <= directory.replacedDecrees(RecordsPolicy.SUBJECT))
+        .ifPresent(it -> replacePolicy(it.keeper(), it.coversChats(), 0, change));
+    return change;
   }
 
   DirectoryChange.Builder listRoles(List<ListRole> orders) throws AuthorityRefusal {
@@ -91,11 +139,12 @@ final class Decreer {
               : old.map(Rota::patienceSeconds).orElse(DEFAULT_PATIENCE_SECONDS);
       if (old.filter(
               it ->
-                  it.name().equals(order.getName())
+                  !directory.isRevoked(it.id())
+                      && it.name().equals(order.getName())
                       && it.people().equals(people)
                       && it.patienceSeconds() == patience)
           .isEmpty()) {
-        replaceRota(role, order.getName(), people, patience, change);
+        replaceRota(role, order.getName(), people, patience, 0, change);
         replacedBytes += old.map(it -> it.encode().length).orElse(0);
       }
     }
@@ -143,10 +192,23 @@ final class Decreer {
   }
 
   private void replaceRota(
-      UserId role, String name, List<UserId> people, int patience, DirectoryChange.Builder change) {
+      UserId role,
+      String name,
+      List<UserId> people,
+      int patience,
+      long above,
+      DirectoryChange.Builder change) {
     Optional<Rota> old = directory.decrees().rota(role);
     old.ifPresent(it -> revoke(it.id(), role, change));
-    Rota next = Rota.issue(role, name, people, patience, old.map(Rota::serial).orElse(0L) + 1, key);
+    // One that was revoked already had a successor, which some device may hold.
+    long taken =
+        old.map(
+                it ->
+                    directory.isRevoked(it.id())
+                        ? Math.max(it.serial(), directory.replacedDecrees(role)) + 1
+                        : it.serial())
+            .orElse(0L);
+    Rota next = Rota.issue(role, name, people, patience, Math.max(above, taken) + 1, key);
     change.getDecreedBuilder().addRotas(Protos.bytes(next.encode()));
   }
 
@@ -156,15 +218,17 @@ final class Decreer {
     directory
         .decrees()
         .policy()
+        .filter(policy -> !directory.isRevoked(policy.id()))
         .filter(policy -> policy.keeper().filter(leavers::contains).isPresent())
-        .ifPresent(policy -> replacePolicy(Optional.empty(), policy.coversChats(), change));
+        .ifPresent(policy -> replacePolicy(Optional.empty(), policy.coversChats(), 0, change));
     for (Rota rota :
         leavers.stream()
             .flatMap(user -> directory.decrees().rotasListing(user).stream())
+            .filter(it -> !directory.isRevoked(it.id()))
             .distinct()
             .toList()) {
       List<UserId> rest = rota.people().stream().filter(user -> !leavers.contains(user)).toList();
-      replaceRota(rota.role(), rota.name(), rest, rota.patienceSeconds(), change);
+      replaceRota(rota.role(), rota.name(), rest, rota.patienceSeconds(), 0, change);
     }
     return change;
   }
@@ -230,7 +294,9 @@ final class Decreer {
   }
 
   private void revoke(Hash replaced, UserId subject, DirectoryChange.Builder change) {
-    change.addRevocations(Protos.bytes(Revocation.issue(replaced, subject, key).encode()));
+    if (!directory.isRevoked(replaced)) {
+      change.addRevocations(Protos.bytes(Revocation.issue(replaced, subject, key).encode()));
+    }
   }
 
   private void requireOnStaff(UserId user) throws AuthorityRefusal {

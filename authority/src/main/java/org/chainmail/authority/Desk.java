@@ -5,14 +5,12 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
@@ -28,6 +26,7 @@ import org.chainmail.wire.authority.CertifyTls;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
+import org.chainmail.wire.authority.HandBack;
 import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.directory.AuthorityClient;
@@ -40,23 +39,25 @@ import org.slf4j.LoggerFactory;
 /** Decides who may ask the authority for what, and answers. Its calls block. */
 final class Desk {
   private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
-  private static final Duration FOLLOW_PATIENCE = Duration.ofSeconds(20);
+
+  private interface Change {
+    AuthorityReply.Builder make() throws IOException;
+  }
 
   private final Authority authority;
   private final DeviceDesk devices;
   private final StaffDesk staff;
-  private final Followers followers;
-  private final Map<UserId, Certificate> ahead = new ConcurrentHashMap<>();
+  private final Copies copies;
 
   Desk(
       Authority authority,
       DeviceDesk devices,
       Supplier<List<HostAndPort>> advertised,
-      Followers followers) {
+      Copies copies) {
     this.authority = authority;
     this.devices = devices;
     this.staff = new StaffDesk(authority, advertised);
-    this.followers = followers;
+    this.copies = copies;
   }
 
   /** The peer is null for a guest. */
@@ -68,20 +69,17 @@ final class Desk {
       return reply.setTimeMs(authority.nowMillis());
     }
     if (peer == null) {
-      if (request.hasRedeem() || request.hasFinishSignIn()) {
-        refuseDuringRepair();
-      }
-      return request.hasRedeem()
-          ? enrolled(authority.certifier().redeem(request.getRedeem()))
-          : devices.answerGuest(request);
+      return answerGuest(request);
     }
-    refuseIfRevoked(peer);
+    requireInGoodStanding(request, peer);
     if (DeviceDesk.serves(request, peer)) {
       return devices.answer(request, peer);
     }
     if (request.hasRedeem() && peer.role() == Role.DEVICE) {
-      refuseDuringRepair();
-      return enrolled(authority.certifier().addSpareKey(request.getRedeem(), peer));
+      return change(
+          request,
+          peer,
+          () -> enrolled(authority.certifier().addSpareKey(request.getRedeem(), peer)));
     }
     if (!isAllowed(request, peer)) {
       throw new AuthorityRefusal("only an operator may ask that, and this is " + peer);
@@ -99,17 +97,33 @@ final class Desk {
       case PERSON -> reply.setPeople(staff.person(request.getPerson()));
       case PEOPLE_AFTER -> reply.setPeople(staff.pageAfter(request.getPeopleAfter()));
       case ORDERS -> {
-        refuseIfBehind("");
-        reply.setRulings(staff.take(request.getOrders(), connection, peer));
-        yield request.getOrders().getApply() ? inForce(reply) : reply;
+        Change take = () -> reply.setRulings(staff.take(request.getOrders(), connection, peer));
+        refuseIfBehind(peer);
+        yield request.getOrders().getApply() ? change(request, peer, take) : take.make();
       }
-      case CERTIFY -> inForce(reply.setCertificates(encode(certify(request.getCertify(), peer))));
+      case CERTIFY -> {
+        Change certify = () -> reply.setCertificates(encode(certify(request.getCertify(), peer)));
+        yield certifiesOnlyServers(request.getCertify())
+            ? changeBeforeServersRun(request, peer, certify)
+            : change(request, peer, certify);
+      }
       case DECREES -> reply.setDecreed(authority.directory().decrees().all());
       case HANDOVERS -> reply.setSigned(authority.ledger().handovers(request.getHandovers()));
-      case HAND_OVER -> inForce(reply.setSigned(handOver(request.getHandOver(), peer)));
+      case HAND_OVER ->
+          change(request, peer, () -> reply.setSigned(handOver(request.getHandOver(), peer)));
       case NAME_KEEPER, LIST_ROLES, ANNOUNCE_RESTORE ->
-          inForce(reply.setDecreed(decree(request, peer)));
-      case REVOKE -> inForce(reply.setCertificates(encode(revoke(request.getRevoke(), peer))));
+          change(request, peer, () -> reply.setDecreed(decree(request, peer)));
+      case REVOKE ->
+          confirmed(
+              make(
+                  request,
+                  peer,
+                  () -> reply.setCertificates(encode(revoke(request.getRevoke(), peer)))));
+      case HAND_BACK -> {
+        copies.awaitSettled();
+        yield change(request, peer, () -> takeBack(request.getHandBack(), peer));
+      }
+      case DIRECTIONS -> reply.setEnrolled(devices.directions());
       case SITE -> reply.setSite(devices.site());
       case REDEEM,
           TIME,
@@ -121,15 +135,13 @@ final class Desk {
           KEEP_HEADS,
           PUSH_SUBSCRIPTION,
           WAKE,
-          HAND_BACK,
-          DIRECTIONS,
           KIND_NOT_SET ->
           throw new AuthorityRefusal("this release takes no such request from " + peer);
     };
   }
 
   void onClosed(Connection connection) {
-    followers.left(connection);
+    copies.followers.left(connection);
     staff.onClosed(connection);
   }
 
@@ -137,45 +149,79 @@ final class Desk {
     String own = peer.subject().name();
     return switch (peer.role()) {
       case OPERATOR -> true;
-      case RELAY, WITNESS -> request.hasFollow() || request.hasRenewTls();
+      case RELAY, WITNESS -> request.hasFollow() || request.hasRenewTls() || request.hasHandBack();
       case DEVICE ->
           request.getPerson().equals(own)
               || request.hasHandOver()
               || request.hasHandovers()
+              || request.hasHandBack()
+              || request.hasDirections()
               || (request.getRevoke().hasCertificate()
                   && request.getRevoke().getSubject().equals(own));
     };
   }
 
-  /** Waits for the mirrors to hold what has just been changed. */
-  private AuthorityReply.Builder inForce(AuthorityReply.Builder reply)
-      throws AuthorityRefusal, InterruptedException {
-    followers.awaitAllReach(authority.ledger().bytes());
-    // Only now, so that a node cannot prevent a revocation by claiming to be ahead.
-    refuseIfBehind("this is stored but NOT IN FORCE everywhere, so repeat it after the repair: ");
+  private AuthorityReply.Builder answerGuest(AuthorityRequest request)
+      throws IOException, InterruptedException {
+    if (request.hasRedeem()) {
+      return change(
+          request, null, () -> enrolled(authority.certifier().redeem(request.getRedeem())));
+    }
+    if (!request.hasFinishSignIn() && request.getSharedPc().getInvitation().isEmpty()) {
+      return devices.answerGuest(request);
+    }
+    // These may tie a login to an account, or use an invitation up.
+    refuseIfBehind(null);
+    AuthorityReply.Builder reply = devices.answerGuest(request);
+    copies.requireCopied();
     return reply;
   }
 
-  /** Says so if some mirror holds changes that this authority lacks, and has stopped following. */
-  Optional<String> whyBehind() {
-    List<String> names =
-        ahead.values().stream()
-            .filter(mirror -> !authority.directory().isRevoked(mirror.id()))
-            .map(mirror -> mirror.subject().name())
-            .sorted()
-            .toList();
-    return names.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            "the authority's directory lacks changes that %s hold, as after a restore: stop it, and copy in the largest 'directory' file"
-                .formatted(names));
+  private AuthorityReply.Builder change(
+      AuthorityRequest request, @Nullable Certificate peer, Change change)
+      throws IOException, InterruptedException {
+    refuseIfBehind(peer);
+    copies.requireFollowed();
+    return confirmed(make(request, peer, change));
   }
 
-  /** Two directories that have both grown cannot be merged. */
-  private void refuseIfBehind(String preface) throws AuthorityRefusal {
-    Optional<String> why = whyBehind();
+  /** A server's certificate needs no copy, since the server is listed again when it shows it. */
+  private AuthorityReply.Builder changeBeforeServersRun(
+      AuthorityRequest request, Certificate peer, Change change)
+      throws IOException, InterruptedException {
+    AuthorityReply.Builder reply = make(request, peer, change);
+    copies.spread();
+    return reply;
+  }
+
+  /** Judges the asker again in the same step, since a revocation may have come between. */
+  private AuthorityReply.Builder make(
+      AuthorityRequest request, @Nullable Certificate peer, Change change) throws IOException {
+    synchronized (authority.ledger()) {
+      if (peer != null) {
+        requireInGoodStanding(request, peer);
+      }
+      if (!request.hasRevoke()) {
+        refuseIfBehind(peer);
+      }
+      return change.make();
+    }
+  }
+
+  private AuthorityReply.Builder confirmed(AuthorityReply.Builder reply)
+      throws AuthorityRefusal, InterruptedException {
+    copies.spread();
+    copies.requireCopied();
+    return reply;
+  }
+
+  private void refuseIfBehind(@Nullable Certificate peer) throws AuthorityRefusal {
+    Optional<String> why = copies.whyBehind();
     if (why.isPresent()) {
-      throw new AuthorityRefusal(preface + why.get());
+      throw new AuthorityRefusal(
+          peer == null || peer.role() == Role.DEVICE
+              ? "the authority is being repaired, so try again later"
+              : why.get());
     }
   }
 
@@ -186,31 +232,30 @@ final class Desk {
         .forEach(
             device ->
                 authority.ledger().devices.onUsed(Protos.hash(device), authority.nowMillis()));
-    if (authority.ledger().holdsAllOf(follow)) {
-      ahead.remove(mirror.subject());
-      followers.reached(connection, follow.getOffset());
-    } else if (ahead.put(mirror.subject(), mirror) == null) {
-      LOG.error("{} holds changes that this directory lacks, so nobody can be enrolled", mirror);
-    }
-    return authority.ledger().feed(follow, FOLLOW_PATIENCE).toBuilder()
+    return copies.feed(follow, connection, mirror).toBuilder()
         .addAllWitnesses(devices.directions().getWitnessesList())
         .build();
   }
 
-  private void refuseDuringRepair() throws AuthorityRefusal {
-    if (whyBehind().isPresent()) {
-      throw new AuthorityRefusal("the authority is being repaired, so try again later");
+  private AuthorityReply.Builder takeBack(HandBack lost, Certificate peer) throws IOException {
+    if (peer.role() != Role.DEVICE) {
+      authority.salvage().takeEnrolments(lost.getChangesList());
     }
+    authority.salvage().takeRevocations(lost.getChangesList());
+    return AuthorityReply.newBuilder().setDone(true);
   }
 
-  private AuthorityReply.Builder enrolled(Certificate certificate) throws InterruptedException {
-    followers.awaitAllReach(authority.ledger().bytes());
+  private AuthorityReply.Builder enrolled(Certificate certificate) {
     return AuthorityReply.newBuilder()
         .setEnrolled(devices.directions().setCertificate(Protos.bytes(certificate.encode())));
   }
 
+  private static boolean certifiesOnlyServers(Certify certify) {
+    return certify.getApplicantsList().stream()
+        .allMatch(it -> ServerRole.of(claims(it).role()).isPresent());
+  }
+
   private List<Certificate> certify(Certify certify, Certificate operator) throws IOException {
-    refuseIfBehind("");
     if (certify.getApplicantsCount() > AuthorityClient.APPLICANTS_PER_REQUEST) {
       throw new AuthorityRefusal(
           "one request certifies " + AuthorityClient.APPLICANTS_PER_REQUEST + " keys at most");
@@ -256,7 +301,6 @@ final class Desk {
   }
 
   private Signed handOver(ByteString encoded, Certificate device) throws IOException {
-    refuseIfBehind("");
     Handover.Request request = Handover.Request.decode(encoded.toByteArray());
     if (!request.signer().equals(device)
         || !request.isAuthentic(authority.anchor().newTrust(Ed25519.fastest()))) {
@@ -268,7 +312,6 @@ final class Desk {
   }
 
   private Decreed decree(AuthorityRequest request, Certificate operator) throws IOException {
-    refuseIfBehind("");
     LOG.info("{} orders {}", operator, request.getKindCase());
     if (request.hasNameKeeper()) {
       return authority.nameKeeper(request.getNameKeeper());
@@ -284,9 +327,21 @@ final class Desk {
     return Protos.bytes(TlsKeys.encode(issued));
   }
 
-  private void refuseIfRevoked(Certificate peer) throws AuthorityRefusal {
+  /** A standby certifies itself, and is never listed. */
+  private void requireInGoodStanding(AuthorityRequest request, Certificate peer)
+      throws AuthorityRefusal {
     if (authority.directory().isRevoked(peer.id())) {
       throw new AuthorityRefusal(peer + " is revoked");
+    }
+    boolean keepsACopy =
+        ServerRole.of(peer.role()).isPresent()
+            || (peer.role() == Role.OPERATOR
+                && peer.subject().name().equals(AuthorityMain.STANDBY)
+                && (request.hasFollow() || request.hasHandBack()));
+    if (!keepsACopy && !authority.directory().lists(peer)) {
+      refuseIfBehind(peer);
+      throw new AuthorityRefusal(
+          peer + " is not in the directory, as after a restore, and must be replaced");
     }
   }
 

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import org.chainmail.frames.Protos;
-import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
@@ -82,15 +81,13 @@ final class Ledger implements AutoCloseable {
     notifyAll();
   }
 
-  /** What a mirror lacks. If that is nothing, waits up to {@code patience} for a change. */
+  /**
+   * What a mirror lacks, once {@link #holdsAllOf} it. If that is nothing, waits up to {@code
+   * patience} for a change.
+   */
   synchronized Feed feed(Follow mirror, Duration patience)
       throws IOException, InterruptedException {
     DirectoryLog.Position from = positionOf(mirror);
-    if (!holdsAllOf(mirror)) {
-      throw new AuthorityRefusal(
-          "this copy of the directory holds changes that the authority lacks, as after a restore:"
-              + " give the authority the longest copy");
-    }
     if (!closed && from.equals(log.end()) && mirror.getRevocationHead().equals(encodedHead())) {
       awaitChange(patience);
     }

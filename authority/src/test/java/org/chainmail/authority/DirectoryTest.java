@@ -52,7 +52,8 @@ class DirectoryTest {
   @BeforeEach
   void start(@TempDir Path root) throws IOException {
     hospital = new Hospital(root);
-    node = hospital.operator().newIdentity(Role.RELAY, "n1");
+    // Not listed, so that changes are confirmed before it follows.
+    node = hospital.authority.issuer().newIdentity(Role.RELAY, "n1");
   }
 
   @AfterEach
@@ -138,7 +139,8 @@ class DirectoryTest {
     try (Hospital other = new Hospital(hospital.root.resolve("other"))) {
       List<HostAndPort> addresses = List.of(other.address, hospital.address);
       try (AuthorityClient client = AuthorityClient.connect(hospital.operatorIdentity, addresses)) {
-        assertThat(client.certificates(new UserId("n1"))).containsExactly(node.certificate());
+        assertThat(client.certificates(new UserId("olga")))
+            .containsExactly(hospital.operatorIdentity.certificate());
       }
     }
   }
@@ -200,10 +202,11 @@ class DirectoryTest {
 
   @Test
   void revokingANodeThatClaimsToBeAheadLetsEnrolmentGoOn() throws Exception {
+    listNode();
     Path file = hospital.folder().resolve(DirectoryLog.FILE_NAME);
     byte[] backup = Files.readAllBytes(file);
-    hospital.enrol("alice");
     DirectoryMirror mirror = followingMirror();
+    hospital.enrol("alice");
     hospital.stop();
     Files.write(file, backup);
     hospital.start(hospital.folder());
@@ -291,6 +294,7 @@ class DirectoryTest {
   @ParameterizedTest
   @ValueSource(ints = {200, 400, -365})
   void aNodeRenewsItsTlsCertificateByItselfAndKeepsItsSigningKey(int ageInDays) throws Exception {
+    listNode();
     Path folder = hospital.root.resolve("n1-identity");
     Instant issued = Instant.now().minus(Duration.ofDays(ageInDays));
     node.renew(hospital.authority.issuer().newTlsCredentials(node.tls().name(), issued));
@@ -322,6 +326,79 @@ class DirectoryTest {
         .hasMessageContaining("already open");
     assertThatThrownBy(() -> Authority.create(hospital.folder()))
         .hasMessageContaining("already holds");
+  }
+
+  @Test
+  void aChangeThatNoServerHasCopiedIsNotConfirmed() throws Exception {
+    Certificate phone = hospital.enrol("alice");
+    Invitation unused = hospital.invite("bob");
+    listNode();
+    hospital.patience = Duration.ofMillis(200);
+    hospital.restart();
+
+    assertThatThrownBy(() -> hospital.redeem(unused, Keys.fresh()))
+        .hasMessageContaining("nothing was changed");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> hospital.operator().revokeLeaver(ALICE))
+          .hasMessageContaining("NOT YET SAFE");
+    }
+
+    DirectoryState copy = followingMirror().directory();
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreExceptions()
+        .until(() -> hospital.operator().revokeLeaver(ALICE).isEmpty());
+    assertThat(copy.isRevoked(phone.id())).isTrue();
+  }
+
+  @Test
+  void aServerThatCopiedARevocationOfARestoredAuthorityHandsItBackAfterTheRepair()
+      throws Exception {
+    Certificate phone = hospital.enrol("alice");
+    Identity witness = hospital.operator().newIdentity(Role.WITNESS, "w1");
+    Path file = hospital.folder().resolve(DirectoryLog.FILE_NAME);
+    byte[] backup = Files.readAllBytes(file);
+    DirectoryMirror ahead = followingMirror();
+    Certificate bobs = hospital.enrol("bob");
+    hospital.stop();
+    Files.write(file, backup);
+    hospital.start(hospital.folder());
+    DirectoryState emptied = hospital.mirror(witness, _ -> {}).directory();
+    until(() -> hospital.whyNotReady().isPresent());
+    assertThatThrownBy(() -> hospital.operator().revoke(ALICE, phone.id()))
+        .hasMessageContaining("NOT IN FORCE");
+    until(() -> emptied.isRevoked(phone.id()));
+
+    hospital.stop();
+    Files.copy(nodeFile(), file, StandardCopyOption.REPLACE_EXISTING);
+    hospital.patience = Duration.ofMillis(500);
+    hospital.start(hospital.folder());
+
+    until(() -> emptied.lists(bobs) && ahead.directory().isRevoked(phone.id()));
+    assertThat(emptied.isRevoked(phone.id())).isTrue();
+    assertThat(hospital.whyNotReady()).isEmpty();
+  }
+
+  @Test
+  void aServerThatTheDirectoryLostIsListedAgainWhenItFollows() throws Exception {
+    hospital.patience = Duration.ZERO;
+    hospital.restart();
+    DirectoryState directory = followingMirror().directory();
+
+    until(() -> directory.lists(node.certificate()));
+  }
+
+  @Test
+  void anOperatorThatTheDirectoryLostMayDoNothing() throws Exception {
+    Identity lost = hospital.authority.issuer().newIdentity(Role.OPERATOR, "oscar");
+    try (AuthorityClient client = AuthorityClient.connect(lost, List.of(hospital.address))) {
+      assertThatThrownBy(() -> client.invite(ALICE, "", Duration.ofDays(1)))
+          .hasMessageContaining("not in the directory");
+    }
+  }
+
+  private void listNode() throws IOException {
+    hospital.authority.certify(List.of(node.certificate().claims()));
   }
 
   private Path nodeFile() {

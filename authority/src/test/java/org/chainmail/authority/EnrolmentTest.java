@@ -190,7 +190,9 @@ class EnrolmentTest {
         new Keys(key.publicKey(), Keys.fresh().encryption()).claims("a", "");
     Signer device = new Signer(hospital.operator().certify(List.of(claims)).getFirst(), key);
     Certificate colleagues = hospital.enrol("alice");
-    Certificate namesake = hospital.operator().newIdentity(Role.RELAY, "a").certificate();
+    Identity node = hospital.operator().newIdentity(Role.RELAY, "a");
+    hospital.mirror(node, _ -> {});
+    Certificate namesake = node.certificate();
     try (AuthorityClient own = connect(new Identity(device, hospital.authority.anchor(), null))) {
       List<ThrowingCallable> forbidden =
           List.of(

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,9 @@ final class Hospital implements AutoCloseable {
   final HostAndPort address;
   Authority authority;
   volatile Duration clockAhead = Duration.ZERO;
+
+  /** How long the authority waits for servers, from its next start. */
+  Duration patience = Duration.ofSeconds(40);
 
   private final EventLoopGroup devices = Transport.newGroup("devices", 1);
   private final List<DirectoryMirror> mirrors = new ArrayList<>();
@@ -95,7 +99,8 @@ final class Hospital implements AutoCloseable {
         AuthorityServer.start(
             authority,
             new AuthorityConfig(
-                "127.0.0.1", port, List.of(), List.of(RELAY), List.of(WITNESS), browsers));
+                "127.0.0.1", port, List.of(), List.of(RELAY), List.of(WITNESS), browsers),
+            patience);
     operator = AuthorityClient.connect(operatorIdentity, List.of(server.address()));
   }
 
@@ -111,6 +116,10 @@ final class Hospital implements AutoCloseable {
   void restart() throws IOException {
     stop();
     start(folder());
+  }
+
+  Optional<String> whyNotReady() {
+    return server.whyNotReady();
   }
 
   AuthorityClient operator() {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.identity.Identity;
@@ -39,6 +40,11 @@ abstract class AuthorityAction extends Action {
   public final Integer call() throws IOException {
     try (AuthorityClient authority = connect()) {
       return run(authority);
+    } catch (AuthorityRefusal e) {
+      if (e.isStored()) {
+        throw new CommandFailure(Exit.PENDING, String.valueOf(e.getMessage()));
+      }
+      throw e;
     }
   }
 

@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
@@ -10,8 +11,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.chainmail.authority.Authority;
@@ -25,6 +28,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.wire.Ports;
+import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.directory.Enrolment;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Route;
@@ -270,6 +274,33 @@ class AuthorityCommandsTest {
             Certificate.noSigningKey(),
             phone.claims().encryptionKey());
     return authority.certify(List.of(claims)).getFirst();
+  }
+
+  @Test
+  void aSyncThatWasNotConfirmedKeepsItsInvitationsAndCanBeRunAgain() throws IOException {
+    enrol(operate(Exit.DONE, "invite", "gone"));
+    String list = staffList("user,staff number", "ada,1");
+    List<String> sync = List.of("sync", list, "--apply", "--out", path("sent.csv"));
+    Semaphore stalled = new Semaphore(0);
+    Identity node = authority.newIdentity(Role.RELAY, "n1");
+    try (DirectoryMirror mirror =
+        DirectoryMirror.start(
+            node,
+            root.resolve("n1"),
+            List.of(server.address()),
+            _ -> stalled.acquireUninterruptibly())) {
+      try {
+        await().atMost(Duration.ofMinutes(1)).until(() -> mirror.whyNotReady().isEmpty());
+        assertThat(operate(Exit.PENDING, sync)).contains("NOT YET SAFE", "run this command again");
+      } finally {
+        stalled.release(100);
+      }
+      operate(Exit.DONE, sync);
+
+      String row = Files.readAllLines(root.resolve("sent.csv")).getLast();
+      assertThat(enrol(row.substring(row.lastIndexOf(',') + 1)).subject().name()).isEqualTo("ada");
+      assertThat(root.resolve("sent.csv.unconfirmed")).doesNotExist();
+    }
   }
 
   @Test

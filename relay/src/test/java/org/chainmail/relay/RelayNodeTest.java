@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.chainmail.authority.Authority;
@@ -38,6 +39,7 @@ import org.chainmail.protocol.Head;
 import org.chainmail.protocol.History;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Verdict;
 import org.chainmail.wire.Ports;
 import org.chainmail.wire.relay.Append;
@@ -417,6 +419,19 @@ class RelayNodeTest {
   }
 
   private static RawDevice connect(String user) throws Exception {
-    return new RawDevice(client, address, staff.device(user));
+    Signer device = staff.device(user);
+    authority.certify(List.of(device.certificate().claims()));
+    // A node that is short of processor time may hear of it only after it has been confirmed.
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptions()
+        .until(() -> new RawDevice(client, address, device), Objects::nonNull);
+  }
+
+  @Test
+  void aDeviceThatTheDirectoryDoesNotListIsTurnedAway() {
+    assertThatThrownBy(() -> new RawDevice(client, address, staff.device("unlisted")))
+        .hasMessageContaining("does not list this device");
   }
 }

@@ -229,7 +229,7 @@ final class DeviceSession implements FrameHandler {
 
   void onTurn() {
     postsThisRound = 0;
-    if (rounds.directory().isRevoked(device.id())) {
+    if (rounds.directory().isRevoked(device.id()) || rounds.directory().isStrayOfALeaver(device)) {
       close(Disconnect.Reason.REVOKED, "this device is revoked");
     } else if (started) {
       sendBulletin();

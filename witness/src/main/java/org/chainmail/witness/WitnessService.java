@@ -105,7 +105,7 @@ public final class WitnessService implements Gate, AutoCloseable {
     if (peer.role() == Role.DEVICE && directory.head().isEmpty()) {
       throw new Disconnect(Disconnect.Reason.UNAVAILABLE, NO_DIRECTORY);
     }
-    if (directory.isRevoked(peer.id())) {
+    if (directory.isRevoked(peer.id()) || directory.isStrayOfALeaver(peer)) {
       throw new Disconnect(Disconnect.Reason.REVOKED, "this certificate is revoked");
     }
     return switch (peer.role()) {

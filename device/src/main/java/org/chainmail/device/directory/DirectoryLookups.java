@@ -99,9 +99,9 @@ public final class DirectoryLookups {
 
   /** Acts on the revocations that have been learned since the last call. */
   public void onRevocations() {
-    if (revocationsSeen < revocations.size()) {
-      List<Revocation> learned = revocations.since(revocationsSeen);
-      revocationsSeen = revocations.size();
+    List<Revocation> learned = revocations.since(revocationsSeen);
+    if (!learned.isEmpty()) {
+      revocationsSeen += learned.size();
       newDevices.onRevoked(learned);
       learned.forEach(decrees::onRevoked);
       learned.forEach(revocation -> onRevoked.accept(revocation.subject()));
@@ -153,7 +153,7 @@ public final class DirectoryLookups {
     } catch (MalformedException e) {
       return Optional.empty();
     }
-    if (revocations.nextWanted() > Math.max(from, revocations.size())) {
+    if (revocations.wantsMoreAfter(from)) {
       lookUp(Set.of(), _ -> {}); // The rest of a long list.
     }
     decrees.learn(directory);

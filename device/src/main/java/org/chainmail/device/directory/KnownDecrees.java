@@ -24,6 +24,7 @@ import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.RoleDuty;
@@ -217,6 +218,13 @@ public final class KnownDecrees {
         .filter(it -> it.serial() >= rota.serial())
         .or(() -> Optional.of(rota).filter(it -> it.isAuthentic(trust)))
         .map(it -> new Duty(it, handover));
+  }
+
+  Decreed.Builder policyAndRotas() {
+    Decreed.Builder held = Decreed.newBuilder();
+    policy.ifPresent(it -> held.setRecordsPolicy(Protos.bytes(it.encode())));
+    duties.values().forEach(duty -> held.addRotas(Protos.bytes(duty.rota().encode())));
+    return held;
   }
 
   private byte[] encode() {

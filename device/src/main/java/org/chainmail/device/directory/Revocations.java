@@ -5,11 +5,13 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
@@ -25,7 +27,10 @@ import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
-/** The device's verified copy of the authority's revocation list. It only grows. */
+/**
+ * The device's verified copy of the authority's revocation list. It never gives up a revocation.
+ * Those that a restored authority has lost follow the rest, until they have been handed back.
+ */
 public final class Revocations {
   private static final String NOTE = "revocations";
 
@@ -51,6 +56,14 @@ public final class Revocations {
   private final List<Revocation> unproven = new ArrayList<>(0);
   private final List<Revocation> list = new ArrayList<>(0);
   private Hash listHash = Hash.ZERO;
+
+  /** In the order in which they came, which a restore does not change. */
+  private final List<Revocation> learned = new ArrayList<>(0);
+
+  /** The authority's list from its start, while it seems not to be this one. */
+  private @Nullable List<Revocation> rereading;
+
+  private Consumer<List<Revocation>> onLost = _ -> {};
   private @Nullable RevocationHead newest;
 
   /** The last head that lost to the newest. It wins after all if the clock turns out wrong. */
@@ -74,9 +87,18 @@ public final class Revocations {
     onLearned.add(listener);
   }
 
+  /** Hears, with each head that lacks some, of the revocations that the authority has lost. */
+  public void onLost(Consumer<List<Revocation>> listener) {
+    onLost = listener;
+  }
+
   /** Whether the device holds all that the newest head it has seen lists. */
   boolean isWhole() {
-    return newest != null && newest.size() == list.size();
+    return newest != null && isOfThisList(newest);
+  }
+
+  private boolean isOfThisList(RevocationHead head) {
+    return head.size() == list.size() && head.list().equals(listHash);
   }
 
   /** When the authority last signed a list that the device holds whole. */
@@ -88,8 +110,9 @@ public final class Revocations {
     return list.size();
   }
 
-  List<Revocation> since(long position) {
-    return List.copyOf(list.subList((int) position, list.size()));
+  /** All but the first so many that the device learned. */
+  List<Revocation> since(long count) {
+    return List.copyOf(learned.subList((int) count, learned.size()));
   }
 
   /** What a store lists, without a device to run it. */
@@ -176,25 +199,122 @@ public final class Revocations {
   /** Takes somebody's word for the list from a position on, as far as the head bears it out. */
   public void learn(long from, List<Revocation> tail, RevocationHead head) {
     boolean unseen = !isSame(head, newest) && !isSame(head, passedOver);
-    if (head.size() < list.size()
-        || (head.size() == list.size() && !unseen)
+    boolean lacksSome = head.size() <= list.size() && !isOfThisList(head);
+    if ((lacksSome ? !mayFollowARestore(head) : (isOfThisList(head) && !unseen))
         || !head.isAuthentic(trust)) {
       return;
     }
-    if (unseen) {
-      clock.onSigned(head.issuedAtMillis());
-      weigh(head);
+    if (!lacksSome) {
+      if (unseen) {
+        clock.onSigned(head.issuedAtMillis());
+        weigh(head);
+      }
+      extend(from, tail, head);
+    } else if (hashOf(Hash.ZERO, list.subList(0, (int) head.size())).equals(head.list())) {
+      meet(List.copyOf(list.subList(0, (int) head.size())), head);
+      if (!isWhole()) {
+        return; // Nothing that the device relies on has changed.
+      }
+    } else {
+      newest = head;
+      passedOver = null;
+      startRereading();
     }
-    long known = nextWanted() - from;
-    if (known >= 0 && known < tail.size()) {
-      unproven.addAll(tail.subList((int) known, tail.size()));
-    }
-    if (nextWanted() >= head.size()) {
-      prove(unproven.subList(0, (int) (head.size() - list.size())), head);
-      unproven.clear();
-    }
+    reread(from, tail, head);
     dateWholeList();
     onLearned.forEach(Runnable::run);
+  }
+
+  /** Otherwise it is only a head from before the list grew. */
+  private boolean mayFollowARestore(RevocationHead head) {
+    return newest == null
+        || head.issuedAtMillis() > newest.issuedAtMillis()
+        || isSame(head, newest);
+  }
+
+  private void extend(long from, List<Revocation> tail, RevocationHead head) {
+    if (collect(unproven, list.size(), from, tail) < head.size()) {
+      return;
+    }
+    List<Revocation> added = List.copyOf(unproven.subList(0, (int) (head.size() - list.size())));
+    unproven.clear();
+    if (!hashOf(listHash, added).equals(head.list())) {
+      startRereading();
+    } else if (!added.isEmpty()) {
+      added.forEach(this::add);
+      keep(false);
+    }
+  }
+
+  private void startRereading() {
+    rereading = rereading == null ? new ArrayList<>() : rereading;
+  }
+
+  private void reread(long from, List<Revocation> tail, RevocationHead head) {
+    if (isWhole()) {
+      rereading = null;
+    }
+    if (rereading != null && collect(rereading, 0, from, tail) >= head.size()) {
+      List<Revocation> theirs = List.copyOf(rereading.subList(0, (int) head.size()));
+      rereading.clear();
+      if (hashOf(Hash.ZERO, theirs).equals(head.list())) {
+        rereading = null;
+        meet(theirs, head);
+      }
+    }
+  }
+
+  /**
+   * Adds what is new in a tail to a part that starts at a position, and gives where it now ends.
+   */
+  private static long collect(List<Revocation> part, long start, long from, List<Revocation> tail) {
+    long known = start + part.size() - from;
+    if (known >= 0 && known < tail.size()) {
+      part.addAll(tail.subList((int) known, tail.size()));
+    }
+    return start + part.size();
+  }
+
+  /** Takes the order of a whole list that the authority signed, and keeps all that it lacks. */
+  private void meet(List<Revocation> theirs, RevocationHead head) {
+    List<Revocation> lost = without(list, theirs);
+    List<Revocation> joined = Stream.concat(theirs.stream(), lost.stream()).toList();
+    Hash joinedHash = hashOf(head.list(), lost);
+    if (!joinedHash.equals(listHash)) {
+      without(theirs, list).forEach(this::note);
+      list.clear();
+      list.addAll(joined);
+      listHash = joinedHash;
+      unproven.clear();
+      newest = head;
+      passedOver = null;
+      keep(true);
+    }
+    if (!lost.isEmpty()) {
+      onLost.accept(lost);
+    }
+  }
+
+  private static List<Revocation> without(List<Revocation> all, List<Revocation> others) {
+    Set<Hash> seen = new HashSet<>(others.stream().map(Revocation::certificate).toList());
+    return all.stream().filter(it -> seen.add(it.certificate())).toList();
+  }
+
+  private static Hash hashOf(Hash start, List<Revocation> added) {
+    Hash hash = start;
+    for (Revocation revocation : added) {
+      hash = revocation.appendTo(hash);
+    }
+    return hash;
+  }
+
+  /** Another process may have stored more. */
+  private void keep(boolean reordered) {
+    List<Revocation> stored = stored(store);
+    if (reordered || stored.size() < list.size() || !without(list, stored).isEmpty()) {
+      List<Revocation> all = Stream.concat(list.stream(), without(stored, list).stream()).toList();
+      store.putNote(NOTE, new Encoder().list(all, (r, out) -> out.raw(r.encode())).toBytes());
+    }
   }
 
   /** The clock may have been set, so that another head is now the newest. */
@@ -222,30 +342,27 @@ public final class Revocations {
 
   /** A long list arrives in parts, and only the whole can be checked against its head. */
   long nextWanted() {
-    return (long) list.size() + unproven.size();
+    return rereading != null ? rereading.size() : (long) list.size() + unproven.size();
   }
 
-  private void prove(List<Revocation> added, RevocationHead head) {
-    Hash extended = listHash;
-    for (Revocation revocation : added) {
-      extended = revocation.appendTo(extended);
-    }
-    if (!added.isEmpty() && extended.equals(head.list())) {
-      added.forEach(this::add);
-      if (stored(store).size() < list.size()) {
-        store.putNote(NOTE, new Encoder().list(list, (r, out) -> out.raw(r.encode())).toBytes());
-      }
-    }
+  /** Whether an answer from a position has left the device in the middle of a list. */
+  boolean wantsMoreAfter(long from) {
+    return rereading != null ? nextWanted() != from : nextWanted() > Math.max(from, list.size());
   }
 
   private boolean supersedes(RevocationHead head, RevocationHead other) {
     if (head.size() != other.size()) {
-      return head.size() > other.size();
+      return head.size() > other.size() ? !outdates(other, head) : outdates(head, other);
     }
     boolean early = isEarly(head, clock.nowMillis());
     return early == isEarly(other, clock.nowMillis())
         ? head.issuedAtMillis() > other.issuedAtMillis()
         : !early;
+  }
+
+  /** Only a restore makes a list shorter, and then the longer one may be gone for good. */
+  private boolean outdates(RevocationHead shorter, RevocationHead longer) {
+    return isEarly(shorter, longer.issuedAtMillis()) && !isEarly(shorter, clock.nowMillis());
   }
 
   private static boolean isEarly(RevocationHead head, long nowMillis) {
@@ -254,17 +371,22 @@ public final class Revocations {
 
   private static boolean isSame(RevocationHead head, @Nullable RevocationHead other) {
     return other != null
-        && head.size() == other.size()
+        && head.list().equals(other.list())
         && head.issuedAtMillis() == other.issuedAtMillis();
   }
 
   private void add(Revocation revocation) {
     list.add(revocation);
+    listHash = revocation.appendTo(listHash);
+    note(revocation);
+  }
+
+  private void note(Revocation revocation) {
+    learned.add(revocation);
     // A retired spare key is listed again when its wraps are to go.
     if (byCertificate.put(revocation.certificate(), revocation) == null) {
       (revocation.isDeparture() ? departures : byUser).put(revocation.subject(), revocation);
     }
-    listHash = revocation.appendTo(listHash);
   }
 
   private static List<Revocation> stored(DeviceStore store) {

@@ -2,6 +2,7 @@ package org.chainmail.device.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.chainmail.client.store.MemoryStore;
@@ -13,6 +14,8 @@ import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RevocationsTest {
   private final SigningKey authority = SigningKey.generate(Ed25519.portable());
@@ -39,11 +42,54 @@ class RevocationsTest {
           .toList();
 
   private RevocationHead head(int size, long atMillis, SigningKey signer) {
+    return head(list.subList(0, size), atMillis, signer);
+  }
+
+  private static RevocationHead head(List<Revocation> of, long atMillis, SigningKey signer) {
     Hash hash = Hash.ZERO;
-    for (Revocation revocation : list.subList(0, size)) {
+    for (Revocation revocation : of) {
       hash = revocation.appendTo(hash);
     }
-    return RevocationHead.issue(size, hash, atMillis, signer);
+    return RevocationHead.issue(of.size(), hash, atMillis, signer);
+  }
+
+  /** As a node does, one revocation at a time. */
+  private void serve(List<Revocation> theirs, long atMillis) {
+    long from;
+    do {
+      from = known.nextWanted();
+      known.learn(
+          from, theirs.stream().skip(from).limit(1).toList(), head(theirs, atMillis, authority));
+    } while (known.wantsMoreAfter(from));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "02", "2", "023"})
+  void whatARestoredAuthorityLostIsHandedBackAndNothingIsForgotten(String restored) {
+    List<Revocation> lost = new ArrayList<>();
+    known.onLost(lost::addAll);
+    serve(list.subList(0, 2), 0);
+    List<Revocation> theirs = new ArrayList<>();
+    restored.chars().forEach(digit -> theirs.add(list.get(digit - '0')));
+
+    serve(theirs, 1);
+    assertThat(lost).contains(list.get(1)).doesNotContainAnyElementsOf(theirs);
+    theirs.addAll(lost.reversed());
+    serve(theirs, 2);
+
+    assertThat(known.isCurrent(2 + RevocationHead.LIFETIME.toMillis())).isTrue();
+    assertThat(known.since(0)).hasSameSizeAs(theirs);
+    assertThat(Revocations.certificatesIn(store))
+        .containsExactlyInAnyOrderElementsOf(theirs.stream().map(Revocation::certificate).toList());
+  }
+
+  @Test
+  void aHeadWhoseListWasLostBeforeItCouldBeFetchedIsNotAwaitedForEver() {
+    known.learn(0, List.of(), head(2, 0, authority));
+
+    serve(list.subList(0, 1), 600_000);
+
+    assertThat(known.isCurrent(600_000)).isTrue();
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Gate;
 import org.chainmail.wire.transport.Transport;
@@ -42,6 +43,7 @@ class BrowserTamperingTest extends LyingRelayTest {
 
   private final UserId mina = new UserId("mina");
   private AuthorityServer authority;
+  private DirectoryMirror copy;
   private PageSite site;
   private Network network;
   private Tab phone;
@@ -53,6 +55,7 @@ class BrowserTamperingTest extends LyingRelayTest {
             hospital.authority(),
             AuthorityConfig.local(
                 keysByHome.get(nurse.home()).relays(), hospital.witnessAddresses()));
+    copy = hospital.copyDirectoryFrom(authority.address());
     site = new PageSite(hospital.authority().anchor(), authority.address());
     network = new Network();
     Identity operator = hospital.authority().newIdentity(Role.OPERATOR, "operator");
@@ -69,6 +72,7 @@ class BrowserTamperingTest extends LyingRelayTest {
   void stop() throws IOException {
     network.close();
     site.close();
+    copy.close();
     authority.close();
   }
 

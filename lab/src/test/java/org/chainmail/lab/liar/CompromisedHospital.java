@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Ports;
+import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Transport;
 import org.chainmail.witness.Witness;
@@ -87,6 +89,12 @@ public final class CompromisedHospital implements AutoCloseable {
 
   public Authority authority() {
     return authority;
+  }
+
+  /** The authority confirms no change until a node has copied it. */
+  public DirectoryMirror copyDirectoryFrom(HostAndPort address) throws IOException {
+    return DirectoryMirror.start(
+        node, Files.createTempDirectory(folder, "copy"), List.of(address), _ -> {});
   }
 
   public Identity node() {

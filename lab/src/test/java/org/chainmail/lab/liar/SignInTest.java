@@ -16,6 +16,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.AuthorityClient;
+import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 class SignInTest extends Story {
   private final SpareKey key = RecoveryPhrase.generate(new SecureRandom()).key();
   private AuthorityServer authority;
+  private DirectoryMirror copy;
   private Branch beforeTheOrder;
 
   @BeforeEach
@@ -33,6 +35,7 @@ class SignInTest extends Story {
         AuthorityServer.start(
             hospital.authority(),
             AuthorityConfig.local(hospital.credentialsOf(alice).relays(), List.of()));
+    copy = hospital.copyDirectoryFrom(authority.address());
     hospital
         .authority()
         .certify(
@@ -54,6 +57,7 @@ class SignInTest extends Story {
 
   @AfterEach
   void stopAuthority() {
+    copy.close();
     authority.close();
   }
 

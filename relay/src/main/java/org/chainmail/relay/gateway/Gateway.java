@@ -107,11 +107,14 @@ public final class Gateway implements Gate {
 
   @Override
   public FrameHandler admit(Connection connection, Certificate peer) throws Disconnect {
-    if (mirror.directory().isRevoked(peer.id())) {
+    if (isShutOut(peer)) {
       throw revoked();
     }
     switch (peer.role()) {
-      case DEVICE -> requireRoomFor(peer);
+      case DEVICE -> {
+        requireRoomFor(peer);
+        requireListed(peer);
+      }
       case OPERATOR -> {}
       case RELAY, WITNESS ->
           throw new Disconnect(Disconnect.Reason.WRONG_ROLE, "this port is for devices");
@@ -129,6 +132,20 @@ public final class Gateway implements Gate {
     mirror.noteUse(peer);
     connection.write(welcome());
     return session;
+  }
+
+  private boolean isShutOut(Certificate peer) {
+    return mirror.directory().isRevoked(peer.id())
+        || (peer.role() == Role.OPERATOR && mirror.directory().isStrayOfALeaver(peer));
+  }
+
+  /** One that the directory has lost could be neither seen nor revoked with its user. */
+  private void requireListed(Certificate device) throws Disconnect {
+    if (!mirror.directory().lists(device)) {
+      throw new Disconnect(
+          Disconnect.Reason.NOT_CERTIFIED,
+          "the hospital's directory does not list this device. If that lasts, enrol it again");
+    }
   }
 
   private void requireRoomFor(Certificate device) throws Disconnect {
@@ -198,7 +215,7 @@ public final class Gateway implements Gate {
 
   /** Cuts off whoever the directory now lists as revoked, and tells the rest that it has grown. */
   public void onRevocation() {
-    closeWhere(peer -> mirror.directory().isRevoked(peer.id()), revoked());
+    closeWhere(peer -> isShutOut(peer) || mirror.directory().isStrayOfALeaver(peer), revoked());
     mirror.directory().head().filter(head -> head.size() > revocationsTold).ifPresent(this::tell);
   }
 

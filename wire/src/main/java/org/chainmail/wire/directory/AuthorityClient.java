@@ -52,7 +52,7 @@ import org.chainmail.wire.transport.WebSocketClient;
 
 /**
  * An operator's connection to a running authority. Calls block, and throw {@link AuthorityRefusal}
- * if the authority says no. A change returns once it is durable and the nodes that keep up hold it.
+ * if the authority says no. A change returns once a server has copied it, and all that keep up.
  * Thread-safe.
  */
 public final class AuthorityClient implements AutoCloseable {

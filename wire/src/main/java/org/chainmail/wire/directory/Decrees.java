@@ -47,6 +47,10 @@ public final class Decrees {
     listener = next;
   }
 
+  Listener listener() {
+    return listener;
+  }
+
   public synchronized Optional<RecordsPolicy> policy() {
     return policy;
   }

@@ -122,6 +122,13 @@ public final class DirectoryLog implements AutoCloseable {
     end = next;
   }
 
+  /** Leaves this file with none. */
+  synchronized void moveRecordsTo(Path kept, TrustAnchor anchor) throws IOException {
+    PrivateFiles.write(kept, bytesAt(0, Math.toIntExact(end.offset)));
+    file.setLength(START);
+    end = start(anchor);
+  }
+
   public synchronized boolean passesThrough(Position position) throws IOException {
     return position.offset >= START
         && position.offset <= end.offset
@@ -143,7 +150,7 @@ public final class DirectoryLog implements AutoCloseable {
     file.close();
   }
 
-  private static Position start(TrustAnchor anchor) {
+  static Position start(TrustAnchor anchor) {
     return new Position(START, Hash.digest(anchor.encode()));
   }
 

@@ -38,6 +38,7 @@ import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Feed;
 import org.chainmail.wire.authority.Follow;
+import org.chainmail.wire.authority.HandBack;
 import org.chainmail.wire.authority.RenewTls;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.identity.PrivateFiles;
@@ -63,6 +64,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private static final String HEAD_FILE = "revocation-head";
   private static final String WITNESSES_FILE = "witnesses";
   private static final int USES_PER_REQUEST = 20_000;
+  private static final int HAND_BACK_BYTES = 256 << 10;
   private static final Duration REDIAL_PAUSE = Duration.ofMillis(250);
 
   private final Identity identity;
@@ -72,11 +74,15 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private final DirectoryState directory = new DirectoryState();
   private final ChangeParts parts = new ChangeParts();
   private final Set<Hash> used = ConcurrentHashMap.newKeySet();
-  private final DirectoryLog log;
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final Thread follower =
       Thread.ofPlatform().name("directory").daemon().unstarted(this::run);
   private final EventLoopGroup group;
+  private final DirectoryLog log;
+
+  /** Another than the one that is served, while that is a branch that has been given up. */
+  private DirectoryState filling = directory;
+
   private volatile Consumer<Certificate> onCertified = _ -> {};
   private volatile List<String> witnesses = List.of();
   private volatile @Nullable String trouble = "it has not been reached yet";
@@ -88,17 +94,20 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     this.folder = folder;
     this.authority = List.copyOf(authority);
     this.onRevoked = onRevoked;
+    this.log = openLog();
+    this.group = Transport.newGroup("directory-link", 1);
+  }
+
+  private DirectoryLog openLog() throws IOException {
     if (!Files.exists(folder.resolve(DirectoryLog.FILE_NAME))) {
       PrivateFiles.createFolder(folder);
       DirectoryLog.create(folder, identity.anchor());
     }
-    this.log =
-        DirectoryLog.open(
-            folder,
-            identity.anchor(),
-            DirectoryLog.OnDamage.TRUNCATE,
-            (change, _) -> parts.add(DirectoryChange.parseFrom(change)).forEach(directory::apply));
-    this.group = Transport.newGroup("directory-link", 1);
+    return DirectoryLog.open(
+        folder,
+        identity.anchor(),
+        DirectoryLog.OnDamage.TRUNCATE,
+        (change, _) -> parts.add(DirectoryChange.parseFrom(change)).forEach(filling::apply));
   }
 
   /**
@@ -210,6 +219,11 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
           .forEach(device -> follow.addUsed(Protos.bytes(device)));
       Feed feed =
           AuthorityLink.await(link.ask(AuthorityRequest.newBuilder().setFollow(follow))).getFeed();
+      if (feed.getBranched()) {
+        handBack(link);
+        startAfresh();
+        continue;
+      }
       take(feed);
       keepWitnesses(feed.getWitnessesList());
       knownHead = feed.getRevocationHead();
@@ -218,28 +232,86 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     }
   }
 
+  /** The authority goes on from another branch, and takes from this one whatever it lacks. */
+  private void handBack(AuthorityLink link) throws IOException {
+    ChangeParts steps = new ChangeParts();
+    DirectoryLog.Position at = DirectoryLog.start(identity.anchor());
+    while (!at.equals(log.end())) {
+      List<DirectoryChange> whole = new ArrayList<>();
+      at =
+          log.read(
+              at,
+              HAND_BACK_BYTES,
+              (change, _) -> whole.addAll(steps.add(DirectoryChange.parseFrom(change))));
+      HandBack.Builder batch = HandBack.newBuilder();
+      int bytes = 0;
+      for (int i = 0; i < whole.size(); i++) {
+        batch.addChanges(whole.get(i));
+        bytes += whole.get(i).getSerializedSize();
+        if (bytes >= HAND_BACK_BYTES || i == whole.size() - 1) {
+          AuthorityLink.await(link.ask(AuthorityRequest.newBuilder().setHandBack(batch)));
+          batch.clear();
+          bytes = 0;
+        }
+      }
+    }
+  }
+
+  private void startAfresh() throws IOException {
+    Path kept = folder.resolve("branch-" + log.end().hash().toString().substring(0, 12));
+    Files.deleteIfExists(folder.resolve(HEAD_FILE));
+    log.moveRecordsTo(kept, identity.anchor());
+    filling = new DirectoryState();
+    LOG.error(
+        "This copy of the directory had branched from the authority's, and is now {}. Its revocations and enrolments were handed back. Repeat any other recent order",
+        kept);
+  }
+
   private void take(Feed feed) throws IOException {
     List<DirectoryChange> records = new ArrayList<>();
     for (ByteString encoded : feed.getChangesList()) {
       records.add(checked(DirectoryChange.parseFrom(encoded)));
     }
-    if (!records.isEmpty()) {
-      log.append(feed.getChangesList().stream().map(ByteString::toByteArray).toList());
-    }
+    store(feed, records);
     List<DirectoryChange> changes = records.stream().flatMap(it -> parts.add(it).stream()).toList();
     List<Revocation> revoked = new ArrayList<>();
-    changes.forEach(change -> revoked.addAll(directory.apply(change)));
+    changes.forEach(change -> revoked.addAll(filling.apply(change)));
     try {
       if (!feed.getRevocationHead().isEmpty()) {
         byte[] head = feed.getRevocationHead().toByteArray();
         adopt(head);
+        if (!filling.equals(directory)) {
+          directory.become(filling);
+          filling = directory;
+          // So that whoever listens looks again at all whom the branch had let in.
+          directory.revocations(0).reversed().stream().limit(1).forEach(revoked::add);
+        }
         PrivateFiles.write(folder.resolve(HEAD_FILE), new Encoder().version().blob(head).toBytes());
       }
     } finally {
+      revoked.forEach(directory::bar);
       revoked.forEach(onRevoked);
       changes.stream()
           .flatMap(change -> change.getCertificatesList().stream())
           .forEach(encoded -> onCertified.accept(Certificate.decode(encoded.toByteArray())));
+    }
+  }
+
+  /** A full disk lets no revoked device in. */
+  private void store(Feed feed, List<DirectoryChange> records) throws IOException {
+    try {
+      if (!records.isEmpty()) {
+        log.append(feed.getChangesList().stream().map(ByteString::toByteArray).toList());
+      }
+    } catch (IOException e) {
+      ChangeParts steps = new ChangeParts();
+      records.stream()
+          .flatMap(record -> steps.add(record).stream())
+          .flatMap(change -> change.getRevocationsList().stream())
+          .map(encoded -> Revocation.decode(encoded.toByteArray()))
+          .filter(directory::bar)
+          .forEach(onRevoked);
+      throw e;
     }
   }
 
@@ -254,7 +326,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
 
   private void adopt(byte[] encoded) throws IOException {
     RevocationHead head = RevocationHead.decode(encoded);
-    if (!head.isAuthentic(identity.trust()) || !directory.adopt(head)) {
+    if (!head.isAuthentic(identity.trust()) || !filling.adopt(head)) {
       throw new IOException("the revocation head does not match the directory");
     }
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
@@ -39,13 +40,13 @@ public final class DirectoryState {
   /** Keeps a reply well inside a frame. Whoever needs more asks again from where it got to. */
   public static final int REVOCATIONS_PER_REPLY = 20_000;
 
-  private final Staff staff = new Staff();
-  private final Decrees decrees = new Decrees();
-  private final Set<UserId> departed = ConcurrentHashMap.newKeySet();
-  private final Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
+  private volatile Staff staff = new Staff();
+  private volatile Decrees decrees = new Decrees();
+  private volatile Set<UserId> departed = ConcurrentHashMap.newKeySet();
+  private volatile Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
   private final Map<Hash, byte[]> revoked = new ConcurrentHashMap<>();
-  private final Map<UserId, List<Certificate>> retired = new ConcurrentHashMap<>();
-  private final List<byte[]> revocations = new ArrayList<>();
+  private volatile Map<UserId, List<Certificate>> retired = new ConcurrentHashMap<>();
+  private List<byte[]> revocations = new ArrayList<>();
   private Hash revocationList = Hash.ZERO;
   private @Nullable RevocationHead head;
   private final AtomicLong deviceCount = new AtomicLong();
@@ -62,6 +63,42 @@ public final class DirectoryState {
   /** Whether the user is a leaver now. */
   public boolean hasLeft(UserId user) {
     return staff.find(user.name()).filter(Staff.Member::left).isPresent();
+  }
+
+  /** Whether a certificate is here, unrevoked, and no leaver's device. */
+  public boolean lists(Certificate certificate) {
+    UserId subject = certificate.subject();
+    return certificate.role() == Role.DEVICE
+        ? staff
+            .find(subject.name())
+            .filter(it -> !it.left())
+            .filter(it -> it.devices().contains(Protos.bytes(certificate.device().encode())))
+            .isPresent()
+        : serversAndOperators.getOrDefault(subject, List.of()).contains(certificate);
+  }
+
+  /** Whether it is a leaver's, which their leaving did not revoke because it had been lost. */
+  public boolean isStrayOfALeaver(Certificate certificate) {
+    return hasDeparted(certificate.subject())
+        && ServerRole.of(certificate.role()).isEmpty()
+        && hasLeft(certificate.subject())
+        && !lists(certificate);
+  }
+
+  /** Whether any node or witness has an unrevoked certificate. */
+  public boolean hasServers() {
+    return serversAndOperators.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(it -> ServerRole.of(it.role()).isPresent());
+  }
+
+  /** How many rotas of a role, or how many records policies, have been revoked. */
+  public long replacedDecrees(UserId subject) {
+    return revocations(0).stream()
+        .filter(it -> it.subject().equals(subject))
+        .map(Revocation::certificate)
+        .distinct()
+        .count();
   }
 
   public Staff staff() {
@@ -234,6 +271,26 @@ public final class DirectoryState {
       decrees.apply(change.getDecreed());
     }
     return made;
+  }
+
+  /** Shuts a certificate out before its revocation has a place in the list. False if it was. */
+  boolean bar(Revocation revocation) {
+    return revoked.putIfAbsent(revocation.certificate(), revocation.encode()) == null;
+  }
+
+  /** Takes over another branch of the directory. Whatever was revoked here stays so. */
+  synchronized void become(DirectoryState other) {
+    revoked.putAll(other.revoked);
+    other.decrees.onNews(decrees.listener());
+    staff = other.staff;
+    decrees = other.decrees;
+    departed = other.departed;
+    serversAndOperators = other.serversAndOperators;
+    retired = other.retired;
+    revocations = other.revocations;
+    revocationList = other.revocationList;
+    head = other.head;
+    deviceCount.set(other.deviceCount.get());
   }
 
   /** For the authority: a head for the list as it stands. */

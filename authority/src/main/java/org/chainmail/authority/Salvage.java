@@ -1,0 +1,193 @@
+package org.chainmail.authority;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Listing;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Rota;
+import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.directory.DirectoryState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes back what the authority signed and its directory has lost. Whoever brings it is not
+ * trusted, so only signatures count. Repeating it changes nothing. Thread-safe.
+ */
+final class Salvage {
+  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
+  private static final int REVOCATIONS_PER_RECORD = 2000;
+
+  private final Ledger ledger;
+  private final DirectoryState directory;
+  private final Registrar registrar;
+  private final Decreer decreer;
+  private final Trust trust;
+
+  Salvage(Ledger ledger, Registrar registrar, Decreer decreer, Trust trust) {
+    this.ledger = ledger;
+    this.registrar = registrar;
+    this.decreer = decreer;
+    this.trust = trust;
+    directory = ledger.directory;
+  }
+
+  /** For a server that has shown its certificate. */
+  void relist(Certificate server) throws IOException {
+    takeEnrolments(
+        List.of(
+            DirectoryChange.newBuilder().addCertificates(Protos.bytes(server.encode())).build()));
+  }
+
+  /**
+   * People whom this directory has never named, and certificates with the invitations they used.
+   */
+  void takeEnrolments(List<DirectoryChange> lost) throws IOException {
+    synchronized (ledger) {
+      List<DirectoryChange.Builder> step = new ArrayList<>();
+      Set<Hash> taken = new HashSet<>();
+      for (DirectoryChange change : lost) {
+        DirectoryChange.Builder kept = DirectoryChange.newBuilder();
+        change.getListingsList().stream().filter(this::namesAStranger).forEach(kept::addListings);
+        for (ByteString encoded : change.getCertificatesList()) {
+          Certificate certificate = Certificate.decode(encoded.toByteArray());
+          if (isLost(certificate) && taken.add(certificate.id())) {
+            kept.addCertificates(encoded);
+          }
+        }
+        if (kept.getCertificatesCount() == 1 && change.getRedeemed().size() == Hash.BYTES) {
+          kept.setRedeemed(change.getRedeemed());
+        }
+        if (kept.getListingsCount() + kept.getCertificatesCount() > 0) {
+          step.add(kept);
+        }
+      }
+      commit(step, "enrolments");
+    }
+  }
+
+  private boolean namesAStranger(ByteString encoded) {
+    Listing listing = Listing.decode(encoded.toByteArray());
+    return directory.staff().find(listing.user().name()).isEmpty() && listing.isAuthentic(trust);
+  }
+
+  private boolean isLost(Certificate certificate) {
+    return !ledger.devices.knows(certificate.id())
+        && !directory.isRevoked(certificate.id())
+        && !directory.hasLeft(certificate.subject())
+        && certificate.signIn().isEmpty()
+        && trust.certifies(certificate, certificate.role());
+  }
+
+  /** Also the policy and the rotas that took the place of revoked ones. */
+  void takeRevocations(List<DirectoryChange> lost) throws IOException {
+    synchronized (ledger) {
+      Map<Hash, Revocation> found = new LinkedHashMap<>();
+      decoded(lost, DirectoryChange::getRevocationsList, Revocation::decode)
+          .filter(it -> !directory.isRevoked(it.certificate()) && it.isAuthentic(trust))
+          .forEach(it -> found.putIfAbsent(it.certificate(), it));
+      Set<UserId> leavers =
+          found.values().stream()
+              .filter(it -> it.isDeparture() && !directory.hasLeft(it.subject()))
+              .map(Revocation::subject)
+              .collect(ImmutableSet.toImmutableSet());
+      List<DirectoryChange.Builder> step = new ArrayList<>();
+      // In their own order, so that the list is most often the one that devices hold.
+      for (List<Revocation> part :
+          Lists.partition(List.copyOf(found.values()), REVOCATIONS_PER_RECORD)) {
+        step.add(
+            DirectoryChange.newBuilder()
+                .addAllRevocations(Lists.transform(part, it -> Protos.bytes(it.encode()))));
+      }
+      found.values().stream()
+          .map(Revocation::subject)
+          .distinct()
+          .map(user -> leavers.contains(user) ? leaving(user) : retiring(user, found.keySet()))
+          .filter(change -> change.getListingsCount() + change.getRetiredCount() > 0)
+          .forEach(step::add);
+      commit(step, "revocations");
+      takeDecrees(lost);
+      decree(decreer.without(leavers));
+    }
+  }
+
+  private DirectoryChange.Builder leaving(UserId user) {
+    Order order = Order.newBuilder().setUser(user.name()).setLeaves(true).build();
+    return registrar.sign(order, Optional.empty(), ledger.bytes()).change().toBuilder();
+  }
+
+  /** A revocation does not say whether a spare key's wraps were to go, so they are kept. */
+  private DirectoryChange.Builder retiring(UserId user, Set<Hash> revoked) {
+    List<Certificate> held = directory.devices(user);
+    boolean exposed = held.stream().anyMatch(it -> !it.isSpareKey() && revoked.contains(it.id()));
+    DirectoryChange.Builder change = DirectoryChange.newBuilder();
+    for (Certificate spare : held.stream().filter(Certificate::isSpareKey).toList()) {
+      if (exposed && !revoked.contains(spare.id())) {
+        change.addRevocations(registrar.revocation(spare));
+      }
+      if (exposed || revoked.contains(spare.id())) {
+        change.addRetired(Protos.bytes(spare.encode()));
+      }
+    }
+    return change;
+  }
+
+  private void takeDecrees(List<DirectoryChange> lost) throws IOException {
+    Optional<RecordsPolicy> policy =
+        lost.stream()
+            .map(change -> change.getDecreed().getRecordsPolicy())
+            .filter(encoded -> !encoded.isEmpty())
+            .map(encoded -> RecordsPolicy.decode(encoded.toByteArray()))
+            .filter(it -> !directory.isRevoked(it.id()) && it.isAuthentic(trust))
+            .max(Comparator.comparingLong(RecordsPolicy::serial));
+    if (policy.isPresent()) {
+      decree(decreer.meet(policy.get()));
+    }
+    decree(decreer.renumberPolicy());
+    for (Rota rota :
+        decoded(lost, change -> change.getDecreed().getRotasList(), Rota::decode)
+            .filter(it -> !directory.isRevoked(it.id()) && it.isAuthentic(trust))
+            .toList()) {
+      decree(decreer.meet(rota));
+    }
+  }
+
+  private static <T> Stream<T> decoded(
+      List<DirectoryChange> changes,
+      Function<DirectoryChange, List<ByteString>> field,
+      Function<byte[], T> decoder) {
+    return changes.stream()
+        .flatMap(change -> field.apply(change).stream())
+        .map(encoded -> decoder.apply(encoded.toByteArray()));
+  }
+
+  private void decree(DirectoryChange.Builder change) throws IOException {
+    commit(change.hasDecreed() ? List.of(change) : List.of(), "decrees");
+  }
+
+  private void commit(List<DirectoryChange.Builder> step, String what) throws IOException {
+    if (!step.isEmpty()) {
+      ledger.commit(step);
+      LOG.warn("Took back {} that this directory had lost", what);
+    }
+  }
+}

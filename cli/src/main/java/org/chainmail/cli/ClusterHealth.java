@@ -28,6 +28,10 @@ record ClusterHealth(ClusterStatus status) {
       return "DATA LOST: %d of %d shards may lack saved entries, so their conversations go on only in successors: run 'cluster resume'"
           .formatted(count(ShardStatus::getAwaitsResumption), status.getShardsCount());
     }
+    if (count(this::isFull) > 0) {
+      return "DISK FULL: %d of %d shards refuse new messages, because most of their nodes are at the floor of free space (%s)"
+          .formatted(count(this::isFull), status.getShardsCount(), String.join(", ", fullNodes()));
+    }
     List<String> slow =
         status.getNodesList().stream()
             .filter(NodeStatus::getSlow)
@@ -37,11 +41,33 @@ record ClusterHealth(ClusterStatus status) {
       return "SLOW NODE: the others have taken over from %s, whose processors, network or disk answer much later than theirs%s"
           .formatted(String.join(" and ", slow), status.getSettled() ? "" : ", and " + shortfall());
     }
+    if (status.getSettled() && !fullNodes().isEmpty()) {
+      return "Serving: every shard has a leader, but the disk of %s is at the floor of free space"
+          .formatted(String.join(" and ", fullNodes()));
+    }
     if (status.getSettled()) {
       return (cutOff().isEmpty() ? "Healthy" : "Serving")
           + ": every shard has a leader and all its replicas";
     }
     return "Serving: every shard has a leader, but " + shortfall();
+  }
+
+  private List<String> fullNodes() {
+    return status.getNodesList().stream()
+        .filter(node -> node.getFull() && Groups.stores(node.getSpec()))
+        .map(node -> node.getSpec().getName())
+        .toList();
+  }
+
+  /** As its leader judges: by the replicas that it hears from. */
+  private boolean isFull(ShardStatus shard) {
+    List<String> up =
+        shard.getReplicasList().stream()
+            .filter(replica -> replica.getState() != ReplicaStatus.State.DOWN)
+            .map(ReplicaStatus::getNode)
+            .toList();
+    long full = up.stream().filter(fullNodes()::contains).count();
+    return full > 0 && up.size() - full <= up.size() / 2;
   }
 
   /** A sentence, if some nodes cannot follow the authority. */

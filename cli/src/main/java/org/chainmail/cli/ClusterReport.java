@@ -62,6 +62,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
                 .map(node -> node.getSpec().getName())
                 .toList())
         .put("awaited", status.getAwaitedList())
+        .put("waits_for", status.getWaitsFor().isEmpty() ? null : status.getWaitsFor())
         .put("ready", status.getReady())
         .put("settled", status.getSettled());
   }
@@ -114,17 +115,23 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
   }
 
   private String remedy() {
-    return status.getAwaitedList().stream()
-        .map(
-            node ->
-                """
+    String outside =
+        status.getWaitsFor().isEmpty()
+            ? ""
+            : "\nReplicas wait for %s, to learn whether their disks are old copies. Start it. If a witness is lost for good, start an empty one in its place, or take it off the authority's list."
+                .formatted(status.getWaitsFor());
+    return outside
+        + status.getAwaitedList().stream()
+            .map(
+                node ->
+                    """
 
                 Replicas wait for %1$s, which alone may know what they promised. Start it, or if its \
                 disk is lost for good:
                   chainmail cluster abandon %1$s\
                 """
-                    .formatted(node))
-        .collect(joining());
+                        .formatted(node))
+            .collect(joining());
   }
 
   private String running(String server) {

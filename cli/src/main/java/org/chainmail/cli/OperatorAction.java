@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.chainmail.cluster.ClusterAdmin;
+import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
@@ -43,7 +44,7 @@ abstract class OperatorAction extends Action {
     }
 
     ClusterStatus status() {
-      return admin.send(nodes(), ClusterAdmin.STATUS, STATUS_LIMIT);
+      return admin.status(nodes(), STATUS_LIMIT);
     }
 
     ClusterReport report(ClusterStatus status) {
@@ -101,7 +102,14 @@ abstract class OperatorAction extends Action {
     ClusterStatus status = session.status();
     while (!done.test(status) && System.nanoTime() - startNanos < limit.toNanos()) {
       Thread.sleep(POLL_INTERVAL);
-      status = session.status();
+      try {
+        status = session.status();
+      } catch (ClusterException e) {
+        // The cluster carries on with its orders once its nodes are back.
+        if (System.nanoTime() - startNanos >= limit.toNanos()) {
+          throw e;
+        }
+      }
     }
     return status;
   }

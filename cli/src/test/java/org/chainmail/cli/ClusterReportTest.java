@@ -43,6 +43,21 @@ class ClusterReportTest {
         .contains("1 of 1 nodes are not following the authority", "n0 says: check this clock");
   }
 
+  @Test
+  void aClusterThatWouldRefuseASendIsNotCalledHealthy() {
+    var status = ClusterStatus.newBuilder().setReportedBy("n0").setMetaLeader("n0");
+    var shard = status.setCreated(true).setReady(true).setSettled(true).addShardsBuilder();
+    for (int i = 0; i < 3; i++) {
+      status.addNodesBuilder().setSpec(NodeSpec.newBuilder().setName("n" + i)).setFull(i == 0);
+      shard.setLeader("n0").addReplicasBuilder().setNode("n" + i).setState(State.FOLLOWER);
+    }
+    assertThat(new ClusterReport(status.build(), List.of()).toString())
+        .startsWith("Serving")
+        .contains("the disk of n0");
+    status.getNodesBuilder(1).setFull(true);
+    assertThat(new ClusterReport(status.build(), List.of()).toString()).startsWith("DISK FULL");
+  }
+
   private static String withGateways(int up, State replica) {
     var status = ClusterStatus.newBuilder().setReportedBy("n0").setCreated(true).setReady(up > 0);
     status.addShardsBuilder().setLeader("n0").addReplicasBuilder().setNode("n1").setState(replica);

@@ -1,21 +1,25 @@
 package org.chainmail.cluster;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.GetStatus;
 import org.chainmail.consensus.admin.NodeSpec;
+import org.chainmail.consensus.admin.NodeStatus;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.wire.identity.Identity;
@@ -33,6 +37,7 @@ public final class ClusterAdmin implements AutoCloseable {
       ClusterCommand.newBuilder().setStatus(GetStatus.getDefaultInstance()).build();
 
   private static final int REQUEST = 1;
+  private static final int MOST_OPINIONS = 8;
 
   private final EventLoopGroup loop = Transport.newGroup("operator", 1);
   private final Identity operator;
@@ -65,6 +70,30 @@ public final class ClusterAdmin implements AutoCloseable {
         nodes.isEmpty()
             ? "No relay node is running. Start the cluster with 'chainmail up'."
             : "No relay node carried out the command:" + reasons);
+  }
+
+  /**
+   * The status as the first node that answers sees it. If that finds the cluster unavailable it may
+   * only be cut off itself, so others are asked too, and the one that reaches most nodes is
+   * believed.
+   */
+  public ClusterStatus status(List<HostAndPort> nodes, Duration limit) {
+    ClusterStatus first = send(nodes, STATUS, limit);
+    if (first.getReady() || (first.getCreated() && nodesUp(first) == first.getNodesCount())) {
+      return first;
+    }
+    int stride = Math.ceilDiv(nodes.size(), MOST_OPINIONS);
+    List<CompletableFuture<ClusterStatus>> others =
+        Lists.partition(nodes, stride).stream()
+            .map(some -> ask(some.getLast(), STATUS, limit).exceptionally(_ -> first))
+            .toList();
+    return Stream.concat(Stream.of(first), others.stream().map(CompletableFuture::join))
+        .max(Comparator.comparing(ClusterStatus::getReady).thenComparingLong(ClusterAdmin::nodesUp))
+        .orElseThrow();
+  }
+
+  private static long nodesUp(ClusterStatus status) {
+    return status.getNodesList().stream().filter(NodeStatus::getUp).count();
   }
 
   public static HostAndPort addressOf(NodeSpec node) {

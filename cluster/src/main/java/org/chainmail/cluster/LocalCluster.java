@@ -197,9 +197,8 @@ public final class LocalCluster implements AutoCloseable {
     return await(ClusterAdmin.STATUS, "settle", ClusterStatus::getSettled);
   }
 
-  /** As the first node that answers sees it. */
   public ClusterStatus status() {
-    return admin().send(reachableNodes(), ClusterAdmin.STATUS, STATUS_LIMIT);
+    return admin().status(reachableNodes(), STATUS_LIMIT);
   }
 
   public ClusterStatus statusOf(Server node) {

@@ -80,6 +80,11 @@ public interface Cluster extends AutoCloseable {
       return Optional.empty();
     }
 
+    /** The free space that users and backups must leave on the node's disk. Any thread may ask. */
+    default long floorBytes() {
+      return 0;
+    }
+
     /** The disk is full or failing. The node must stop. */
     void onFatal(Throwable cause);
   }

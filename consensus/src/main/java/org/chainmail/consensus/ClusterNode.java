@@ -21,6 +21,7 @@ import org.chainmail.consensus.admin.NodeSpec;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.link.Links;
 import org.chainmail.consensus.link.RefusedException;
+import org.chainmail.consensus.link.Runs;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.MapNode;
@@ -63,6 +64,7 @@ final class ClusterNode implements Links.Receiver {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cluster-tick").factory());
   private final MapFile maps;
+  private final Runs runs;
   private final Links links;
   private final NodeServices services;
   private final Replicas replicas;
@@ -70,6 +72,7 @@ final class ClusterNode implements Links.Receiver {
   private final OperatorCommands commands;
   private @Nullable FileChannel lockFile;
   private long ticks;
+  private volatile boolean full;
 
   ClusterNode(
       RaftCluster.Options options,
@@ -80,7 +83,8 @@ final class ClusterNode implements Links.Receiver {
     this.options = options;
     this.listener = listener;
     this.maps = new MapFile(options.data(), this::onNewMap);
-    this.links = new Links(options.identity(), options.isRevoked(), this);
+    this.runs = new Runs(self, options.data(), workers, this::onFatal);
+    this.links = new Links(options.identity(), options.isRevoked(), runs, this);
     this.services =
         new NodeServices(
             self,
@@ -102,7 +106,11 @@ final class ClusterNode implements Links.Receiver {
     this.gossip = new Gossip(self, links, maps, reports, listener);
     this.commands =
         new OperatorCommands(
-            services, maps, replicas, first -> dial(first, Groups.nodeNames(first)));
+            services,
+            maps,
+            replicas,
+            new Backups(options.data(), maps, replicas, listener::floorBytes),
+            first -> dial(first, Groups.nodeNames(first)));
   }
 
   void start() throws IOException {
@@ -110,6 +118,7 @@ final class ClusterNode implements Links.Receiver {
     lockData();
     Disk.sweep(options.data());
     maps.load();
+    runs.begin();
     links.execute(() -> listener.onLinkUp(services.self()));
     links.listen(options.bind());
     ClusterMetrics.register(services);
@@ -143,6 +152,7 @@ final class ClusterNode implements Links.Receiver {
     ticker.close();
     links.close();
     replicas.close();
+    runs.close();
     try {
       if (lockFile != null) {
         lockFile.close();
@@ -154,7 +164,7 @@ final class ClusterNode implements Links.Receiver {
 
   @Override
   public void onLinkUp(String node) {
-    gossip.broadcast(replicas.report());
+    gossip.broadcast(replicas.report(), full);
     listener.onLinkUp(node);
     replicas.tick();
   }
@@ -176,6 +186,11 @@ final class ClusterNode implements Links.Receiver {
   }
 
   @Override
+  public void onReplaced() {
+    workers.execute(replicas::close);
+  }
+
+  @Override
   public long syncingNanos(long nowNanos) {
     return replicas.syncingNanos(nowNanos);
   }
@@ -193,6 +208,9 @@ final class ClusterNode implements Links.Receiver {
       gossip.onReport(node, request.getReport());
     } else if (!reports.isUp(node)) {
       throw new RefusedException("node " + node + " has not shown that it is in this cluster");
+    } else if (request.hasProbe() && !runs.isSaved()) {
+      throw new RefusedException(
+          "node " + services.self() + " has yet to store which process asks");
     } else if (request.hasMap()) {
       workers.execute(() -> adopt(request.getMap()));
     } else if (request.hasCommand()) {
@@ -210,6 +228,7 @@ final class ClusterNode implements Links.Receiver {
       replicas.tick();
       lodgePositions();
       if (++ticks % TICKS_A_REPORT == 0) {
+        full = options.data().toFile().getUsableSpace() <= listener.floorBytes();
         reportSoon();
         replicas
             .machine(Groups.META)
@@ -244,7 +263,7 @@ final class ClusterNode implements Links.Receiver {
       links.execute(
           () -> {
             reportQueued.set(false);
-            gossip.broadcast(replicas.report());
+            gossip.broadcast(replicas.report(), full);
           });
     }
   }

@@ -69,7 +69,7 @@ final class Gossip {
   }
 
   /** Tells each linked node what it does not know yet, which for a gateway is seldom anything. */
-  void broadcast(Map<Integer, ReplicaReport> replicas) {
+  void broadcast(Map<Integer, ReplicaReport> replicas, boolean full) {
     ClusterMap newest = maps.newest();
     boolean mapChanged = newest.getVersion() != map.getVersion();
     if (mapChanged) {
@@ -82,6 +82,7 @@ final class Gossip {
             .setFounding(map.getFounding())
             .setMapVersion(map.getVersion())
             .putAllReplicas(replicas)
+            .setFull(full)
             .setCutOff(listener.whyCutOff().orElse(""))
             .setDelayMillis(Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(links.delayNanos())))
             .addAllSlow(

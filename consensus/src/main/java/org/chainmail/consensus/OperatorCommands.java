@@ -3,9 +3,6 @@ package org.chainmail.consensus;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +23,6 @@ import org.chainmail.consensus.placement.MapEdits;
 import org.chainmail.consensus.placement.MetaMachine;
 import org.chainmail.consensus.replica.NodeServices;
 import org.chainmail.consensus.replica.Replicas;
-import org.chainmail.consensus.storage.Disk;
 
 /** Carries out an operator's commands, on threads that may block. */
 final class OperatorCommands {
@@ -37,13 +33,19 @@ final class OperatorCommands {
   private final NodeServices services;
   private final MapFile maps;
   private final Replicas replicas;
+  private final Backups backups;
   private final Consumer<ClusterMap> dialNodesOf;
 
   OperatorCommands(
-      NodeServices services, MapFile maps, Replicas replicas, Consumer<ClusterMap> dialNodesOf) {
+      NodeServices services,
+      MapFile maps,
+      Replicas replicas,
+      Backups backups,
+      Consumer<ClusterMap> dialNodesOf) {
     this.services = services;
     this.maps = maps;
     this.replicas = replicas;
+    this.backups = backups;
     this.dialNodesOf = dialNodesOf;
   }
 
@@ -202,29 +204,10 @@ final class OperatorCommands {
     }
   }
 
-  /** The copy is a data folder: a node is restored by starting it on one. */
   private ClusterReply backUp(String destination) {
     requireCreated();
-    try {
-      Path folder = Path.of(destination);
-      if (!folder.isAbsolute() || Files.exists(folder)) {
-        throw new RefusedException(
-            "a backup needs the absolute path of a new folder, and '%s' %s"
-                .formatted(destination, folder.isAbsolute() ? "already exists" : "is relative"));
-      }
-      Path draft = folder.resolveSibling(Disk.name(folder) + ".incomplete");
-      if (Files.exists(draft)) {
-        throw new RefusedException(
-            draft + " is a backup that is under way or that failed; remove it first");
-      }
-      Disk.createFolder(draft);
-      replicas.backUp(draft);
-      maps.backUp(draft);
-      Disk.rename(draft, folder);
-      return status();
-    } catch (IOException | InvalidPathException e) {
-      throw new RefusedException("the backup failed: " + e);
-    }
+    backups.write(destination);
+    return status();
   }
 
   private void requireCreated() {

@@ -12,6 +12,7 @@ import org.chainmail.consensus.admin.ShardStatus;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.MapNode;
 import org.chainmail.consensus.peer.Placement;
+import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.NodeReports;
 import org.chainmail.consensus.placement.Planner;
@@ -33,6 +34,7 @@ final class StatusView {
               .setSpec(node.getSpec())
               .setDraining(node.getDraining())
               .setCutOff(reports.of(node.getSpec().getName()).getCutOff())
+              .setFull(reports.of(node.getSpec().getName()).getFull())
               .setSlow(reports.isSlow(node.getSpec().getName()))
               .setUp(reports.isUp(node.getSpec().getName())));
     }
@@ -47,6 +49,12 @@ final class StatusView {
             .distinct()
             .sorted()
             .toList());
+    Groups.nodeNames(map).stream()
+        .flatMap(node -> reports.of(node).getReplicasMap().values().stream())
+        .map(ReplicaReport::getWaitsFor)
+        .filter(who -> !who.isEmpty())
+        .findFirst()
+        .ifPresent(status::setWaitsFor);
     boolean ready =
         status.getCreated()
             && map.getOpenShards() == Groups.shardCount(map)
@@ -88,6 +96,7 @@ final class StatusView {
                 .anyMatch(
                     replica ->
                         replica.getStatus().getState() == ReplicaStatus.State.UNCONFIRMED
+                            || replica.getStatus().getState() == ReplicaStatus.State.CATCHING_UP
                             || replica.getShunnedList().stream().anyMatch(up::contains));
     return Groups.hosts(placement).stream().filter(node -> held && !reports.isUp(node));
   }

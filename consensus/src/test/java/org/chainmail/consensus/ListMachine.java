@@ -14,7 +14,8 @@ import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
 
 /**
- * A machine that remembers each command as text. Like the relay's, it is durable only at snapshots.
+ * A machine that remembers each command as text, less any padding. Like the relay's, it is durable
+ * only at snapshots.
  */
 final class ListMachine implements ShardMachine {
   static final String FILE = "commands";
@@ -61,7 +62,7 @@ final class ListMachine implements ShardMachine {
     if (position <= appliedPosition()) {
       throw new IllegalStateException("position " + position + " was already applied");
     }
-    commands.put(position, UTF_8.decode(command).toString());
+    commands.put(position, UTF_8.decode(command).toString().stripTrailing());
   }
 
   @Override

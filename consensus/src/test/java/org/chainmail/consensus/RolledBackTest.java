@@ -31,6 +31,7 @@ class RolledBackTest {
 
   private final Table<Integer, String, Position> lodged = HashBasedTable.create();
   private volatile boolean answers = true;
+  private volatile String unheard = "";
   private TestCluster cluster;
 
   @BeforeEach
@@ -87,6 +88,35 @@ class RolledBackTest {
     images.keySet().forEach(TestNode::start);
 
     assertThat(closed()).containsExactly(true);
+  }
+
+  @Test
+  void anOldCopyThatIsCatchingUpAsksTheRecordBeforeItSettlesForLess() throws IOException {
+    TestNode holder = cluster.nodes.get(0);
+    TestNode old = cluster.nodes.get(1);
+    TestNode lagging = cluster.nodes.get(2);
+    Map<TestNode, Path> image = imagesOf(List.of(old));
+    closedAfterStart();
+    cluster.isolate(lagging);
+    cluster.commit(0, "stop dose", List.of(holder, old));
+    long lacked =
+        Math.max(holder.machines.get(0).appliedPosition(), old.machines.get(0).appliedPosition());
+    await().until(() -> furthest().getIndex() >= lacked);
+    holder.crash();
+    rollBack(image);
+
+    // The holder cannot be confirmed, so it shows its log and sends none of it.
+    cluster.mend(old, lagging);
+    holder.start();
+    old.start();
+    await().until(() -> old.state(0) == ReplicaStatus.State.CATCHING_UP);
+    holder.crash();
+    holder.wipe();
+    unheard = holder.name();
+    cluster.heal();
+    holder.start();
+
+    assertThat(cluster.leader(0).machines.get(0).replica().mayHaveLostData()).isTrue();
   }
 
   @Test
@@ -161,7 +191,7 @@ class RolledBackTest {
 
     @Override
     public Optional<Map<String, Position>> lodged(ByteString founding, int shard) {
-      return Optional.of(lodgedFor(shard)).filter(_ -> answers);
+      return Optional.of(lodgedFor(shard)).filter(_ -> answers && !node.equals(unheard));
     }
 
     @Override

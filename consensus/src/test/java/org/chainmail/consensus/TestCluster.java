@@ -93,6 +93,31 @@ final class TestCluster implements AutoCloseable {
     return added;
   }
 
+  /** Another host for the same node, with an empty disk. Only it knows the others' addresses. */
+  TestNode newHostFor(TestNode node) throws IOException {
+    TestNode added =
+        new TestNode(
+            issuer.newIdentity(Role.RELAY, node.name()),
+            node.spec.toBuilder().setPeerPort(Ports.free()).build(),
+            folder.resolve(node.name() + "-again"),
+            snapshotEveryBytes);
+    for (TestNode other : without(node)) {
+      route(added, other);
+    }
+    nodes.add(added);
+    return added;
+  }
+
+  /** The nodes that the map gives a replica of the shard. */
+  List<TestNode> hostsOf(int shard, ClusterStatus status) {
+    return nodes.stream()
+        .filter(
+            node ->
+                status.getShards(shard).getReplicasList().stream()
+                    .anyMatch(replica -> replica.getNode().equals(node.name())))
+        .toList();
+  }
+
   TestNode anyUp() {
     return nodes.stream().filter(TestNode::isUp).findFirst().orElseThrow();
   }
@@ -174,7 +199,7 @@ final class TestCluster implements AutoCloseable {
 
   /** Silently drops what one node sends to another. */
   void cut(TestNode from, TestNode to) {
-    cuts.add(List.of(from.name(), to.name()));
+    cuts.add(List.of(from.host(), to.host()));
   }
 
   void isolate(TestNode node) {
@@ -185,8 +210,8 @@ final class TestCluster implements AutoCloseable {
   }
 
   void mend(TestNode one, TestNode other) {
-    cuts.remove(List.of(one.name(), other.name()));
-    cuts.remove(List.of(other.name(), one.name()));
+    cuts.remove(List.of(one.host(), other.host()));
+    cuts.remove(List.of(other.host(), one.host()));
   }
 
   void heal() {
@@ -206,7 +231,7 @@ final class TestCluster implements AutoCloseable {
   private void route(TestNode from, TestNode to) throws IOException {
     Wire wire =
         new Wire(
-            from.name(), to.name(), to.spec.getPeerPort(), (a, b) -> cuts.contains(List.of(a, b)));
+            from.host(), to.host(), to.spec.getPeerPort(), (a, b) -> cuts.contains(List.of(a, b)));
     wires.add(wire);
     from.routes.put(to.name(), wire.address());
   }

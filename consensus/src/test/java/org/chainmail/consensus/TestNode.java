@@ -42,6 +42,7 @@ final class TestNode implements Cluster.Listener {
   final Map<Integer, ListMachine> machines = new ConcurrentHashMap<>();
   private final long snapshotEveryBytes;
   volatile OutsideRecord outside = OutsideRecord.NONE;
+  volatile long floorBytes;
   volatile MeterRegistry meters;
   volatile RaftCluster cluster;
 
@@ -54,6 +55,10 @@ final class TestNode implements Cluster.Listener {
 
   String name() {
     return spec.getName();
+  }
+
+  String host() {
+    return Disk.name(data);
   }
 
   boolean isUp() {
@@ -173,6 +178,11 @@ final class TestNode implements Cluster.Listener {
 
   @Override
   public void onMapChange() {}
+
+  @Override
+  public long floorBytes() {
+    return floorBytes;
+  }
 
   @Override
   public void onFatal(Throwable cause) {

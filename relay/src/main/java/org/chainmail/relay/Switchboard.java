@@ -65,6 +65,11 @@ public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> st
   }
 
   @Override
+  public long floorBytes() {
+    return shards.floorBytes();
+  }
+
+  @Override
   public void onFatal(Throwable cause) {
     stopNode.accept(cause);
   }

@@ -1,6 +1,7 @@
 package org.chainmail.consensus.link;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -10,6 +11,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.consensus.peer.Greeting;
 import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.frames.identity.ServerName;
@@ -28,6 +30,7 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
   private final @Nullable String dialledNode;
   private @Nullable NodeLink link;
   private boolean greeted;
+  private long greetedAs;
 
   LinkReader(Links links, Links.Receiver receiver, @Nullable String dialledNode) {
     super(NodeLink.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
@@ -76,7 +79,7 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
   private void onFrame(NodeLink from, ByteBuf frame) throws InvalidProtocolBufferException {
     byte kind = frame.readByte();
     if (kind == NodeLink.HELLO && !greeted) {
-      onHello(from, frame.readByte());
+      onHello(from, frame.readByte(), frame);
       return;
     }
     if (!links.isCurrent(from)) {
@@ -95,19 +98,28 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
   }
 
   /** The dialled end answers only if it keeps the connection, so a spare one is never used. */
-  private void onHello(NodeLink from, byte version) {
+  private void onHello(NodeLink from, byte version, ByteBuf rest)
+      throws InvalidProtocolBufferException {
     greeted = true;
     if (version != NodeLink.VERSION) {
       throw new MalformedException("unknown link version " + version);
     }
-    if (!links.admits(from) || !links.prefers(from)) {
+    Greeting greeting = Greeting.parseFrom(rest.nioBuffer());
+    links.onGreeted(from, greeting);
+    if (links.isOutdated(from) && !from.dialled()) {
+      greet(from); // So that it learns why.
+    }
+    if (!links.admits(from)
+        || links.isOutdated(from)
+        || !links.prefers(from)
+        || (from.dialled() && greetedAs != links.greeting().getRun())) {
       from.close();
       return;
     }
     if (!from.dialled()) {
       greet(from);
     }
-    links.onUp(from);
+    links.onUp(from, greeting);
   }
 
   void closeUnlessGreeted(Channel channel) {
@@ -116,8 +128,10 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
     }
   }
 
-  private static void greet(NodeLink to) {
-    to.send(NodeLink.HELLO, new byte[] {NodeLink.VERSION});
+  private void greet(NodeLink to) {
+    Greeting greeting = links.greeting();
+    greetedAs = greeting.getRun();
+    to.send(NodeLink.HELLO, Bytes.concat(new byte[] {NodeLink.VERSION}, greeting.toByteArray()));
   }
 
   private void onRequest(NodeLink from, long callId, PeerRequest request) {

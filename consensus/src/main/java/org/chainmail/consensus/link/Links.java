@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.chainmail.consensus.peer.Greeting;
 import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.frames.identity.ServerName;
@@ -71,6 +72,9 @@ public final class Links implements AutoCloseable {
     /** A busy link has fallen quiet. It stays up, and is cleared when its node is next heard. */
     void onSuspected(String node);
 
+    /** A later process has taken this node's name. No link will come up again. */
+    void onReplaced();
+
     void onMessage(String node, ByteBuffer message);
 
     /** How long the disk has been busy with a sync, or 0. */
@@ -84,6 +88,7 @@ public final class Links implements AutoCloseable {
   private final Tls serverTls;
   private final Tls clientTls;
   private final Predicate<Hash> isRevoked;
+  private final Runs runs;
   private final Receiver receiver;
   private final EventLoopGroup group = Transport.newGroup("links", 1);
   private final EventLoop loop = group.next();
@@ -103,16 +108,18 @@ public final class Links implements AutoCloseable {
   private final Queue<byte[]> toSelf = new ConcurrentLinkedQueue<>();
   private final Runnable deliverToSelf = this::deliverToSelf;
   private final Set<String> dialling = new HashSet<>();
+  private final Map<String, Long> rivals = new HashMap<>();
   private List<NodeLink> beating = List.of();
   private boolean beatDue;
   private long workedNanos;
   private volatile Map<String, InetSocketAddress> wanted = Map.of();
 
-  public Links(Identity identity, Predicate<Hash> isRevoked, Receiver receiver) {
+  public Links(Identity identity, Predicate<Hash> isRevoked, Runs runs, Receiver receiver) {
     this.self = identity.name();
     this.serverTls = Tls.linkServer(identity);
     this.clientTls = Tls.linkClient(identity);
     this.isRevoked = isRevoked;
+    this.runs = runs;
     this.receiver = receiver;
   }
 
@@ -258,12 +265,45 @@ public final class Links implements AutoCloseable {
   }
 
   boolean admits(NodeLink link) {
-    return !link.node().equals(self) && !isRevoked.test(link.certificate());
+    return !link.node().equals(self) && !isRevoked.test(link.certificate()) && !runs.isReplaced();
   }
 
-  /** When both nodes dial at once, both keep the connection made by the lower name. */
+  Greeting greeting() {
+    return runs.greeting();
+  }
+
+  void onGreeted(NodeLink link, Greeting greeting) {
+    boolean wasReplaced = runs.isReplaced();
+    link.onGreeted(greeting);
+    runs.onGreeted(greeting);
+    if (runs.isReplaced() && !wasReplaced) {
+      log.error(
+          "Another process has run as node {} since this one started, so this one takes no more"
+              + " part. Stop it, or stop the other and restart this one",
+          self);
+      List.copyOf(up.values()).forEach(each -> drop(each, "this process was replaced"));
+      receiver.onReplaced();
+    }
+  }
+
+  /** Whether it leads to a process that a later one has replaced. */
+  boolean isOutdated(NodeLink link) {
+    return link.run() < runs.newest(link.node());
+  }
+
+  /**
+   * When both nodes dial at once, both keep the connection made by the lower name. A process that
+   * is still heard keeps its name, or two would take it from each other for ever.
+   */
   boolean prefers(NodeLink link) {
     NodeLink current = up.get(link.node());
+    if (current != null && current.run() != link.run()) {
+      if (!Objects.equals(rivals.put(link.node(), link.run()), link.run())) {
+        log.warn(
+            "A second process runs as node {}, and must wait for the first to stop", link.node());
+      }
+      return false;
+    }
     return current == null
         || current.dialled() == link.dialled()
         || link.dialled() == dialsFirst(link.node());
@@ -273,7 +313,13 @@ public final class Links implements AutoCloseable {
     return silentTicks.containsKey(link);
   }
 
-  void onUp(NodeLink link) {
+  void onUp(NodeLink link, Greeting greeting) {
+    runs.onLinked(greeting);
+    for (NodeLink other : List.copyOf(up.values())) {
+      if (isOutdated(other)) {
+        drop(other, "a later process has taken its name");
+      }
+    }
     NodeLink replaced = up.get(link.node());
     if (replaced != null) {
       drop(replaced, "it connected again");
@@ -369,7 +415,7 @@ public final class Links implements AutoCloseable {
   }
 
   private void dialIfDue(String node, InetSocketAddress address) {
-    if (isUp(node) || dialling.contains(node)) {
+    if (isUp(node) || dialling.contains(node) || runs.isReplaced()) {
       return;
     }
     int waited = ticksUnlinked.merge(node, 1, Integer::sum);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import org.chainmail.consensus.peer.Greeting;
 import org.chainmail.consensus.peer.PeerReply;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.frames.identity.ServerName;
@@ -83,6 +84,7 @@ final class NodeLink {
   private boolean brisk;
 
   private boolean peerIsBrisk;
+  private long run;
 
   NodeLink(Channel channel, ServerName peer, boolean dialled) {
     this.loop = channel.eventLoop();
@@ -97,6 +99,15 @@ final class NodeLink {
 
   Hash certificate() {
     return peer.certificate();
+  }
+
+  /** The peer's number in {@link Runs}, once it has greeted. Network thread only. */
+  long run() {
+    return run;
+  }
+
+  void onGreeted(Greeting greeting) {
+    run = greeting.getRun();
   }
 
   /** Whether this end made the connection. */

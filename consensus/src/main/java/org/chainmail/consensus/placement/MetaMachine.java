@@ -38,7 +38,7 @@ public final class MetaMachine implements ShardMachine {
   private final Map<String, Long> downSinceNanos = new ConcurrentHashMap<>();
   private volatile ClusterMap committed = ClusterMap.getDefaultInstance();
   private volatile long leaderTerm;
-  private long appliedPosition;
+  private volatile long appliedPosition;
   private CompletableFuture<Void> lastEdit = CompletableFuture.completedFuture(null);
 
   public MetaMachine(Replica replica, Publisher publisher, NodeReports reports) {

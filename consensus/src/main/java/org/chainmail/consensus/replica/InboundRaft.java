@@ -1,8 +1,12 @@
 package org.chainmail.consensus.replica;
 
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.EnumOutter.ErrorType;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -37,7 +41,7 @@ final class InboundRaft {
   private final ReplicaContext context;
   private final AtomicInteger appendsInLane = new AtomicInteger();
   private final Set<Answer> unanswered = ConcurrentHashMap.newKeySet();
-  private CompletableFuture<PeerReply> installing =
+  private volatile CompletableFuture<PeerReply> installing =
       CompletableFuture.completedFuture(PeerReply.getDefaultInstance());
   private volatile long commitPassedNanos = System.nanoTime();
 
@@ -107,7 +111,39 @@ final class InboundRaft {
   private @Nullable Message accept(AppendEntriesRequest append, RpcRequestClosure answer) {
     onLeaderHeard(append.getTerm());
     node.onLeadersCommit(append.getCommittedIndex());
-    return node.handleAppendEntriesRequest(withCommitIfDue(append), answer);
+    Message response = node.handleAppendEntriesRequest(withCommitIfDue(append), answer);
+    if (response instanceof ErrorResponse error && isBlockedByBacklog(append, error)) {
+      context.fail(
+          new RaftException(
+              ErrorType.ERROR_TYPE_LOG,
+              RaftError.EBUSY,
+              "its memory is full of entries that are not yet known to be committed"));
+    } else if (response instanceof AppendEntriesResponse reply
+        && contradictsApplied(append, reply)) {
+      context.fail(HistoryChanged.diverged("the leader lacks an entry that it has applied"));
+    }
+    return response;
+  }
+
+  /**
+   * JRaft takes no more entries until it has applied those in memory, and a new leader commits none
+   * until a majority has its whole log. A restart leaves them on the disk alone.
+   */
+  private boolean isBlockedByBacklog(AppendEntriesRequest append, ErrorResponse error) {
+    return error.getErrorCode() == RaftError.EBUSY.getNumber()
+        && installing.isDone()
+        && append.getCommittedIndex() <= node.getLastAppliedLogIndex();
+  }
+
+  /** Only a shard that has lost data can have such a leader. */
+  private boolean contradictsApplied(AppendEntriesRequest append, AppendEntriesResponse reply) {
+    long index = append.getPrevLogIndex();
+    return !reply.getSuccess()
+        && reply.getTerm() == append.getTerm()
+        && context.isClosed()
+        && installing.isDone()
+        && index >= context.store().snapshotIndex()
+        && index <= Math.min(context.applied(), reply.getLastLogIndex());
   }
 
   /** Nobody waits for a follower to apply, so its machine's thread is woken only now and then. */

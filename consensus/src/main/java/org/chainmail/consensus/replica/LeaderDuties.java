@@ -98,12 +98,15 @@ final class LeaderDuties {
       return; // A change is under way, or has not reached this disk.
     }
     if (Set.copyOf(voters.getNodesList()).equals(Set.copyOf(wanted))) {
-      arrival =
-          Arrival.newBuilder()
-              .setPlacementVersion(placement.getVersion())
-              .setIndex(latest.index())
-              .build();
-    } else if (Groups.isMoving(placement) && mayAdmit(wanted, voters)) {
+      if (newcomersHold(latest.index(), placement)) {
+        arrival =
+            Arrival.newBuilder()
+                .setPlacementVersion(placement.getVersion())
+                .setIndex(latest.index())
+                .build();
+      }
+    } else if ((Groups.isMoving(placement) || node.isOutdated(latest))
+        && mayAdmit(wanted, voters)) {
       log.info("{} is changing its voters from {} to {}", context, voters.getNodesList(), wanted);
       changingVoters = true;
       node.changePeers(
@@ -113,6 +116,17 @@ final class LeaderDuties {
             changingVoters = false;
           });
     }
+  }
+
+  /** The old replica is deleted on arrival, and the others can commit a change by themselves. */
+  private boolean newcomersHold(long index, Placement placement) {
+    return Groups.wanted(placement).stream()
+        .filter(other -> !placement.getVotersList().contains(other))
+        .allMatch(
+            other ->
+                reports.serves(other, context.group())
+                    && reports.of(other, context.group()).getStatus().getAppliedPosition()
+                        >= index);
   }
 
   /**

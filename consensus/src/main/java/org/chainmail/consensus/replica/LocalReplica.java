@@ -22,6 +22,7 @@ import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaReport;
+import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.replica.Readmission.Legacy;
 import org.chainmail.consensus.storage.DamageException;
 import org.chainmail.consensus.storage.Disk;
@@ -35,6 +36,7 @@ final class LocalReplica implements Replica {
 
   private static final long NO_TIMEOUT = -1;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration BACKUP_PATIENCE = Duration.ofSeconds(15);
   private static final Logger log = LoggerFactory.getLogger(LocalReplica.class);
 
   /** The parts that exist only once the replica is confirmed. */
@@ -54,7 +56,6 @@ final class LocalReplica implements Replica {
 
   LocalReplica(ReplicaContext context, ShardMachine.Factory machines) throws IOException {
     this.context = context;
-    this.readmission = new Readmission(context, this::lastPosition);
     this.logAdapter = new LogAdapter(context);
     this.snapshotServer = new SnapshotServer(context);
     this.compaction = new Compaction(context);
@@ -62,6 +63,7 @@ final class LocalReplica implements Replica {
     this.machine = openMachine(machines);
     context.onMachineOpened(machine);
     this.driver = new MachineDriver(context, machine);
+    this.readmission = new Readmission(context, new Closing(context, machine), this::lastPosition);
   }
 
   /** The snapshot and log can rebuild a machine, so its damage need not cost the replica. */
@@ -149,7 +151,7 @@ final class LocalReplica implements Replica {
 
   @Override
   public boolean mayHaveLostData() {
-    return context.store().state().getMayHaveLostData();
+    return context.isClosed();
   }
 
   @Override
@@ -181,8 +183,12 @@ final class LocalReplica implements Replica {
   private PeerReply answerProbe(String node, PeerRequest request) {
     PeerReply.Builder reply = PeerReply.newBuilder();
     if (context.stopped()
-        || !context.attempt(() -> reply.setProbe(readmission.answer(node, request.getProbe())))) {
+        || !context.attempt(
+            () -> readmission.answer(node, request.getProbe()).ifPresent(reply::setProbe))) {
       throw context.refusal("has stopped");
+    }
+    if (!reply.hasProbe()) {
+      throw context.refusal("holds more than the shard closed with");
     }
     // Checked last, so that the answer holds nothing of a placement that the prober has not seen.
     var _ = sharedPlacement(request);
@@ -210,6 +216,12 @@ final class LocalReplica implements Replica {
   private CompletableFuture<PeerReply> onRaftRequest(
       String node, PeerRequest request, InboundRaft inbound) {
     requireNotShunned(node);
+    if (request.hasClosed() && request.getClosed() != context.isClosed()) {
+      if (request.getClosed()) {
+        context.fail(HistoryChanged.unconfirmed("the shard was closed without it"));
+      }
+      throw context.refusal("does not follow the same history");
+    }
     return inbound
         .onRequest(request)
         .thenApply(
@@ -257,6 +269,7 @@ final class LocalReplica implements Replica {
             if (parts != null && parts.node.getNodeState().isActive()) {
               appliedIndex = parts.node.getLastAppliedLogIndex();
               parts.node.measureLag(nowNanos);
+              parts.node.adoptMapsVoters();
               parts.node.paceElections(nowNanos);
               parts.duties.tick(leads(), nowNanos);
               compaction.tick(parts.node, leads(), nowNanos);
@@ -287,7 +300,42 @@ final class LocalReplica implements Replica {
 
   /** Whether it holds all that its group had committed when it started. */
   boolean isWhole() {
-    return readmission.serving() && !mayHaveLostData() && !context.stopped();
+    // The meta group has nothing to lose, because every node holds the map.
+    return readmission.serving()
+        && (!context.isClosed() || context.group() == Groups.META)
+        && !context.stopped();
+  }
+
+  /** Blocks until it has applied what its group has committed, and while it is copied. */
+  void backUp(Path destination) throws IOException {
+    if (context.group() != Groups.META) {
+      awaitCurrent();
+    }
+    try {
+      context.store().backUp(destination, appliedIndex, context.snapshotCheck());
+    } catch (DamageException e) {
+      snapshotServer.verify(context.store().snapshotIndex()); // It may be the original's.
+      throw e;
+    }
+  }
+
+  private void awaitCurrent() {
+    long deadlineNanos = System.nanoTime() + BACKUP_PATIENCE.toNanos();
+    long wanted = context.store().last().getIndex();
+    boolean led = false;
+    while (!led || !readmission.serving() || appliedIndex < wanted) {
+      if (context.stopped() || System.nanoTime() - deadlineNanos >= 0) {
+        throw context.refusal(
+            (led ? "has not caught up" : "knows of no leader")
+                + ", so a backup of it might lack saved messages");
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+      var leader = context.services().reports().leader(context.group());
+      if (!led && leader.isPresent()) {
+        led = true;
+        wanted = Math.max(wanted, leader.get().getStatus().getAppliedPosition());
+      }
+    }
   }
 
   boolean leads() {
@@ -323,6 +371,7 @@ final class LocalReplica implements Replica {
                 .setLastPosition(context.store().last().getIndex())
                 .setAppliedPosition(appliedIndex))
         .setMayHaveLostData(mayHaveLostData())
+        .setWaitsFor(readmission.awaitsWitnesses() ? context.services().outside().awaited() : "")
         .addAllShunned(context.shunned())
         .setArrival(parts == null ? Arrival.getDefaultInstance() : parts.duties.arrival())
         .build();
@@ -352,6 +401,7 @@ final class LocalReplica implements Replica {
         throw new IOException(context + " did not stop within " + STOP_TIMEOUT.toSeconds() + " s");
       }
     }
+    logAdapter.shutdown();
     machine.close();
     context.store().close();
   }

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.chainmail.consensus.peer.Voters;
@@ -19,9 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** Lets JRaft use a {@link SegmentLog}, and times its syncs. */
 final class LogAdapter implements LogStorage {
 
+  private static final long DROP_AFTER_MILLIS = 1_000;
+
   private final ReplicaContext context;
   private final SegmentLog log;
   private final Timer syncs;
+  private long resets;
+  private boolean shutDown;
   private volatile boolean syncing;
   private volatile long syncStartNanos;
 
@@ -94,7 +99,7 @@ final class LogAdapter implements LogStorage {
   }
 
   @Override
-  public int appendEntries(List<LogEntry> entries) {
+  public synchronized int appendEntries(List<LogEntry> entries) {
     long startNanos = System.nanoTime();
     syncStartNanos = startNanos;
     syncing = true;
@@ -109,22 +114,40 @@ final class LogAdapter implements LogStorage {
   }
 
   @Override
-  public boolean truncatePrefix(long firstIndexKept) {
-    return context.attempt(() -> log.dropBefore(firstIndexKept));
+  public synchronized boolean truncatePrefix(long firstIndexKept) {
+    if (firstIndexKept > log.last().getIndex() + 1) {
+      return reset(firstIndexKept);
+    }
+    // JRaft reads an entry after checking its index and releasing its lock, and stops the replica
+    // if the entry is gone by then.
+    long resetsBefore = resets;
+    CompletableFuture.delayedExecutor(
+            DROP_AFTER_MILLIS, TimeUnit.MILLISECONDS, context.services().workers())
+        .execute(() -> dropBefore(firstIndexKept, resetsBefore));
+    return true;
+  }
+
+  private synchronized void dropBefore(long index, long resetsBefore) {
+    if (!shutDown && resets == resetsBefore) {
+      context.attempt(() -> log.dropBefore(index));
+    }
   }
 
   @Override
-  public boolean truncateSuffix(long lastIndexKept) {
+  public synchronized boolean truncateSuffix(long lastIndexKept) {
     return context.attempt(() -> log.dropAfter(lastIndexKept));
   }
 
   @Override
-  public boolean reset(long nextLogIndex) {
+  public synchronized boolean reset(long nextLogIndex) {
+    resets++;
     return context.attempt(() -> log.restartAt(nextLogIndex));
   }
 
   @Override
-  public void shutdown() {}
+  public synchronized void shutdown() {
+    shutDown = true;
+  }
 
   private static LogRecord toRecord(LogEntry entry) {
     LogId id = entry.getId();

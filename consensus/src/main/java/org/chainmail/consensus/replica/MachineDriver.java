@@ -16,6 +16,9 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.Manifest;
+import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.storage.Positions;
 import org.chainmail.consensus.storage.Snapshot;
 import org.chainmail.consensus.storage.SnapshotStore;
 import org.slf4j.Logger;
@@ -140,10 +143,20 @@ final class MachineDriver extends StateMachineAdapter {
   public void onLeaderStop(Status reason) {
     if (leaderTerm != 0) {
       log.info("{} no longer leads: {}", context, reason.getErrorMsg());
+      long term = leaderTerm;
       leaderTerm = 0;
       context.attempt(machine::onLeaderStop);
       context.services().onRoleChange().run();
+      noteEndOf(term);
     }
+  }
+
+  /**
+   * A majority elsewhere may commit rivals of whatever follows, which {@link Closing} must know.
+   */
+  private void noteEndOf(long term) {
+    Position committed = Positions.of(term, lastOffered);
+    context.attempt(() -> context.store().update(state -> state.setInDoubtAfter(committed)));
   }
 
   @Override
@@ -161,5 +174,10 @@ final class MachineDriver extends StateMachineAdapter {
   public void onStartFollowing(LeaderChangeContext leader) {}
 
   @Override
-  public void onStopFollowing(LeaderChangeContext leader) {}
+  public void onStopFollowing(LeaderChangeContext leader) {
+    // Among three, what a follower holds has been on a majority of the disks.
+    if (Groups.majority(context.placement().getVotersCount()) > 2) {
+      noteEndOf(leader.getTerm());
+    }
+  }
 }

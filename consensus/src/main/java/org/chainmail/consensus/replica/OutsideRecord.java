@@ -28,8 +28,13 @@ public interface OutsideRecord {
   /** Called often by each leader. {@code cluster} tells one cluster from another. */
   void lodge(ByteString cluster, int shard, Position committed);
 
-  /** How far each node says that the shard has come. Empty while an answer is worth a wait. */
+  /** How far each node says that the shard has come. Empty until all have answered. */
   Optional<Map<String, Position>> lodged(ByteString cluster, int shard);
+
+  /** Who has yet to answer, while {@link #lodged} is empty. */
+  default String awaited() {
+    return "the witnesses";
+  }
 
   /** The shard in which the operator has said that a closed one goes on. */
   OptionalInt successorOf(int shard);

@@ -59,6 +59,9 @@ final class RaftNode extends NodeImpl {
   private static final int UNAPPLIED_BYTES = 128 << 20;
   private static final int QUEUE_SLOTS = 4_096;
 
+  /** How far behind a newcomer may be as it becomes a voter. One entry can be megabytes. */
+  private static final int CATCH_UP_ENTRIES = 16;
+
   /** JRaft's registry of groups spans the process, which may hold several clusters. */
   private static final AtomicLong instances = new AtomicLong();
 
@@ -95,7 +98,31 @@ final class RaftNode extends NodeImpl {
     }
     // Set only now, because JRaft also polls its pending reads at the interval that it starts with.
     getRaftOptions().setMaxElectionDelayMs(JITTER_MILLIS);
+    adoptMapsVoters();
     paceElections(System.nanoTime());
+  }
+
+  /**
+   * A log from a backup may name voters that have since left, and without which it could never be
+   * elected. The map's voters are known to have been committed later.
+   */
+  void adoptMapsVoters() {
+    if (!readmission.serving()
+        || !(context.isClosed() || context.group() == Groups.META)
+        || getLeaderId() != null) {
+      return;
+    }
+    List<LogRecord> configurations = context.store().configurationsAfter(0);
+    if (!configurations.isEmpty() && isOutdated(configurations.getLast())) {
+      var _ = resetPeers(PeerIds.configuration(context.placement().getVotersList()));
+    }
+  }
+
+  /** The map lists every node of a current configuration before any leader may add it. */
+  boolean isOutdated(LogRecord configuration) {
+    Placement placement = context.placement();
+    return configuration.index() < placement.getVotersIndex()
+        && !Groups.hosts(placement).containsAll(configuration.voters().getNodesList());
   }
 
   ReplicaContext context() {
@@ -274,6 +301,7 @@ final class RaftNode extends NodeImpl {
     options.setSnapshotUri("unused, but JRaft takes no snapshots without one");
     options.setSnapshotIntervalSecs(0);
     options.setInitialConf(PeerIds.configuration(context.placement().getVotersList()));
+    options.setCatchupMargin(CATCH_UP_ENTRIES);
     options.setElectionTimeoutMs(VOTE_TIMEOUT_MILLIS);
     options.setSharedTimerPool(true);
     options.setSharedElectionTimer(true);

@@ -15,6 +15,7 @@ import org.chainmail.consensus.peer.Pledge;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.Probe;
 import org.chainmail.consensus.peer.ProbeReply;
+import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.peer.ReplicaState;
 import org.chainmail.consensus.peer.Voters;
 import org.chainmail.consensus.placement.Groups;
@@ -44,15 +45,19 @@ final class Readmission {
   record Legacy(Floor floor, List<String> shunned) {}
 
   private final ReplicaContext context;
+  private final Closing closing;
   private final Pledges pledges;
+  private final Map<String, Position> heard = new HashMap<>();
   private final Supplier<Position> lastPosition;
   private volatile Position floor = Positions.UNKNOWN;
   private volatile boolean serving;
+  private volatile boolean awaitsWitnesses;
   private boolean probing;
   private long nextProbeNanos = System.nanoTime();
 
-  Readmission(ReplicaContext context, Supplier<Position> lastPosition) {
+  Readmission(ReplicaContext context, Closing closing, Supplier<Position> lastPosition) {
     this.context = context;
+    this.closing = closing;
     this.lastPosition = lastPosition;
     this.pledges = new Pledges(context);
   }
@@ -65,14 +70,17 @@ final class Readmission {
     return serving;
   }
 
+  boolean awaitsWitnesses() {
+    return awaitsWitnesses && !serving;
+  }
+
   boolean mayVoteFor(Position candidate) {
     return serving || Positions.reaches(candidate, floor);
   }
 
   /** Given how far anybody may rely on this stopped replica's own log. Empty if unconfirmed. */
   Optional<Legacy> legacy(Position own) {
-    Floor owed =
-        new Floor(context.term(), promised(own), context.store().state().getMayHaveLostData());
+    Floor owed = new Floor(context.term(), promised(own), context.isClosed());
     return confirmed() ? Optional.of(new Legacy(owed, context.shunned())) : Optional.empty();
   }
 
@@ -83,26 +91,33 @@ final class Readmission {
   /** Needs no probes, because the process remembers what its disk has lost. */
   void inherit(Legacy legacy) throws IOException {
     if (legacy.floor.lost()) {
-      markLost();
+      closing.close(0);
     }
     pledges.onConfirmed(Map.of(), legacy.shunned);
     adopt(legacy.floor);
   }
 
-  ProbeReply answer(String prober, Probe probe) throws IOException {
-    if (probe.getMayHaveLostData()) {
-      markLost();
+  /** Empty if this replica's log must not count. */
+  Optional<ProbeReply> answer(String prober, Probe probe) throws IOException {
+    if (closing.onProbe(probe)) {
+      return Optional.of(describeTo(prober));
     }
+    if (confirmed()) {
+      throw HistoryChanged.unconfirmed("the shard was closed without it");
+    }
+    return Optional.empty();
+  }
+
+  private ProbeReply describeTo(String prober) {
     Position last = lastPosition.get();
     ReplicaState state =
         context.store().state(); // Read second, so its term is not below the log's.
     ProbeReply.Builder reply =
-        pledges
-            .describeTo(prober)
+        closing
+            .describe(pledges.describeTo(prober))
             .setTerm(state.getTerm())
             .setLast(last)
-            .setServing(serving)
-            .setMayHaveLostData(state.getMayHaveLostData());
+            .setServing(serving);
     for (LogRecord configuration :
         context.store().configurationsAfter(context.placement().getVotersIndex())) {
       Voters voters = configuration.voters();
@@ -118,6 +133,7 @@ final class Readmission {
   /** Probes again while below the floor, which may be an entry that will never commit. */
   void tick(long nowNanos, ReplicaContext.Task afterRound) throws IOException {
     checkCaughtUp();
+    hearLeader();
     if (!serving && !probing && (!confirmed() || nowNanos - nextProbeNanos >= 0)) {
       nextProbeNanos = nowNanos + REPROBE_NANOS;
       probe(afterRound);
@@ -129,16 +145,11 @@ final class Readmission {
 
   private void probe(ReplicaContext.Task afterRound) {
     Placement placement = context.placement();
-    Probe probe =
-        Probe.newBuilder().setMayHaveLostData(context.store().state().getMayHaveLostData()).build();
+    Probe probe = closing.probe();
     PeerRequest request =
         context.newRequest().setPlacementVersion(placement.getVersion()).setProbe(probe).build();
     // Read before the probes go, so that an honest log has reached it by the time that it answers.
-    Optional<Map<String, Position>> lodged =
-        context
-            .services()
-            .outside()
-            .lodged(context.services().map().get().getFounding(), context.group());
+    Optional<Map<String, Position>> committed = knownToBeCommitted();
     probing = true;
     var _ =
         context
@@ -148,56 +159,98 @@ final class Readmission {
             .thenApply(replies -> Maps.transformValues(replies, PeerReply::getProbe))
             .thenAccept(
                 replies ->
-                    context.inLane(() -> endRound(placement, probe, lodged, replies, afterRound)));
+                    context.inLane(
+                        () -> endRound(placement, probe, committed, replies, afterRound)));
+  }
+
+  private void hearLeader() {
+    context
+        .services()
+        .reports()
+        .leader(context.group())
+        .map(ReplicaReport::getStatus)
+        .ifPresent(
+            leader ->
+                heard.merge(
+                    leader.getNode(),
+                    Positions.of(leader.getTerm(), leader.getAppliedPosition()),
+                    Positions::max));
+  }
+
+  /** What each leader told the witnesses, or this replica. Empty until the witnesses answer. */
+  private Optional<Map<String, Position>> knownToBeCommitted() {
+    return context
+        .services()
+        .outside()
+        .lodged(context.services().map().get().getFounding(), context.group())
+        .map(
+            lodged -> {
+              Map<String, Position> all = new HashMap<>(lodged);
+              heard.forEach((node, position) -> all.merge(node, position, Positions::max));
+              return all;
+            });
   }
 
   private void endRound(
       Placement placement,
       Probe probe,
-      Optional<Map<String, Position>> lodged,
+      Optional<Map<String, Position>> committed,
       Map<String, ProbeReply> replies,
       ReplicaContext.Task afterRound)
       throws IOException {
     probing = false;
-    ProbeReply own = answer(context.self(), probe);
-    Optional<Floor> found =
+    awaitsWitnesses = false;
+    ProbeReply own = describeTo(context.self());
+    Floor found =
         ReturnRule.floor(new Answers(context.self(), placement, own, replies))
             .or(
                 () ->
                     ReturnRule.floor(
                         new Answers(
-                            context.self(), placement, own, withAbandoned(placement, replies))));
-    if (found.isEmpty() || serving) {
+                            context.self(), placement, own, withAbandoned(placement, replies))))
+            .orElse(null);
+    if (found == null || serving || !closing.mayJoin(replies.values())) {
       return;
     }
-    boolean lost = found.get().lost();
-    if (!lost && mayBeRolledBack(placement, replies)) {
-      if (lodged.isEmpty()) {
+    boolean lost = found.lost();
+    if (!context.isClosed() && mayBeRolledBack(found, placement, replies)) {
+      awaitsWitnesses = committed.isEmpty();
+      if (awaitsWitnesses) {
         return;
       }
-      lost = isBehind(found.get().position(), lodged.get(), placement);
+      lost = lost || isBehind(found.position(), committed.orElseThrow(), placement);
     }
     if (lost && !probe.getMayHaveLostData()) {
       // The next round tells the others, before this replica helps any of them lead.
-      markLost();
-    } else {
-      if (!confirmed()) {
-        pledges.onConfirmed(replies, List.of());
-      }
-      adopt(found.get());
-      afterRound.run();
+      closing.close(
+          committed.orElse(Map.of()).values().stream()
+              .mapToLong(Position::getTerm)
+              .max()
+              .orElse(0));
+      return;
     }
+    if (!confirmed()) {
+      if (placement.getVotersList().contains(context.self())
+          && !closing.isCoveredBy(found, replies.values())) {
+        return;
+      }
+      pledges.onConfirmed(replies, List.of());
+    }
+    closing.onJoined(replies.values());
+    adopt(found);
+    afterRound.run();
   }
 
   /**
    * If a majority have restarted from old copies, no replica need hold what was last committed, so
-   * only a record outside can expose them.
+   * only a record outside can expose them. That holds for a lower floor as for the first.
    */
-  private boolean mayBeRolledBack(Placement placement, Map<String, ProbeReply> replies) {
+  private boolean mayBeRolledBack(
+      Floor found, Placement placement, Map<String, ProbeReply> replies) {
     List<String> voters = placement.getVotersList();
     long serving =
         voters.stream().filter(node -> replies.getOrDefault(node, EMPTY_DISK).getServing()).count();
-    return !confirmed()
+    return !Positions.reaches(found.position(), floor)
         && context.group() != Groups.META
         && voters.contains(context.self())
         && voters.size() - serving >= Groups.majority(voters.size());
@@ -216,7 +269,7 @@ final class Readmission {
                     && (best.equals(Positions.START)
                         || Groups.hosts(placement).contains(word.getKey())));
     if (!further.isEmpty()) {
-      log.error("{} is behind what {} told the witnesses", context, further.keySet());
+      log.error("{} is behind what {} had committed", context, further.keySet());
     }
     return !further.isEmpty();
   }
@@ -244,15 +297,6 @@ final class Readmission {
       context.store().update(state -> state.setRefilling(false));
       serving = true;
       log.info("{} serves, from term {} and index {}", context, floor.getTerm(), floor.getIndex());
-      context.services().onRoleChange().run();
-    }
-  }
-
-  private void markLost() throws IOException {
-    if (!context.store().state().getMayHaveLostData()) {
-      log.error(
-          "{} may lack saved entries, because a majority of its replicas lost their data", context);
-      context.store().update(state -> state.setMayHaveLostData(true));
       context.services().onRoleChange().run();
     }
   }

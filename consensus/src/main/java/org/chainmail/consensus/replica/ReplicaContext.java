@@ -55,6 +55,11 @@ final class ReplicaContext {
     machine.complete(opened);
   }
 
+  /** The last entry that this replica has acted on as committed. */
+  long applied() {
+    return Math.max(machine.resultNow().appliedPosition(), store.snapshotIndex());
+  }
+
   Snapshot.Check snapshotCheck() {
     return machine.resultNow()::checkSnapshot;
   }
@@ -80,8 +85,16 @@ final class ReplicaContext {
     return shunned().contains(node);
   }
 
+  /** Whether the group may lack entries that it once committed. */
+  boolean isClosed() {
+    return store.state().getMayHaveLostData();
+  }
+
   PeerRequest.Builder newRequest() {
-    return PeerRequest.newBuilder().setGroup(group).setPlacementVersion(placement().getVersion());
+    return PeerRequest.newBuilder()
+        .setGroup(group)
+        .setPlacementVersion(placement().getVersion())
+        .setClosed(isClosed());
   }
 
   /** Runs tasks one at a time and in order. They may block. */

@@ -102,15 +102,28 @@ public final class Replicas {
     return Optional.ofNullable(open().get(group)).map(LocalReplica::machine);
   }
 
-  /** Blocks while it copies each replica that serves. */
+  /** About what {@link #backUp} would write. */
+  public long backupBytes() {
+    return open().values().stream().mapToLong(it -> it.context().store().backupBytes()).sum();
+  }
+
+  /**
+   * Blocks while it copies each replica of which this node is a voter, and refuses unless each
+   * holds all that was committed before the call. The map stands in for the meta group's.
+   */
   public void backUp(Path destination) throws IOException {
-    for (LocalReplica replica : open().values()) {
-      replica
-          .context()
-          .store()
-          .backUp(
-              destination.resolve(Groups.name(replica.context().group())),
-              replica.context().snapshotCheck());
+    for (var group : services.map().get().getGroupsMap().entrySet()) {
+      if (group.getValue().getVotersList().contains(services.self())) {
+        LocalReplica replica = open().get(group.getKey());
+        String name = Groups.name(group.getKey());
+        if (group.getKey() == Groups.META && (replica == null || !replica.isWhole())) {
+          continue;
+        }
+        if (replica == null) {
+          throw new RefusedException(name + " is not open on " + services.self() + " yet");
+        }
+        replica.backUp(destination.resolve(name));
+      }
     }
   }
 
@@ -182,7 +195,16 @@ public final class Replicas {
 
     boolean hasNeedlessQuarantine() {
       LocalReplica open = replica;
-      return quarantined && open != null && open.isWhole();
+      return quarantined && (open == null ? isWholeElsewhere() : open.isWhole());
+    }
+
+    private boolean isWholeElsewhere() {
+      Placement placement = Groups.placement(services.map().get(), group);
+      NodeReports reports = services.reports();
+      return !Groups.hosts(placement).contains(services.self())
+          && !reports.mayHaveLostData(group)
+          && reports.leader(group).isPresent()
+          && placement.getVotersList().stream().allMatch(node -> reports.serves(node, group));
     }
 
     /** No erasure reaches those files. */
@@ -266,7 +288,9 @@ public final class Replicas {
 
     private void onFailure(LocalReplica failed, Throwable cause) {
       services.onRoleChange().run();
-      if (!(cause instanceof DamageException || cause instanceof RaftException)) {
+      if (!(cause instanceof DamageException
+          || cause instanceof RaftException
+          || cause instanceof HistoryChanged)) {
         onFatal.accept(cause);
         return;
       }
@@ -274,9 +298,10 @@ public final class Replicas {
           () -> {
             if (failed.equals(replica)) {
               closeReplica();
-              legacy = failed.legacy();
-              if (cause instanceof DamageException damage) {
-                setAside(damage);
+              legacy = cause instanceof HistoryChanged ? Optional.empty() : failed.legacy();
+              if (cause instanceof DamageException
+                  || (cause instanceof HistoryChanged changed && changed.diverged())) {
+                setAside(cause);
               } else {
                 log.warn("{} is restarting: {}", failed.context(), cause.toString());
                 Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
@@ -286,16 +311,21 @@ public final class Replicas {
           });
     }
 
-    private void setAside(DamageException damage) throws IOException {
+    private void setAside(Throwable cause) throws IOException {
       Disk.checkWritable(data);
       log.error(
           "{} starts again as empty, and its files move to {}: {}",
           Groups.name(group),
           quarantine,
-          damage.getMessage());
+          cause.getMessage());
       services.meters().counter("chainmail.replicas.damaged").increment();
-      Disk.delete(quarantine);
-      Disk.rename(path, quarantine);
+      if (Files.exists(quarantine)) {
+        // The earlier files may hold more than these, which were never whole.
+        int count = Disk.list(quarantine).size();
+        Disk.rename(path, quarantine.resolve("again-" + count));
+      } else {
+        Disk.rename(path, quarantine);
+      }
       quarantined = true;
     }
 

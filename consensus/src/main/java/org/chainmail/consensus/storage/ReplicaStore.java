@@ -10,6 +10,7 @@ import java.util.function.UnaryOperator;
 import org.chainmail.consensus.peer.Manifest;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.peer.ReplicaState;
+import org.chainmail.consensus.peer.SnapshotFile;
 
 /**
  * Everything that one replica keeps: its term and vote, log, snapshots and machine. Thread-safe.
@@ -93,8 +94,23 @@ public final class ReplicaStore implements AutoCloseable {
     return found;
   }
 
-  /** Copies the replica while it runs. The copy knows that it may lack later entries. */
-  public void backUp(Path destination, Snapshot.Check contents) throws IOException {
+  /** Drops the log's entries after an index. The log must not be in use. */
+  public void cutAfter(long index) throws IOException {
+    log.dropAfter(Math.max(index, snapshotIndex()));
+  }
+
+  /** About what {@link #backUp} would write. */
+  public long backupBytes() {
+    Manifest snapshot = snapshots.manifest();
+    return snapshot.getFilesList().stream().mapToLong(SnapshotFile::getSize).sum()
+        + log.bytesAfter(snapshot.getPosition().getIndex());
+  }
+
+  /**
+   * Copies the replica while it runs, without the entries after one that is known to be committed.
+   * The copy knows that it may lack later entries.
+   */
+  public void backUp(Path destination, long committed, Snapshot.Check contents) throws IOException {
     Snapshot snapshot = snapshots.hold();
     try {
       log.copyAfter(snapshot == null ? 0 : snapshot.index(), destination.resolve(LOG));
@@ -110,7 +126,9 @@ public final class ReplicaStore implements AutoCloseable {
       }
     }
     // Opening the copy proves that no compaction cut into it.
-    new ReplicaStore(destination, state, SegmentLog.SEGMENT_BYTES, Runnable::run).close();
+    try (var copy = new ReplicaStore(destination, state, SegmentLog.SEGMENT_BYTES, Runnable::run)) {
+      copy.cutAfter(committed);
+    }
   }
 
   @Override

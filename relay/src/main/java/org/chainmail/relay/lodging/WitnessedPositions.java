@@ -1,5 +1,6 @@
 package org.chainmail.relay.lodging;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.common.net.HostAndPort;
@@ -7,12 +8,13 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.chainmail.consensus.peer.Position;
@@ -20,6 +22,7 @@ import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Connection;
@@ -29,21 +32,12 @@ import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.witness.Lodgements;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Lodges this node's shards' positions with every witness, and fetches all that they hold. A shard
  * whose disks were all rolled back can so find that it is behind. Thread-safe.
  */
 public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(WitnessedPositions.class);
-
-  /** How long shards wait at a start if no witness answers. */
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
-
-  /** How much longer they wait for the others, once one has answered. */
-  private static final Duration STRAGGLERS = Duration.ofMillis(300);
 
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_BETWEEN_LATER_DIALS = 10;
@@ -57,11 +51,12 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
 
   // Guarded by this.
   private final Map<HostAndPort, WitnessLink> links = new HashMap<>();
+  private final Set<HostAndPort> answered = new HashSet<>();
   private final Table<Source, Integer, Position> furthest = HashBasedTable.create();
   private ByteString cluster = ByteString.EMPTY;
   private long revision;
   private long ticks;
-  private long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+  private String awaited = "the witnesses";
   private boolean waiting = true;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop.
@@ -89,6 +84,11 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   }
 
   @Override
+  public synchronized String awaited() {
+    return awaited;
+  }
+
+  @Override
   public OptionalInt successorOf(int shard) {
     return mirror.directory().decrees().successorOf(shard);
   }
@@ -99,11 +99,11 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   }
 
   private synchronized void tick() {
-    List<HostAndPort> witnesses = mirror.witnesses();
+    List<HostAndPort> witnesses = witnesses();
     if (waiting || ++ticks % TICKS_BETWEEN_LATER_DIALS == 0) {
       witnesses.stream().filter(address -> !links.containsKey(address)).forEach(this::dial);
     }
-    endWaitIfDue();
+    endWaitIfAllAnswered();
     List<WitnessLink> behind =
         links.values().stream().filter(link -> link.heard && link.sent < revision).toList();
     if (!behind.isEmpty()) {
@@ -115,16 +115,24 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
     }
   }
 
-  private void endWaitIfDue() {
-    List<HostAndPort> silent =
-        mirror.witnesses().stream()
-            .filter(address -> !links.containsKey(address) || !links.get(address).heard)
-            .toList();
-    if (waiting && (silent.isEmpty() || System.nanoTime() - deadlineNanos >= 0)) {
-      waiting = false;
-      if (!silent.isEmpty()) {
-        LOG.warn("Going on without the witnesses {}, which may know that this disk is old", silent);
-      }
+  /** No wait is long enough: the witness that is silent may be the only one that knows. */
+  private void endWaitIfAllAnswered() {
+    List<HostAndPort> witnesses = witnesses();
+    if (witnesses.isEmpty() && mirror.whyNotFollowing().isPresent()) {
+      awaited = "the authority's list of witnesses";
+      return;
+    }
+    List<HostAndPort> silent = witnesses.stream().filter(it -> !answered.contains(it)).toList();
+    waiting &= !silent.isEmpty();
+    awaited = "the witness at " + Joiner.on(" and ").join(silent);
+  }
+
+  /** None while the stored list is damaged. */
+  private List<HostAndPort> witnesses() {
+    try {
+      return mirror.witnesses();
+    } catch (MalformedException _) {
+      return List.of();
     }
   }
 
@@ -153,9 +161,8 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
       each.positions().forEach((shard, position) -> raise(source, shard, position));
     }
     link.heard = true;
-    long soon = System.nanoTime() + STRAGGLERS.toNanos();
-    deadlineNanos = soon - deadlineNanos < 0 ? soon : deadlineNanos;
-    endWaitIfDue();
+    answered.add(link.address);
+    endWaitIfAllAnswered();
   }
 
   private Source self() {

@@ -110,6 +110,10 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     }
   }
 
+  public long floorBytes() {
+    return services.disk().floorBytes();
+  }
+
   public void onPresence(String gateway, Presence presence) {
     whereabouts.update(gateway, presence);
   }

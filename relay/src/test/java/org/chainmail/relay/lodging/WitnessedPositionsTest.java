@@ -89,6 +89,7 @@ class WitnessedPositionsTest {
         word(Issuer.generate().newIdentity(Role.RELAY, "n4"), CLUSTER, FAR),
         word(authority.newIdentity(Role.RELAY, "n5"), ByteString.copyFromUtf8("another"), FAR));
 
+    startWitness(1);
     WitnessedPositions node = startNode();
 
     await().atMost(PATIENCE).until(() -> !node.lodged(CLUSTER, 0).orElse(Map.of()).isEmpty());
@@ -104,9 +105,32 @@ class WitnessedPositionsTest {
     node.lodge(CLUSTER, 1, NEAR);
     Map<Integer, Position> expected = Map.of(0, FAR, 1, NEAR);
     await().atMost(PATIENCE).until(() -> positionsIn(early.take()).equals(expected));
-    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0), Optional::isPresent);
 
     assertThat(positionsIn(startWitness(1).take())).isEqualTo(expected);
+  }
+
+  @Test
+  void nothingIsKnownUntilEveryWitnessHasAnswered() throws IOException {
+    startWitness(0);
+    WitnessedPositions node = startNode();
+    await()
+        .during(Duration.ofSeconds(6))
+        .atMost(PATIENCE)
+        .until(() -> node.lodged(CLUSTER, 0).isEmpty());
+    await().atMost(PATIENCE).until(node::awaited, ("the witness at " + witnesses.get(1))::equals);
+
+    startWitness(1, word(self, CLUSTER, FAR));
+    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0), Optional::isPresent);
+    assertThat(node.lodged(CLUSTER, 0)).contains(Map.of("n1", FAR));
+  }
+
+  @Test
+  void aNodeWithAnEmptyDiskWaitsToLearnWhoTheWitnessesAre(@TempDir Path empty) throws IOException {
+    mirror = DirectoryMirror.start(self, empty, List.of(freeAddress()), _ -> {});
+    parts.register(mirror::close);
+    WitnessedPositions node = startNode();
+    await().atMost(PATIENCE).until(() -> node.awaited().contains("authority"));
+    assertThat(node.lodged(CLUSTER, 0)).isEmpty();
   }
 
   private WitnessedPositions startNode() {

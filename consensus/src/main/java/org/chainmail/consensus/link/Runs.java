@@ -1,0 +1,122 @@
+package org.chainmail.consensus.link;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.chainmail.consensus.peer.Greeting;
+import org.chainmail.consensus.peer.KnownRuns;
+import org.chainmail.consensus.storage.DamageException;
+import org.chainmail.consensus.storage.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one name to one process. Each run of a node has a number above its earlier ones, and a node
+ * that has heard of a run deals with no earlier one. A replica votes only once the others have
+ * answered it, so by then a process that it replaced can be part of no majority.
+ *
+ * <p>Only the network thread changes it.
+ */
+public final class Runs {
+  /** The low bits are random, so that two processes never share a number. */
+  private static final int RANDOM_BITS = 16;
+
+  private static final SecureRandom random = new SecureRandom();
+  private static final Logger log = LoggerFactory.getLogger(Runs.class);
+
+  private final String self;
+  private final Path file;
+  private final Executor saver;
+  private final Consumer<Throwable> onFailure;
+  private volatile KnownRuns known = KnownRuns.getDefaultInstance();
+  private volatile KnownRuns saved = KnownRuns.getDefaultInstance();
+  private long own;
+  private boolean inUse;
+
+  public Runs(String self, Path data, Executor workers, Consumer<Throwable> onFailure) {
+    this.self = self;
+    this.file = data.resolve("runs");
+    this.saver = MoreExecutors.newSequentialExecutor(workers);
+    this.onFailure = onFailure;
+  }
+
+  /** Before any link is made. */
+  public void begin() throws IOException {
+    try {
+      if (Files.exists(file)) {
+        known = Disk.read(file, KnownRuns.parser());
+      }
+    } catch (DamageException e) {
+      log.error(
+          "Relying on the other nodes to say which processes were replaced: {}", e.getMessage());
+    }
+    renumber();
+  }
+
+  /** The clock is only a first guess. A peer that knows of a higher number says so. */
+  private void renumber() {
+    long above = Math.max(System.currentTimeMillis(), (newest(self) >>> RANDOM_BITS) + 1);
+    own = above << RANDOM_BITS | random.nextInt(1 << RANDOM_BITS);
+    raise(self, own);
+  }
+
+  /** Whether a restart would forget none of it. */
+  public boolean isSaved() {
+    return saved.equals(known);
+  }
+
+  /** Waits for the file to be written. */
+  public void close() {
+    CompletableFuture.runAsync(() -> {}, saver).join();
+  }
+
+  Greeting greeting() {
+    return Greeting.newBuilder().setRun(own).setKnown(known).build();
+  }
+
+  /** Whether a later process has taken this one's name. */
+  boolean isReplaced() {
+    return newest(self) > own;
+  }
+
+  long newest(String node) {
+    return known.getNewestOrDefault(node, 0);
+  }
+
+  /** Takes note of what a peer knows of this node, whether or not their link is kept. */
+  void onGreeted(Greeting greeting) {
+    raise(self, greeting.getKnown().getNewestOrDefault(self, 0));
+    if (isReplaced() && !inUse) {
+      renumber();
+    }
+  }
+
+  void onLinked(Greeting greeting) {
+    inUse = true;
+    greeting.getKnown().getNewestMap().forEach(this::raise);
+  }
+
+  private void raise(String node, long run) {
+    if (run > newest(node)) {
+      known = known.toBuilder().putNewest(node, run).build();
+      saver.execute(this::save);
+    }
+  }
+
+  private void save() {
+    KnownRuns saving = known;
+    try {
+      if (!saving.equals(saved)) {
+        Disk.write(file, saving);
+        saved = saving;
+      }
+    } catch (IOException e) {
+      onFailure.accept(e);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package org.chainmail.consensus.replica;
+
+import java.io.IOException;
+import java.util.Collection;
+import org.chainmail.consensus.machine.ShardMachine;
+import org.chainmail.consensus.peer.Manifest;
+import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.peer.Probe;
+import org.chainmail.consensus.peer.ProbeReply;
+import org.chainmail.consensus.peer.ReplicaState;
+import org.chainmail.consensus.peer.Voters;
+import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.storage.LogRecord;
+import org.chainmail.consensus.storage.Positions;
+import org.chainmail.consensus.storage.ReplicaStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's part in closing a shard that has lost a majority of its disks, where Raft no longer
+ * says which log is right. The shard serves the longest history that is known to have been
+ * committed. Only the replica's lane may use it.
+ */
+final class Closing {
+  private static final Logger log = LoggerFactory.getLogger(Closing.class);
+
+  private final ReplicaContext context;
+  private final ReplicaStore store;
+  private final ShardMachine machine;
+  private Position offer = Positions.START;
+  private long witnessedTerm;
+
+  /** Before the log is in use. */
+  Closing(ReplicaContext context, ShardMachine machine) throws IOException {
+    this.context = context;
+    this.store = context.store();
+    this.machine = machine;
+    long applied = machine.appliedPosition();
+    if (store.state().hasCutAfter()) {
+      store.cutAfter(Math.max(applied, store.state().getCutAfter()));
+      store.update(state -> state.clearCutAfter().setClosedAt(store.last()));
+    }
+    if (applied == 0 || applied < store.snapshots().manifest().getLastCommand()) {
+      // A backup, or a machine that is being rebuilt, cannot say what was committed.
+      store.update(state -> state.setTrustedThrough(store.last().getIndex()));
+    }
+  }
+
+  Probe probe() {
+    Probe.Builder probe =
+        Probe.newBuilder()
+            .setMayHaveLostData(context.isClosed())
+            .setWitnessedTerm(witnessedTerm)
+            .setOffer(offer);
+    return (hasGoneOn() ? probe.setGoneOnFrom(store.state().getClosedAt()) : probe).build();
+  }
+
+  ProbeReply.Builder describe(ProbeReply.Builder reply) {
+    Position closedAt = store.state().getClosedAt();
+    reply.setMayHaveLostData(context.isClosed()).setClosedAt(closedAt).setSettled(isSettled());
+    return hasGoneOn() ? reply.setGoneOnFrom(closedAt) : reply;
+  }
+
+  /** Gives false if this replica must not answer, since its log is not of the prober's history. */
+  boolean onProbe(Probe probe) throws IOException {
+    if (hasGoneOn()
+        && !isSettled()
+        && !Positions.reaches(store.state().getClosedAt(), probe.getOffer())) {
+      throw HistoryChanged.diverged(
+          "another replica has come with more than the shard closed with");
+    }
+    if (probe.getMayHaveLostData() && !context.isClosed()) {
+      if (probe.hasGoneOnFrom() && !Positions.reaches(probe.getGoneOnFrom(), store.last())) {
+        return false;
+      }
+      close(probe.getWitnessedTerm());
+    }
+    return true;
+  }
+
+  /**
+   * Whether this replica may join those that replied. If it holds more than they closed with, its
+   * next probe has them start again from its log. Once devices may have handed entries back to
+   * them, it is this one that gives way.
+   */
+  boolean mayJoin(Collection<ProbeReply> replies) throws HistoryChanged {
+    offer = Positions.START;
+    if (context.isClosed()
+        || replies.stream().noneMatch(ProbeReply::hasGoneOnFrom)
+        || Positions.reaches(bestClosedAt(replies), store.last())) {
+      return true;
+    }
+    if (replies.stream().anyMatch(reply -> reply.hasGoneOnFrom() && reply.getSettled())) {
+      throw HistoryChanged.diverged("the shard was closed and resumed without what it holds");
+    }
+    offer = store.last();
+    return false;
+  }
+
+  void onJoined(Collection<ProbeReply> replies) throws IOException {
+    if (store.state().hasClosedAt()) {
+      store.update(
+          state -> state.setClosedAt(Positions.max(state.getClosedAt(), bestClosedAt(replies))));
+    }
+  }
+
+  /**
+   * Whether the best log holds all that this replica has applied. If not, the machine has what may
+   * be the last copy, and a snapshot of it becomes the best log. Not while Raft runs.
+   */
+  boolean isCoveredBy(ReturnRule.Floor floor, Collection<ProbeReply> replies) throws IOException {
+    long applied = context.applied();
+    if (applied <= floor.position().getIndex()) {
+      return true;
+    }
+    if (machine.appliedPosition() <= store.last().getIndex()
+        || replies.stream().anyMatch(ProbeReply::hasGoneOnFrom)) {
+      throw HistoryChanged.diverged("the shard's log ends before what it has applied");
+    }
+    close(0);
+    Manifest manifest =
+        Manifest.newBuilder()
+            .setPosition(Positions.of(floor.term(), applied))
+            .setVoters(Voters.newBuilder().addAllNodes(context.placement().getVotersList()))
+            .setLastCommand(applied)
+            .build();
+    store.snapshots().save(manifest, machine::saveSnapshot, machine::checkSnapshot);
+    store.update(state -> state.setClosedAt(store.last()));
+    return false;
+  }
+
+  /**
+   * Stores that the shard may lack entries. The end of this log may be a rival of what the lost
+   * replicas committed. If there is reason to think so, it is cut off and the replica restarts.
+   *
+   * @param laterTerm the last term in which something is known to have been committed
+   */
+  void close(long laterTerm) throws IOException {
+    witnessedTerm = Math.max(witnessedTerm, laterTerm);
+    if (context.isClosed()) {
+      return;
+    }
+    log.error(
+        "{} may lack saved entries, because a majority of its replicas lost their data", context);
+    Position last = store.last();
+    long kept = lastBeyondDoubt(last, laterTerm);
+    store.update(
+        state -> {
+          state.setMayHaveLostData(true).setClosedAt(last);
+          return kept < last.getIndex() ? state.setCutAfter(kept) : state;
+        });
+    context.services().onRoleChange().run();
+    if (kept < last.getIndex()) {
+      throw HistoryChanged.unconfirmed(
+          "entries %d to %d were never seen to be committed".formatted(kept + 1, last.getIndex()));
+    }
+  }
+
+  private long lastBeyondDoubt(Position last, long laterTerm) {
+    ReplicaState state = store.state();
+    boolean sawTermEnd = state.getInDoubtAfter().getTerm() == last.getTerm();
+    if (context.group() == Groups.META || !(sawTermEnd || laterTerm > last.getTerm())) {
+      return last.getIndex();
+    }
+    long kept =
+        Math.max(
+            context.applied(),
+            Math.max(state.getTrustedThrough(), state.getInDoubtAfter().getIndex()));
+    for (LogRecord configuration : store.configurationsAfter(kept)) {
+      kept += configuration.index() == kept + 1 ? 1 : 0; // No machine sees these.
+    }
+    return kept;
+  }
+
+  private boolean hasGoneOn() {
+    return context.isClosed() && !Positions.reaches(store.state().getClosedAt(), store.last());
+  }
+
+  /** An earlier release did not note where it closed a shard, so nothing can be compared. */
+  private boolean isSettled() {
+    return context.group() == Groups.META
+        || !store.state().hasClosedAt()
+        || context.services().outside().successorOf(context.group()).isPresent();
+  }
+
+  private static Position bestClosedAt(Collection<ProbeReply> replies) {
+    return replies.stream().map(ProbeReply::getClosedAt).reduce(Positions.START, Positions::max);
+  }
+}

@@ -1,0 +1,193 @@
+package org.chainmail.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.chainmail.consensus.TestCluster.await;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.chainmail.consensus.admin.ClusterCommand;
+import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.consensus.storage.Disk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which history a shard serves once a majority of its disks have been lost. */
+class ClosedShardTest {
+  private static final long SMALL_LOG = 8 << 10;
+
+  @TempDir Path folder;
+  private volatile boolean resumed;
+
+  private final OutsideRecord outside =
+      new OutsideRecord() {
+        @Override
+        public void lodge(ByteString cluster, int shard, Position committed) {}
+
+        @Override
+        public Optional<Map<String, Position>> lodged(ByteString cluster, int shard) {
+          return Optional.of(Map.of());
+        }
+
+        @Override
+        public OptionalInt successorOf(int shard) {
+          return resumed ? OptionalInt.of(1) : OptionalInt.empty();
+        }
+      };
+
+  @Test
+  void whatACutOffLeaderCouldNotCommitIsNeverServed() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      cluster.commit(0, "admit");
+      TestNode survivor = cluster.leader(0);
+      cluster.isolate(survivor);
+      var _ = survivor.machines.get(0).propose("give dose");
+      cluster.commit(0, "stop dose", cluster.without(survivor));
+      await().until(() -> !survivor.machines.get(0).leads());
+      for (TestNode lost : cluster.without(survivor)) {
+        lost.crash();
+        lost.wipe();
+      }
+      cluster.heal();
+      cluster.without(survivor).forEach(TestNode::start);
+
+      cluster.commit(0, "handed back");
+      cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "handed back"));
+      assertThat(survivor.commands(0)).doesNotContain("give dose");
+    }
+  }
+
+  @Test
+  void backupsThatAreGivenOneAtATimeToAnEmptyShardAreKept() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(4, 1)) {
+      List<TestNode> stores = cluster.hostsOf(0, cluster.awaitSettled());
+      cluster.commit(0, "stop dose");
+      stores.forEach(this::backUp);
+      long term = termOf(cluster);
+      for (TestNode store : stores) {
+        store.crash();
+        store.wipe();
+      }
+      stores.forEach(TestNode::start);
+      while (termOf(cluster) <= term) {
+        TestNode leader = cluster.leader(0);
+        leader.stop();
+        leader.start();
+      }
+
+      for (TestNode store : stores) {
+        restore(store);
+        store.start();
+        cluster.awaitSettled();
+        cluster.awaitAgreement(0, stores, List.of("stop dose"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAbandonedNodeThatReturnsIsFollowedUnlessTheShardWasResumed(boolean afterResume)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, SMALL_LOG).create(3, 1)) {
+      TestNode late = cluster.nodes.getLast();
+      cluster.commit(0, "admit");
+      cluster.without(late).forEach(this::backUp);
+      cluster.commit(0, "stop dose");
+      await()
+          .until(
+              () -> {
+                cluster.commit(0, "x".repeat(1_000));
+                return !Files.exists(late.data.resolve("shard-0/log/%020d.log".formatted(1)));
+              });
+      cluster.nodes.forEach(TestNode::crash);
+      cluster.nodes.forEach(node -> node.outside = outside);
+      for (TestNode node : cluster.without(late)) {
+        restore(node);
+        node.start();
+      }
+      await()
+          .until(
+              () -> {
+                var _ = cluster.anyUp().command(ClusterCommand.newBuilder().setAbandonNode("n3"));
+                return cluster.tryCommit(0, "handed back", cluster.nodes);
+              });
+
+      resumed = afterResume;
+      late.start();
+      cluster.awaitAgreement(
+          0, cluster.nodes, List.of("admit", afterResume ? "handed back" : "stop dose"));
+      cluster.awaitSettled();
+      assertThat(Files.exists(late.data.resolve("shard-0.damaged"))).isEqualTo(afterResume);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void backupsFromBeforeMovesAreServedByTheNodesOfTheNewerMap(int moves) throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(6, 1)) {
+      cluster.commit(0, "stop dose");
+      cluster.nodes.forEach(this::backUp);
+      List<TestNode> first = cluster.hostsOf(0, cluster.awaitSettled());
+      TestNode staying = first.getLast();
+      for (TestNode leaving : first.subList(0, moves)) {
+        int before = staying.status().getNodesCount();
+        ClusterCommand.Builder drain = ClusterCommand.newBuilder().setDrainNode(leaving.name());
+        await()
+            .until(
+                () -> {
+                  var _ = staying.command(drain);
+                  return staying.status().getNodesCount() < before;
+                });
+        leaving.crash();
+      }
+      List<TestNode> hosts = cluster.hostsOf(0, cluster.awaitSettled());
+      for (TestNode host : hosts) {
+        restore(host);
+      }
+      hosts.forEach(TestNode::start);
+
+      cluster.awaitAgreement(0, hosts, List.of("stop dose"));
+      cluster.awaitSettled();
+    }
+  }
+
+  @Test
+  void aLoneReplicaThatLostItsLogClosesAndStillAppliesWhatItCommits() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(1, 1)) {
+      TestNode node = cluster.anyUp();
+      for (String command : List.of("admit", "stop dose", "confirmed")) {
+        cluster.commit(0, command);
+      }
+      node.machines.get(0).saveSnapshot(folder.resolve("only to sync the machine"));
+      node.crash();
+      Disk.delete(node.data.resolve("shard-0/log"));
+      node.start();
+
+      cluster.commit(0, "handed back");
+      assertThat(node.commands(0)).containsSubsequence("admit", "confirmed", "handed back");
+      assertThat(node.machines.get(0).replica().mayHaveLostData()).isTrue();
+    }
+  }
+
+  private static long termOf(TestCluster cluster) {
+    return cluster.awaitSettled().getShards(0).getReplicas(0).getTerm();
+  }
+
+  private void backUp(TestNode node) {
+    String backup = folder.resolve("backup-" + node).toString();
+    assertThat(node.command(ClusterCommand.newBuilder().setBackupTo(backup)).getError()).isEmpty();
+  }
+
+  private void restore(TestNode node) throws IOException {
+    node.crash();
+    node.restoreDisk(folder.resolve("backup-" + node));
+  }
+}

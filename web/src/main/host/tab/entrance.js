@@ -4,6 +4,7 @@ import { call, get, post } from "page/api.js";
 import { html, nothing } from "page/lit.js";
 import { redraw, state } from "page/state.js";
 import { counted } from "page/words.js";
+import { isDamaged } from "../damage.js";
 import { entrance } from "./entrance-screen.js";
 import { installFirst, mustInstallFirst } from "./home-screen.js";
 import { hospital } from "./hospital.js";
@@ -38,6 +39,7 @@ addEventListener("hashchange", () => {
 
 /** The device that this tab has shown. */
 let device = "";
+let damaged = false;
 
 /** Resolves once this browser is a device. Meanwhile the page is the entrance. */
 export async function enter() {
@@ -52,6 +54,7 @@ export async function enter() {
     if (account.device && account.expiresAt) return stayed(account.device, account.expiresAt);
     if (account.device) return opened(account.device, account.user ?? "");
 
+    damaged = await isDamaged();
     Object.assign(state, { link: "denied", remembered: [] });
     redraw();
     // Another tab may join first.
@@ -139,12 +142,14 @@ function joinByPhoto({ target }) {
 function earlierDevice() {
   const unsent = unsentByEarlierDevice();
   const wiped = sessionStorage.getItem(WIPED);
-  if (!wiped && unsent === undefined) return nothing;
+  if (!damaged && !wiped && unsent === undefined) return nothing;
   return html`<p class="panel calm">
       ${
-        wiped
-          ? "This browser is no longer one of your devices. Its keys and messages have been erased from it."
-          : "Chainmail's keys are no longer in this browser: the device was revoked, or its storage was cleared. Messages that were saved are safe. Join again."
+        damaged
+          ? "What Chainmail stored in this browser is damaged. Messages that were saved are safe. Join again with a new invitation."
+          : wiped
+            ? "This browser is no longer one of your devices. Its keys and messages have been erased from it."
+            : "Chainmail's keys are no longer in this browser: the device was revoked, or its storage was cleared. Messages that were saved are safe. Join again."
       }
     </p>
     ${

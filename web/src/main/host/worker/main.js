@@ -1,6 +1,7 @@
 // The worker that runs the device: the Java code, and what it needs of the browser.
 
 import { NO_ROOM } from "page/problems.js";
+import { isDamaged, markDamaged } from "../damage.js";
 import { serveTabs } from "./calls.js";
 import { drawQr, readQr } from "./qr.js";
 import { loadSqlite, openKept, openNew, restoreReserve, wipe } from "./storage.js";
@@ -56,7 +57,7 @@ async function site() {
 /** For someone who came by a link, it is made while the device is fetched. If that fails, joining says why. */
 async function openStorage() {
   const kept = await openKept();
-  if (kept.table || self.name !== "invited") return kept;
+  if (kept.table || self.name !== "invited" || (await isDamaged())) return kept;
   return { ...kept, table: await openNew().catch(() => null) };
 }
 
@@ -70,11 +71,12 @@ async function run() {
   ]);
   // `org.chainmail.web.js.Browser` is the Java face of this object.
   const browser = { site, openNew: openEmpty, wipe, drawQr, readQr, restart, soon, localTime };
-  start({ ...browser, keepStay, forgetStay }, table, crowded);
+  start({ ...browser, keepStay, forgetStay}, table, crowded);
   serveTabs(call);
   if (table) await restoreReserve();
 }
 
-run().catch((error) =>
-  restart(inWords(error, "Its files or its storage did not open. It will try again."), RETRY_MS),
-);
+run().catch(async (error) => {
+  if (/SQLITE_(CORRUPT|NOTADB)/.test(`${error}`)) await markDamaged().catch(() => {});
+  restart(inWords(error, "Its files or its storage did not open. It will try again."), RETRY_MS);
+});

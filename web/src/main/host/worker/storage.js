@@ -1,10 +1,13 @@
 // The device's one file, in the browser's private file system. Its signing key is in the same file
 // as its seqs, so whatever the browser evicts, a key never outlives the record of what it signed.
 
+import { forgetDamage, isDamaged } from "../damage.js";
 import { destroyKey, keptKey, newKey } from "../data-key.js";
 import { RESERVE_BYTES, holdInReserve } from "./reserve.js";
 
 const FILE = "/device";
+/** The database, its log, and one that SQLite may want for a while. */
+const FILES = 3;
 /** The worker before this one lets go of the file a moment after it was ended. */
 const ATTEMPTS = 50;
 const PAUSE_MS = 100;
@@ -41,7 +44,7 @@ async function openPool() {
   // By default a failure to open deletes the files.
   const options = {
     name: "chainmail",
-    initialCapacity: 3,
+    initialCapacity: FILES,
     preserveOnInitFailure: true,
     forceReinitIfPreviouslyFailed: true,
   };
@@ -58,6 +61,8 @@ async function openPool() {
 /** @param {Uint8Array} key @param {Promise<unknown>} [room] */
 async function open(key, room) {
   const { OpfsSAHPoolDb } = (pool ??= await openPool());
+  // The library adds files only to a pool that has none, and a first try may have made too few.
+  await pool.reserveMinimumCapacity(FILES);
   const [{ Table }, { ready }] = await Promise.all([import("./table.js"), import("#libraries")]);
   await Promise.all([ready, room]);
   const opened = new OpfsSAHPoolDb(FILE);
@@ -68,7 +73,7 @@ async function open(key, room) {
 /** No table if this browser holds no device. While it is crowded, the reserve is free for use. */
 export async function openKept() {
   const key = await keptKey();
-  if (!key) return { table: null, crowded: false };
+  if (!key || (await isDamaged())) return { table: null, crowded: false };
   // Even opening may write.
   const table = await open(key, holdInReserve(0));
   const crowded = !(await holdInReserve(RESERVE_BYTES + Math.min(table.fileBytes(), GROWTH_BYTES)));
@@ -94,4 +99,5 @@ export async function wipe() {
   db?.close();
   await holdInReserve(0);
   await (pool ??= await openPool()).wipeFiles();
+  await forgetDamage();
 }

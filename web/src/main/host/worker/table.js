@@ -1,5 +1,6 @@
 import sodium from "libsodium-wrappers-sumo";
 import { signed, unsigned } from "../bytes.js";
+import { markDamaged } from "../damage.js";
 
 /** @import { Database } from "@sqlite.org/sqlite-wasm" */
 
@@ -89,6 +90,10 @@ export class Table {
     some.finalize();
   }
 
+  markDamaged() {
+    void markDamaged();
+  }
+
   fileBytes() {
     return Number(this.#db.selectValue("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"));
   }
@@ -118,6 +123,10 @@ export class Table {
   /** @param {Uint8Array} key @param {Uint8Array} box */
   #open(key, box) {
     const { crypto_aead_xchacha20poly1305_ietf_decrypt: decrypt } = sodium;
-    return decrypt(null, box.subarray(NONCE_BYTES), key, box.subarray(0, NONCE_BYTES), this.#dataKey);
+    try {
+      return decrypt(null, box.subarray(NONCE_BYTES), key, box.subarray(0, NONCE_BYTES), this.#dataKey);
+    } catch (cause) {
+      throw new Error("SQLITE_CORRUPT: a record does not decrypt", { cause });
+    }
   }
 }

@@ -27,5 +27,8 @@ public interface Table extends JSObject {
 
   void shrink();
 
+  /** The next worker leaves it alone, and lets its owner join again. */
+  void markDamaged();
+
   Int8Array disguise(String name);
 }

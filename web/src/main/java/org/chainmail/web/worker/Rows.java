@@ -75,11 +75,15 @@ final class Rows {
     return table.disguise(name).toJavaArray();
   }
 
-  private static void run(Runnable call) {
+  private void run(Runnable call) {
     try {
       call.run();
     } catch (RuntimeException e) {
       String why = String.valueOf(e.getMessage());
+      if (why.contains("SQLITE_CORRUPT") || why.contains("SQLITE_NOTADB")) {
+        table.markDamaged();
+        throw new StoreFailure(StoreFailure.Kind.DAMAGED, "this browser's storage is damaged", e);
+      }
       // SQLite reports a write past the browser's quota as it does any other that fails.
       boolean full = why.contains("SQLITE_FULL") || why.contains("SQLITE_IOERR");
       throw new StoreFailure(

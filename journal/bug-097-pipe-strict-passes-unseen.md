@@ -6,7 +6,7 @@
 
 **Cause.** Whatever had been written to the operating system's pipe counted as seen, at the time when the request was handled.
 
-**Fix.** Only the program can say what it has taken in. `send` has a field `seen`. Without it, a reply has seen what was written up to its original, and any other send has seen nothing new. `Piped` holds the rule. `seen` reaches over entries that a `follow` does not give, such as a change of title, or a strict send could never follow one.
+**Fix.** Only the program can say what it has taken in. `send` has a field `seen`. Without it, a reply has seen what was written up to its original, and any other send has seen nothing new. `Piped` holds the rule, and keeps what the program has said for each part of a restored conversation. `seen` reaches over entries that a `follow` does not give, such as a change of title, or a strict send could never follow one.
 
 **Test.** `PipeIT.aLineThatWasOnlyWrittenToTheProgramIsNotSeen`.
 

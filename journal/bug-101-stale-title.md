@@ -6,8 +6,8 @@
 
 **Cause.** `ConversationFinder` skipped the catch-up for a conversation that the user had written in.
 
-**Fix.** It catches that conversation up first, and looks the title up afresh if it has changed.
+**Fix.** It catches that conversation up first, and looks the title up afresh if it has changed. If that takes over 5 s, the send is queued under a `TitleCheck`: it waits until the device has caught up, and is refused if the conversation was renamed.
 
-**Test.** `OutboxIT.aTitleDoesNotLeadIntoAConversationThatHasLostIt`.
+**Test.** `OutboxIT.aTitleDoesNotLeadIntoAConversationThatHasLostIt`, and `SetbacksTest.aSendThatWentByTitleInAnOutageGoesOnlyIfTheTitleStands`.
 
-**Cost.** One more round trip for a command that names a title. In an outage such a command waits for `--wait` before it queues.
+**Cost.** One more round trip for a command that names a title. In an outage it queues up to 5 s later, and a new title also refuses what was queued there by id. There is a new `Refusal`, `RENAMED`.

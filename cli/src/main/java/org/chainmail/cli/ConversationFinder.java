@@ -1,6 +1,8 @@
 package org.chainmail.cli;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -22,6 +24,7 @@ final class ConversationFinder {
       Pattern.compile("\\p{XDigit}{" + 2 * ConversationId.BYTES + "}");
   private static final int SHORTEST_PREFIX = 8;
   private static final int RECENT_ENTRIES = 1000;
+  private static final Duration BRIEFLY = Duration.ofSeconds(5);
   private static final int ROLE_CHARS = 255;
   private static final int ROLES_SEARCHED = 200;
   private static final String WROTE = "cli.wrote.";
@@ -136,7 +139,10 @@ final class ConversationFinder {
   private boolean keepsTitle(Summary last, boolean writes) throws InterruptedException {
     Conversation conversation = device.conversation(last.id());
     try {
-      if (action.catchesUp(conversation)) {
+      // A send can wait for the check, so it need not use up its patience here.
+      if (writes
+          ? DeviceAction.finishes(conversation.catchUp(), Comparators.min(action.patience, BRIEFLY))
+          : action.catchesUp(conversation)) {
         Summary now = conversation.summary().get();
         return now.title().equals(last.title()) && !Successors.isStopped(now);
       }
@@ -144,9 +150,7 @@ final class ConversationFinder {
       return false; // The relay no longer has it for this user.
     }
     if (writes) {
-      action.tell(
-          "%s So this goes to %s, which had the title '%s' when this device last heard."
-              .formatted(action.noAnswer(), Wording.shortId(last.id()), last.title()));
+      conversation.requireTitle();
     }
     return true;
   }

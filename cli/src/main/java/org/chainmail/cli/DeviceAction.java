@@ -57,6 +57,9 @@ abstract class DeviceAction extends Action {
 
   abstract int run(Device device) throws Exception;
 
+  /** Before the device is opened, which may take a passphrase or a sign-in. */
+  void checkUsage() {}
+
   /** Whether the command has work to do before anything in the outbox may leave. */
   boolean opensOffline() {
     return false;
@@ -64,6 +67,7 @@ abstract class DeviceAction extends Action {
 
   @Override
   public final Integer call() throws Exception {
+    checkUsage();
     Preload.await();
     try (Device opened =
         shared == null
@@ -192,8 +196,18 @@ abstract class DeviceAction extends Action {
     return new ConversationFinder(this, device).toWriteTo(name);
   }
 
+  /** A sign-in at a shared PC ends with its command, so nothing there can stay pending. */
+  final Outcome asLeft(Send send, Outcome outcome) {
+    if (shared == null || !outcome.equals(Outcome.PENDING)) {
+      return outcome;
+    }
+    send.cancel();
+    return Outcome.UNKNOWN;
+  }
+
   /** Reports an outcome, and gives the exit status for it. */
-  final int report(Send send, Outcome outcome) {
+  final int report(Send send, Outcome reached) {
+    Outcome outcome = asLeft(send, reached);
     JsonObject line = Wording.json(send.conversation().id(), send.id(), outcome);
     print(Wording.of(outcome), line);
     toldOfUnknown = outcome.equals(Outcome.UNKNOWN);
@@ -261,7 +275,8 @@ abstract class DeviceAction extends Action {
   }
 
   /** Prints only the id, so that a script can capture it. */
-  final int reportFounding(Send founding, Outcome outcome) {
+  final int reportFounding(Send founding, Outcome reached) {
+    Outcome outcome = asLeft(founding, reached);
     ConversationId id = founding.conversation().id();
     if (json || !(outcome instanceof Outcome.Refused)) {
       print(id, Wording.json(id, founding.id(), outcome));

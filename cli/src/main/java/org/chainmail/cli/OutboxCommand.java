@@ -1,14 +1,17 @@
 package org.chainmail.cli;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.Unsent;
+import org.chainmail.client.UnsentChange;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.text.Legible;
 import org.chainmail.protocol.ConversationId;
@@ -18,20 +21,28 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "outbox",
-    description = "Try pending messages again, and list those pending, refused or of unknown fate.")
+    description =
+        "Try pending messages and changes again, and list those pending, refused or of unknown fate.")
 final class OutboxCommand extends DeviceAction {
   @Parameters(paramLabel = "CONV", description = CONVERSATION)
   String name;
 
   @Option(
       names = "--cancel",
-      description = "Stop trying. The chain decides, so a message may still turn out saved.")
+      description = "Stop trying. The chain decides, so one may still turn out saved.")
   boolean cancel;
 
   @Option(
       names = "--clear",
       description = "Forget those that are no longer tried, after listing them.")
   boolean clear;
+
+  @Override
+  void checkUsage() {
+    if (shared != null) {
+      throw misuse("A shared PC keeps no outbox between commands. Read the conversation instead");
+    }
+  }
 
   @Override
   boolean opensOffline() {
@@ -42,31 +53,32 @@ final class OutboxCommand extends DeviceAction {
   int run(Device device) throws Exception {
     Conversation conversation =
         cancel ? new ConversationFinder(this, device).toCancelIn(name) : find(device, name);
-    List<Unsent> unsent = conversation.unsent().join();
+    List<Listed> unsent = listedIn(conversation);
     if (cancel) {
       pendingIn(conversation).forEach(conversation::cancel);
       device.resume();
     }
     awaitSettled(device, conversation);
     int status = Exit.DONE;
-    for (Unsent one : unsent) {
+    for (Listed one : unsent) {
       Outcome outcome = device.outcome(one.id()).join().orElse(one.outcome());
-      String text =
-          Content.in(one.payload()).map(Content::describe).orElse("(" + one.payload() + ")");
+      String text = one.text();
       print(
           "%s  %s: %s"
               .formatted(
                   Wording.time(one.writtenAtMillis()),
                   Wording.of(outcome),
                   Wording.indented(Legible.withHarmlessFormatting(text))),
-          Wording.json(conversation.id(), one.id(), outcome).put("text", text));
+          Wording.json(conversation.id(), one.id(), outcome)
+              .put("text", text)
+              .put("change", one.isChange()));
       status = Math.max(status, Exit.of(outcome));
       if (clear && (outcome instanceof Outcome.Refused || outcome.equals(Outcome.UNKNOWN))) {
         conversation.dismiss(one.id());
       }
     }
     if (unsent.isEmpty()) {
-      tell("Nothing is pending or refused: every message from this device is saved.");
+      tell("Nothing is pending or refused: every message and change from this device is saved.");
     }
     new Reminders(this, device, conversation).tellAuthor();
     return conclude(conversation, status);
@@ -81,20 +93,40 @@ final class OutboxCommand extends DeviceAction {
             settled.release();
           }
         });
-    while (conversation.unsent().join().stream().anyMatch(OutboxCommand::isPending)
+    while (!pendingIn(conversation).isEmpty()
         && settled.tryAcquire(patience.toMillis(), TimeUnit.MILLISECONDS)) {
       settled.drainPermits();
     }
   }
 
   static List<SendId> pendingIn(Conversation conversation) {
-    return conversation.unsent().join().stream()
-        .filter(OutboxCommand::isPending)
-        .map(Unsent::id)
+    return listedIn(conversation).stream()
+        .filter(it -> it.outcome().equals(Outcome.PENDING))
+        .map(Listed::id)
         .toList();
   }
 
-  private static boolean isPending(Unsent unsent) {
-    return unsent.outcome().equals(Outcome.PENDING);
+  private static List<Listed> listedIn(Conversation conversation) {
+    return Stream.concat(
+            conversation.unsent().join().stream().map(Listed::of),
+            conversation.unsentChanges().join().stream().map(Listed::of))
+        .sorted(Comparator.comparingLong(Listed::writtenAtMillis))
+        .toList();
+  }
+
+  private record Listed(
+      SendId id, String text, boolean isChange, long writtenAtMillis, Outcome outcome) {
+    static Listed of(Unsent message) {
+      String text =
+          Content.in(message.payload())
+              .map(Content::describe)
+              .orElse("(" + message.payload() + ")");
+      return new Listed(message.id(), text, false, message.writtenAtMillis(), message.outcome());
+    }
+
+    static Listed of(UnsentChange change) {
+      String text = "[change] " + change.description();
+      return new Listed(change.id(), text, true, change.writtenAtMillis(), change.outcome());
+    }
   }
 }

@@ -263,8 +263,9 @@ final class PipeCommand extends DeviceAction {
     if (request.expiry() != null) {
       options = options.withExpiry(Duration.ofSeconds(request.expiry()));
     }
-    if (request.feed() && request.seen() != null) {
-      throw new CommandFailure("A feed reads nothing, so \"seen\" does not go with \"feed\".");
+    if (request.feed() && (request.seen() != null || request.strict())) {
+      throw new CommandFailure(
+          "A \"feed\" reads nothing, so it is not \"strict\" and has no \"seen\".");
     }
     options =
         request.feed() ? options.asFeed() : sight(device, conversation, request).declareIn(options);
@@ -281,15 +282,15 @@ final class PipeCommand extends DeviceAction {
   /** An index counts in the part that was named, and says nothing of a later one. */
   private Sight sight(Device device, Conversation named, PipeRequest request) {
     Conversation newest = Successors.onFrom(device, named).getLast();
-    Piped piped = shown(device, newest);
     Long seen = request.seen();
     Long reply = request.reply();
-    if (newest.equals(named) && seen != null) {
-      return piped.through(seen);
+    if (seen != null) {
+      shown(device, named).onSeen(seen);
+    } else if (reply != null) {
+      shown(device, named).onReply(reply);
     }
-    return newest.equals(named) && reply != null && reply >= 0
-        ? piped.replyingTo(reply)
-        : piped.unstated();
+    Piped piped = shown(device, newest);
+    return seen != null && newest.equals(named) ? piped.sightThrough(seen) : piped.sight();
   }
 
   private Message messageIn(Conversation conversation, PipeRequest request)
@@ -359,6 +360,7 @@ final class PipeCommand extends DeviceAction {
                       .put("ref", request.ref())
                       .put("text", warning)),
           successor -> {
+            given.onLedOn();
             output.emit(
                 new JsonObject()
                     .put("event", "restored")

@@ -101,7 +101,10 @@ final class PipeOutput {
       if (asked.send.queued().state() == CompletableFuture.State.SUCCESS) {
         CompletableFuture<Outcome> settled = asked.send.settled();
         boolean known = settled.state() == CompletableFuture.State.SUCCESS;
-        answer(asked, known ? settled.resultNow() : Outcome.PENDING, (_, _) -> {});
+        answer(
+            asked,
+            known ? settled.resultNow() : action.asLeft(asked.send, Outcome.PENDING),
+            (_, _) -> {});
       } else {
         leftPending = true;
       }

@@ -20,6 +20,9 @@ import org.chainmail.client.content.Sight;
  * unread in its input, so only what the program itself says or cites counts.
  */
 final class Piped {
+  private static final String WRITTEN_NOTE = "cli.piped.";
+  private static final String AHEAD_NOTE = "cli.piped-before-successor.";
+
   private final Device device;
   private final Conversation conversation;
   private final Printed printed;
@@ -29,7 +32,7 @@ final class Piped {
     this.device = device;
     this.conversation = conversation;
     printed = new Printed(device, conversation);
-    written = stored();
+    written = noted(WRITTEN_NOTE + conversation.id());
   }
 
   Reading reading() {
@@ -48,32 +51,54 @@ final class Piped {
               writer.accept(item, annotations);
             });
     onWritten(batch);
-    ReadMark before = stored();
+    ReadMark before = noted(WRITTEN_NOTE + conversation.id());
     ReadMark after = before.plus(batch);
     if (!after.equals(before)) {
-      device.putNote(noteName(), after.encode()).join();
+      device.putNote(WRITTEN_NOTE + conversation.id(), after.encode()).join();
     }
   }
 
-  /** For a request that shows nothing of what its program has read. */
-  Sight unstated() {
-    return printed.sight(new ReadMark(Spans.NONE, written().setAside()), Long.MAX_VALUE);
+  /** The follow has given all of this part so far, and now goes on in its successor. */
+  void onLedOn() {
+    device.putNote(AHEAD_NOTE + conversation.id(), written().encode()).join();
+  }
+
+  /** On the program's word. */
+  void onSeen(long index) {
+    if (index < 0 || index > shown()) {
+      throw new CommandFailure("\"seen\" is not an index that this device has given out there.");
+    }
+    onTakenIn(Spans.of(0, index));
   }
 
   /** A program reads its input in order, so it has had all that was written before the original. */
-  Sight replyingTo(long index) {
-    ReadMark given = written();
-    Spans seen = given.seen().through(index).plus(Spans.of(index, index));
-    return printed.sight(new ReadMark(seen, given.setAside()), Long.MAX_VALUE);
+  void onReply(long index) {
+    if (index >= 0 && index <= shown()) {
+      onTakenIn(written().seen().through(index).plus(Spans.of(index, index)));
+    }
   }
 
-  /** On the program's word, and no further, whatever else its user has read. */
-  Sight through(long seen) {
-    long shown = DeviceAction.stored(conversation).map(Summary::shown).orElse(0L);
-    if (seen < 0 || seen > shown) {
-      throw new CommandFailure("\"seen\" is not an index that this device has given out there.");
+  private void onTakenIn(Spans seen) {
+    printed.onTakenInByProgram(new ReadMark(seen, written().setAside()));
+    for (Conversation part : Successors.partsOf(device, conversation)) {
+      if (part.equals(conversation)) {
+        break;
+      }
+      new Printed(device, part).onTakenInByProgram(noted(AHEAD_NOTE + part.id()));
     }
-    return printed.sight(new ReadMark(Spans.of(0, seen), 0), lastWithoutNews(seen, shown));
+  }
+
+  Sight sight() {
+    return printed.sight();
+  }
+
+  /** No further than the program says, whatever else it or its user has read. */
+  Sight sightThrough(long seen) {
+    return printed.sight(lastWithoutNews(seen, shown()));
+  }
+
+  private long shown() {
+    return DeviceAction.stored(conversation).map(Summary::shown).orElse(0L);
   }
 
   /** A follow gives only messages, so a program cannot name the other entries that come after. */
@@ -100,11 +125,7 @@ final class Piped {
     written = written.plus(more);
   }
 
-  private ReadMark stored() {
-    return device.note(noteName()).join().map(ReadMark::decode).orElse(ReadMark.NONE);
-  }
-
-  private String noteName() {
-    return "cli.piped." + conversation.id();
+  private ReadMark noted(String name) {
+    return device.note(name).join().map(ReadMark::decode).orElse(ReadMark.NONE);
   }
 }

@@ -43,7 +43,10 @@ final class Printed {
   /** No sight is taken meanwhile, so that a quick answer counts what it answers as seen. */
   synchronized void printToProgram(Playback playback, BiConsumer<Item, Annotations> printer)
       throws InterruptedException, ExecutionException {
-    ReadMark printed = playback.printNew(printer);
+    onTakenInByProgram(playback.printNew(printer));
+  }
+
+  synchronized void onTakenInByProgram(ReadMark printed) {
     ReadMark before = givenToPrograms(conversation.id());
     ReadMark after = before.plus(printed);
     if (!after.equals(before)) {
@@ -52,17 +55,14 @@ final class Printed {
   }
 
   Sight sight() {
-    return sight(ReadMark.NONE, Long.MAX_VALUE);
+    return sight(Long.MAX_VALUE);
   }
 
   /** As {@link Reading#sight}. */
-  synchronized Sight sight(ReadMark also, long head) {
+  synchronized Sight sight(long head) {
     return DeviceAction.stored(conversation).isEmpty()
         ? new Sight(0, Spans.NONE)
-        : reading.sight(
-            part ->
-                givenToPrograms(part).plus(part.equals(conversation.id()) ? also : ReadMark.NONE),
-            head);
+        : reading.sight(this::givenToPrograms, head);
   }
 
   private ReadMark givenToPrograms(ConversationId part) {

@@ -151,6 +151,9 @@ final class SendCommand extends DeviceAction {
       throw misuse(
           "--id, --file, --reply and --correct are for one message, so they do not go with '-'");
     }
+    if (id != null && shared != null) {
+      throw misuse("A shared PC forgets an --id when the command ends, so it could post twice");
+    }
     if (feed && strict) {
       throw misuse("--strict depends on what was read, so it does not go with --feed");
     }

@@ -11,6 +11,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -47,6 +48,38 @@ class OutboxIT {
     assertThat(ward.as("bob", "outbox", "Heparin", "--cancel").exitsWith(Exit.REFUSED).out())
         .contains("cancelled: 50000 units");
     assertThat(Ward.texts(ward.read("alice", chat))).containsExactly("How much?");
+  }
+
+  @Test
+  void aPendingChangeOfMembersIsListedAndCanBeCancelled() {
+    String chat = ward.create("alice", "Mistake", "bob");
+    queueOffline("alice", chat, it -> it.add(new UserId("carol")));
+
+    assertThat(ward.as("alice", "outbox", chat, "--cancel").exitsWith(Exit.REFUSED).out())
+        .contains("refused, because", "[change] add carol");
+    assertThat(ward.as("alice", "status", chat).succeeds().out()).doesNotContain("carol");
+  }
+
+  @Test
+  void aRefusedIdStaysRefusedOnceItIsCleared() {
+    String chat = ward.create("alice", "Cleared", "bob");
+    ward.as("alice", "send", chat, "stop dose").succeeds();
+    String[] order = {"send", chat, "give dose", "--strict", "--id=" + "ab".repeat(16)};
+    ward.as("bob", order).exitsWith(Exit.REFUSED);
+    ward.read("bob", chat);
+    ward.as("bob", "outbox", chat, "--clear").exitsWith(Exit.REFUSED);
+
+    ward.as("bob", order).exitsWith(Exit.REFUSED);
+    ward.as("bob", "outbox", chat).succeeds();
+  }
+
+  @Test
+  void aSharedPcKeepsNoOutboxAndSaysSo() {
+    assertThat(
+            ward.type("outbox", "Ward 7", "--shared=https://localhost:1/")
+                .exitsWith(Exit.USAGE)
+                .err())
+        .contains("keeps no outbox");
   }
 
   @Test

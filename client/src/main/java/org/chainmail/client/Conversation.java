@@ -65,6 +65,14 @@ public final class Conversation
         (core, send, watcher) -> core.send(copy, options.withId(send), watcher));
   }
 
+  /**
+   * For a caller that chose this conversation by its title, and could not catch up. What it queues
+   * until the device has caught up is refused if the conversation was renamed meanwhile.
+   */
+  public void requireTitle() {
+    thread.tell(core -> core.conversation(id).requireTitle());
+  }
+
   /** Stops trying a pending send. The chain decides, so it may still turn out saved. */
   public void cancel(SendId send) {
     thread.tell(core -> core.conversation(id).cancel(send));
@@ -73,6 +81,11 @@ public final class Conversation
   /** This device's pending and refused messages, oldest first. They survive a restart. */
   public CompletableFuture<List<Unsent>> unsent() {
     return call(ConversationCore::unsent);
+  }
+
+  /** The same for all else that it has queued, such as changes of members. */
+  public CompletableFuture<List<UnsentChange>> unsentChanges() {
+    return call(ConversationCore::unsentChanges);
   }
 
   /**
@@ -88,7 +101,7 @@ public final class Conversation
     return call(ConversationCore::explainOverruled);
   }
 
-  /** Forgets a refused send, or that a send was overruled. */
+  /** Stops listing a send that was refused or overruled. Its id stays used. */
   public void dismiss(SendId send) {
     thread.tell(core -> core.conversation(id).dismiss(send));
   }

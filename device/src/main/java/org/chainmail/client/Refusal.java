@@ -27,6 +27,7 @@ public enum Refusal {
   OUTBOX_FULL("too many sends are already waiting in this conversation"),
   OVER_BUDGET("you have lately stored more than one user's share of the relay's disks"),
   BREAKS_RULES("the conversation's rules do not allow it"),
+  RENAMED("it was addressed by a title that the conversation no longer has"),
   SIGNED_IN_ELSEWHERE(
       "you have since written here from another shared PC. Lock and unlock this one");
 

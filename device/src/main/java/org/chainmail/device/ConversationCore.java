@@ -20,8 +20,10 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Unsent;
+import org.chainmail.client.UnsentChange;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Seats;
@@ -35,6 +37,7 @@ import org.chainmail.device.conversation.ManualSuccessor;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.sending.Changes;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.wards.Extraction;
 import org.chainmail.frames.heads.RosterChange;
@@ -211,6 +214,11 @@ public final class ConversationCore {
     active().outbox().enqueue(send, intent, SendOptions.DEFAULT.expiry(), watcher);
   }
 
+  /** What is queued before the device has next caught up goes only if the title still stands. */
+  public void requireTitle() {
+    active().outbox().requireTitle();
+  }
+
   public void cancel(SendId send) {
     holding(send).outbox().cancel(send);
   }
@@ -218,12 +226,7 @@ public final class ConversationCore {
   /** This device's messages that are not known to be saved, oldest first. */
   public List<Unsent> unsent() {
     List<Unsent> unsent = new ArrayList<>();
-    List<Outgoing> open = new ArrayList<>();
-    for (ConversationId each : Iterables.concat(parts.successors.before(id), line())) {
-      open.addAll(parts.store.setbacks(each));
-      open.addAll(parts.store.pending(each, Integer.MAX_VALUE));
-    }
-    for (Outgoing send : open) {
+    for (Outgoing send : open()) {
       if (send.intent() instanceof Outgoing.Post post && !send.isOverruled()) {
         boolean stopping = send.stopReason() != null && send.isPending();
         unsent.add(
@@ -237,6 +240,20 @@ public final class ConversationCore {
       }
     }
     return unsent;
+  }
+
+  /** The same for all else that it has queued. */
+  public List<UnsentChange> unsentChanges() {
+    return open().stream().flatMap(send -> Changes.unsent(send).stream()).toList();
+  }
+
+  private List<Outgoing> open() {
+    List<Outgoing> open = new ArrayList<>();
+    for (ConversationId each : Iterables.concat(parts.successors.before(id), line())) {
+      open.addAll(parts.store.setbacks(each));
+      open.addAll(parts.store.pending(each, Integer.MAX_VALUE));
+    }
+    return open;
   }
 
   public List<Overruled> overruled() {
@@ -253,14 +270,15 @@ public final class ConversationCore {
     return send.outcome() instanceof Outcome.Refused || send.isUnknown();
   }
 
-  /** Forgets a send that is refused or of unknown fate, or that a send was overruled. */
+  /** Stops listing a send that is refused, overruled or of unknown fate. Its id stays used. */
   public void dismiss(SendId send) {
     Outgoing stored = parts.store.outgoing(send);
     if (stored != null && hasFailed(stored)) {
-      parts.store.forget(send);
+      parts.store.put(stored.dismissed());
+      Notices.dismiss(parts.store, Changes.noticeOf(stored));
       active().state.markChanged();
     } else if (stored != null && stored.isOverruled()) {
-      parts.store.put(stored.stoppedFor(null)); // Its id must still be known as used.
+      parts.store.put(stored.stoppedFor(null));
       active().state.markChanged();
     }
   }
@@ -270,7 +288,7 @@ public final class ConversationCore {
     Citation cited = Citation.of(Citation.Kind.ACKNOWLEDGEMENT, urgent);
     Outgoing earlier = parts.store.outgoing(cited.remarkId());
     if (earlier != null && hasFailed(earlier)) {
-      dismiss(cited.remarkId());
+      parts.store.forget(cited.remarkId());
     }
     remark(cited, watcher);
   }
@@ -289,11 +307,13 @@ public final class ConversationCore {
 
   /** False for a remark, which nobody can act on wrongly. */
   private boolean explain(Overruled message) {
-    Citation.Kind kind =
-        message.stop() == Refusal.CANCELLED ? Citation.Kind.CANCELLED : Citation.Kind.EXPIRED;
-    Citation cited = new Citation(kind, message.index(), message.hash());
-    if (parts.store.outgoing(cited.remarkId()) != null) {
+    Citation cited = message.remark();
+    Outgoing earlier = parts.store.outgoing(cited.remarkId());
+    if (earlier != null && !isWorthRepeating(earlier)) {
       return true;
+    }
+    if (earlier != null) {
+      parts.store.forget(earlier.id());
     }
     List<Item> own = active().timeline().stored(message.index(), message.index()).orElse(List.of());
     if (Item.messagesIn(own).stream()
@@ -305,8 +325,17 @@ public final class ConversationCore {
     return true;
   }
 
+  /** Not if the next would be refused at once too. A remark does no harm twice. */
+  private static boolean isWorthRepeating(Outgoing remark) {
+    return remark.isUnknown()
+        || (remark.outcome() instanceof Outcome.Refused(Refusal why)
+            && (why == Refusal.EXPIRED
+                || why == Refusal.EARLIER_SEND_VOIDED
+                || why == Refusal.SUPERSEDED));
+  }
+
   /** A remark is as true after an outage as before it, so it waits for longer than a message. */
-  void remark(Citation cited, SendWatcher watcher) {
+  public void remark(Citation cited, SendWatcher watcher) {
     send(
         Content.of("").citing(cited).toPayload(),
         SendOptions.DEFAULT.withId(cited.remarkId()).withExpiry(RecentMessages.SHIFT),

@@ -8,11 +8,15 @@ import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Overruled;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.UnsentChange;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What ends otherwise than its author meant. */
 class SetbacksTest {
@@ -22,15 +26,49 @@ class SetbacksTest {
   private final ConversationId id = ward.found(doctor, nurse);
 
   @Test
-  void aRemovalThatExpiresLeavesANotice() {
+  void aRemovalThatExpiresIsListedAndLeavesANotice() {
     doctor.cutOff();
-    removeNurse();
+    SendId removal = removeNurse();
+    assertThat(changes()).singleElement().returns(Outcome.PENDING, UnsentChange::outcome);
 
     ward.pass(Duration.ofMinutes(3));
 
+    assertThat(changes())
+        .singleElement()
+        .returns("remove nurse", UnsentChange::description)
+        .returns(new Outcome.Refused(Refusal.EXPIRED), UnsentChange::outcome);
     assertThat(doctor.call(DeviceCore::notices))
         .singleElement()
         .matches(it -> it.text().contains("(remove nurse) was NOT MADE"));
+    doctor.step(() -> doctor.core.conversation(id).dismiss(removal));
+    assertThat(changes()).isEmpty();
+    assertThat(doctor.call(DeviceCore::notices)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSendThatWentByTitleInAnOutageGoesOnlyIfTheTitleStands(boolean renamed) {
+    nurse.cutOff();
+    if (renamed) {
+      doctor.step(
+          () ->
+              doctor
+                  .core
+                  .conversation(id)
+                  .rename("Gone", doctor.core.newSendId(), SendWatcher.NONE));
+      ward.settle();
+    }
+    nurse.step(() -> nurse.core.conversation(id).requireTitle());
+    SendId insulin = nurse.send(id, "insulin");
+
+    nurse.reachable = true;
+    ward.pass(Duration.ofMinutes(1));
+    nurse.send(id, "later");
+    ward.settle();
+
+    assertThat(nurse.outcomes.get(insulin).equals(new Outcome.Refused(Refusal.RENAMED)))
+        .isEqualTo(renamed);
+    assertThat(doctor.texts).isEqualTo(renamed ? List.of("later") : List.of("insulin", "later"));
   }
 
   @Test
@@ -76,5 +114,9 @@ class SetbacksTest {
                 .conversation(id)
                 .changeMembers(List.of(nurse.user()), List.of(), send, SendWatcher.NONE));
     return send;
+  }
+
+  private List<UnsentChange> changes() {
+    return doctor.call(core -> core.conversation(id).unsentChanges());
   }
 }

@@ -5,18 +5,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Overruled;
 import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.Control;
-import org.chainmail.protocol.Entry;
 
 /**
  * Learns from the chain what became of the messages that had no receipt when a shared PC locked, so
@@ -48,11 +51,47 @@ record DoubtfulMessages(Session session, Unfinished unfinished) implements Devic
                   summary ->
                       scan(
                           message,
+                          new Search(
+                              message.id(),
+                              summary,
+                              index -> landed(message, index),
+                              erased -> onAbsent(message, doubt, summary, erased, barred)),
                           doubt.seen() + 1,
-                          summary,
-                          false,
-                          erased -> onAbsent(message, doubt, summary, erased, barred))));
+                          false)));
+    } else if (message.state() instanceof WaitingMessage.Went(long index, Refusal stop)
+        && (stop == Refusal.CANCELLED || stop == Refusal.EXPIRED)) {
+      conversationOf(message)
+          .history()
+          .entries(
+              index,
+              1,
+              resuming(
+                  message,
+                  found ->
+                      found.forEach(
+                          it ->
+                              tellReaders(
+                                  message,
+                                  new Overruled(message.id(), stop, index, it.hash()).remark()))));
     }
+  }
+
+  /** Unless an earlier sign-in has. */
+  private void tellReaders(WaitingMessage message, Citation remark) {
+    ConversationCore conversation = conversationOf(message);
+    conversation.catchUp(
+        resuming(
+            message,
+            summary ->
+                scan(
+                    message,
+                    new Search(
+                        remark.remarkId(),
+                        summary,
+                        _ -> {},
+                        _ -> conversation.remark(remark, SendWatcher.NONE)),
+                    remark.index() + 1,
+                    false)));
   }
 
   /** One that was still on its way to the relay can land after the check. */
@@ -66,15 +105,16 @@ record DoubtfulMessages(Session session, Unfinished unfinished) implements Devic
     }
   }
 
-  /** {@code absent} hears whether an erased message of the user's, which has no id, may be it. */
-  private void scan(
-      WaitingMessage message,
-      long from,
-      Summary summary,
-      boolean erased,
-      Consumer<Boolean> absent) {
-    if (from > summary.head().index()) {
-      absent.accept(erased);
+  /**
+   * For one of the user's sends.
+   *
+   * @param absent hears whether an erased message of theirs, which has no id, may be it
+   */
+  private record Search(SendId id, Summary summary, LongConsumer found, Consumer<Boolean> absent) {}
+
+  private void scan(WaitingMessage message, Search sought, long from, boolean erased) {
+    if (from > sought.summary().head().index()) {
+      sought.absent().accept(erased);
       return;
     }
     Consumer<List<StoredEntry>> search =
@@ -85,11 +125,11 @@ record DoubtfulMessages(Session session, Unfinished unfinished) implements Devic
                   .toList();
           boolean anyErased = erased || own.stream().anyMatch(stored -> stored.entry().isErased());
           own.stream()
-              .filter(stored -> carries(stored.entry(), message))
+              .filter(stored -> sought.id().equals(MessageBody.sendId(stored.entry())))
               .findAny()
               .ifPresentOrElse(
-                  stored -> landed(message, stored.index()),
-                  () -> scan(message, from + ENTRIES_PER_STEP, summary, anyErased, absent));
+                  stored -> sought.found().accept(stored.index()),
+                  () -> scan(message, sought, from + ENTRIES_PER_STEP, anyErased));
         };
     conversationOf(message).history().entries(from, ENTRIES_PER_STEP, resuming(message, search));
   }
@@ -132,15 +172,12 @@ record DoubtfulMessages(Session session, Unfinished unfinished) implements Devic
     conversationOf(message).change(new Control.Voided(), session.device().newSendId(), watcher);
   }
 
-  /** A send's id can be read without the conversation's key. */
-  private boolean carries(Entry entry, WaitingMessage message) {
-    return message.id().equals(MessageBody.sendId(entry));
-  }
-
   private void landed(WaitingMessage message, long index) {
     if (message.state() instanceof WaitingMessage.Doubtful(long _, Optional<Refusal> stop)
         && stop.isPresent()) {
-      unfinished.put(message.in(new WaitingMessage.Went(index, stop.get())));
+      WaitingMessage went = message.in(new WaitingMessage.Went(index, stop.get()));
+      unfinished.put(went);
+      check(went);
     } else if (!(message.state() instanceof WaitingMessage.Went)) {
       unfinished.remove(message);
     }

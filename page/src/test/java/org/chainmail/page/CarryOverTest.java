@@ -116,6 +116,8 @@ class CarryOverTest extends WritingTest {
         .singleElement()
         .asString()
         .startsWith("went: give 50 mg. It had already left");
+    lockAndUnlock();
+    assertThat(doctor.texts()).containsExactly("give 50 mg", "[had tried to cancel #1]");
   }
 
   @Test

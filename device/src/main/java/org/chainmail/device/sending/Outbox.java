@@ -444,12 +444,34 @@ public final class Outbox {
         && drives
         && gap.maySeal()
         && !awaitsOlderSends()
+        && !awaitsTitle(sends)
         && !gap.isClosed() // A send that left for a closed shard could never move to the successor.
         && isListFreshFor(inTurn(sends))
         && window.admits(state.id(), steps.nowMillis())) {
       membershipCheck = 0;
       launch(sealer().seal(inTurn(sends)));
     }
+  }
+
+  /** What is queued from now until the device has caught up goes only if the title still stands. */
+  public void requireTitle() {
+    TitleCheck.require(state);
+  }
+
+  private boolean awaitsTitle(List<Outgoing> sends) {
+    if (sends.isEmpty() || !TitleCheck.isDue(state)) {
+      return false;
+    }
+    if (!gap.isCurrent()) {
+      task.in(OTHER_PARTS_MILLIS);
+      return true;
+    }
+    if (TitleCheck.passes(state)) {
+      return false;
+    }
+    outcomes.stopForNewTitle();
+    task.soon();
+    return true;
   }
 
   /** None may overtake those that have yet to move here after a restore. */

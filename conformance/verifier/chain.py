@@ -154,7 +154,16 @@ class Chain:
                     _fault_if(state.charter.keeper in removed, "REMOVES_KEEPER")
                 _fault_if(not set(present) <= state.members.keys(), "NO_LONGER_A_MEMBER")
                 _fault_if(max(len(removed), len(added)) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
-                self._check_carried(revoked, added)
+                back = list(dict.fromkeys(each.subject for each in revoked))
+                returns = (
+                    not warrant
+                    and not removed
+                    and present == back
+                    and all(each.is_departure for each in revoked)
+                    and added == [(user, state.members[user].admin) for user in back]
+                )
+                if not returns:
+                    self._check_carried(revoked, added)
                 after = state.members.keys() - set(removed) | dict(added).keys()
                 _fault_if(len(after) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
             case Epoch(commitment, closings):

@@ -22,6 +22,7 @@ import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.ColleagueLookups;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
+import org.chainmail.device.directory.LostRevocations;
 import org.chainmail.device.directory.NewDevices;
 import org.chainmail.device.directory.RevocationWatch;
 import org.chainmail.device.directory.Revocations;
@@ -107,10 +108,13 @@ final class DeviceParts {
     decrees = new KnownDecrees(setup.trust(), steps, store, requests, revocations, this::onDecrees);
     directory =
         new DirectoryLookups(steps, requests, setup.trust(), revocations, newDevices, decrees);
+    Supplier<LostRevocations> lostRevocations =
+        Suppliers.memoize(() -> new LostRevocations(steps, decrees, this::askAuthority));
     successors = new Successors(decrees, store);
     Warrants warrants = new Warrants(revocations, decrees, clock, nodes, directory);
     background = new BackgroundWork(this, new WarrantSweep(warrants, conversations, steps));
     revocations.onLearned(background::sweep);
+    revocations.onLost(lost -> lostRevocations.get().onLost(lost));
     revocationWatch =
         new RevocationWatch(
             steps, revocations, directory, clock, setup.oldestRevocations(), events);

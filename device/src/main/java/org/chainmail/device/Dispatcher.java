@@ -6,12 +6,14 @@ import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.directory.RevocationWatch;
+import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.relay.ConversationHead;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.Heads;
@@ -130,6 +132,14 @@ record Dispatcher(DeviceParts parts)
     parts.revocationWatch.onDisconnected();
     parts.conversations.reviewAll();
     parts.listeners.tell(listener -> listener.onConnection(false));
+  }
+
+  @Override
+  public void onStranded() {
+    parts.askAuthority(
+        AuthorityRequest.newBuilder().setDirections(true),
+        Callback.of(
+            reply -> parts.nodes.learnDirections(reply.getEnrolled().getRelaysList()), _ -> {}));
   }
 
   @Override

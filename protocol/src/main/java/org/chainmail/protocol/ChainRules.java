@@ -232,7 +232,7 @@ public final class ChainRules {
 
   /** A member's device may hold keys, so only a revoke entry, which closes, can record it. */
   private static @Nullable Fault revokedFault(Access access, Control.Seating seating) {
-    if (seating.revoked().isEmpty()) {
+    if (seating.revoked().isEmpty() || keepsReturners(access, seating)) {
       return null;
     }
     Set<UserId> seated =
@@ -242,6 +242,12 @@ public final class ChainRules {
             .allMatch(user -> seated.contains(user) && !access.isMember(user))
         ? null
         : Fault.NOTHING_TO_REVOKE;
+  }
+
+  private static boolean keepsReturners(Access access, Control.Seating seating) {
+    return seating instanceof Control.Members change
+        && change.settlesAReturn()
+        && change.added().stream().allMatch(seat -> seat.admin() == access.isAdmin(seat.user()));
   }
 
   private static @Nullable Fault outcomeFault(Access after, Entry entry) {

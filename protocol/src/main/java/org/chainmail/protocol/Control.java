@@ -141,6 +141,17 @@ public sealed interface Control {
       return new Members(removed, added, present, revocations, warrant);
     }
 
+    /** Whether it only keeps members who left the hospital and are back in their seats. */
+    public boolean settlesAReturn() {
+      List<UserId> back = revoked.stream().map(Revocation::subject).distinct().toList();
+      return !revoked.isEmpty()
+          && revoked.stream().allMatch(Revocation::isDeparture)
+          && warrant.isEmpty()
+          && removed.isEmpty()
+          && present.equals(back)
+          && added.stream().map(Seat::user).toList().equals(back);
+    }
+
     Members under(Warrant reason) {
       return new Members(removed, added, present, revoked, Optional.of(reason));
     }

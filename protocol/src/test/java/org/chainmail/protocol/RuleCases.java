@@ -404,6 +404,30 @@ final class RuleCases {
         Fault.UNWARRANTED,
         ward().post(ALICE, returning),
         c -> c.control(BOB, dropping(daveLeft)));
+    Control staying =
+        new Control.Members(
+                List.of(),
+                List.of(new Control.Seat(Cast.user(DAVE), false)),
+                List.of(Cast.user(DAVE)))
+            .with(List.of(daveLeft));
+    valid(
+        "a return of someone who is still a member",
+        ward().post(ALICE, add(DAVE)),
+        c -> c.control(ALICE, staying));
+    broken(
+        "a departure that a return has settled",
+        Fault.UNWARRANTED,
+        ward().post(ALICE, add(DAVE)).post(ALICE, staying),
+        c -> c.control(BOB, dropping(daveLeft)));
+    broken(
+        "a return that changes rights",
+        Fault.NOTHING_TO_REVOKE,
+        ward().post(ALICE, add(DAVE)),
+        c ->
+            c.control(
+                ALICE,
+                new Control.Members(List.of(), List.of(Cast.admin(DAVE)), List.of(Cast.user(DAVE)))
+                    .with(List.of(daveLeft))));
     broken(
         "a departure used twice",
         Fault.UNWARRANTED,

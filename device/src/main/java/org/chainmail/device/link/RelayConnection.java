@@ -32,6 +32,9 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   /** A little longer than an idle connection goes without a ping. */
   private static final long SEAMLESS_MILLIS = 7000;
 
+  /** At least, and twice that at most, so that an outage sends no crowd to the authority. */
+  private static final long STRANDED_MILLIS = 600_000;
+
   /** The rest of the device. */
   public interface Events {
     void onConnected();
@@ -39,6 +42,9 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     void onDisconnected();
 
     void onFrame(RelayFrame frame);
+
+    /** No node has answered for so long that all may have been replaced. */
+    void onStranded();
 
     /** Whether somebody is waiting for the relay. */
     boolean isWaiting();
@@ -60,6 +66,9 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
 
   private boolean seamless;
   private long seamlessUntilMillis;
+
+  /** By the wall clock, which runs while the device sleeps. */
+  private long hopefulAtWallMillis;
 
   public RelayConnection(Host host, Steps steps, RelayNodes nodes, Events events) {
     this.steps = steps;
@@ -203,6 +212,7 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
       liveness.onPush(now);
     } else {
       liveness.onHeard(now);
+      hopefulAtWallMillis = steps.wallMillis();
     }
     if (frame.hasWelcome()) {
       nodes.learn(frame.getWelcome());
@@ -226,6 +236,16 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   public void onPartOfFrame() {
     seamlessUntilMillis = steps.nowMillis() + SEAMLESS_MILLIS;
     liveness.onPartOfFrame(steps.nowMillis());
+  }
+
+  @Override
+  public void onUnreachable() {
+    if (!nodes.authority().isEmpty()
+        && Math.abs(steps.wallMillis() - hopefulAtWallMillis)
+            > STRANDED_MILLIS * (1 + nodes.share())) {
+      hopefulAtWallMillis = steps.wallMillis();
+      events.onStranded();
+    }
   }
 
   @Override

@@ -26,6 +26,7 @@ public final class RelayNodes {
   private final UserId user;
   private final List<HostAndPort> enrolled;
   private final DeviceStore store;
+  private List<HostAndPort> directed = List.of();
   private Welcome cluster = Welcome.getDefaultInstance();
 
   public RelayNodes(UserId user, List<HostAndPort> enrolled, DeviceStore store) {
@@ -60,6 +61,16 @@ public final class RelayNodes {
     }
   }
 
+  /** Where the authority now sends new devices. */
+  public void learnDirections(List<String> relays) {
+    directed = relays.stream().map(Addresses::parse).toList();
+  }
+
+  /** From 0 to 1, and the same for a user each time. */
+  double share() {
+    return Math.floorMod(user.name().hashCode(), 1000) / 1000.0;
+  }
+
   /** 0 until the device has connected once. */
   public int shards() {
     return cluster.getShards();
@@ -90,6 +101,7 @@ public final class RelayNodes {
   List<HostAndPort> inOrder() {
     Set<HostAndPort> all = new LinkedHashSet<>();
     all.addAll(ranked(cluster.getRelaysList().stream().map(RelayNodes::address).toList()));
+    all.addAll(ranked(directed));
     all.addAll(ranked(enrolled));
     return List.copyOf(all);
   }

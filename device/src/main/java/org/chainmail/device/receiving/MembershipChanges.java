@@ -91,7 +91,7 @@ public final class MembershipChanges {
       case Control.Found found -> found.notice().isPresent() ? Cause.RESTORE : Cause.CHOSEN;
       case Control.Members change ->
           switch (change.warrant().orElse(null)) {
-            case null -> Cause.CHOSEN;
+            case null -> change.settlesAReturn() ? null : Cause.CHOSEN;
             case Warrant.Departures _ -> Cause.DEPARTURE;
             case Warrant.Vacancy _ -> Cause.VACANCY;
             case RecordsPolicy _ -> Cause.RECORDS_POLICY;

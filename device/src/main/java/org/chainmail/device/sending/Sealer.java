@@ -1,7 +1,9 @@
 package org.chainmail.device.sending;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Refusal;
@@ -10,6 +12,7 @@ import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Seats;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
@@ -70,6 +73,9 @@ final class Sealer {
   private void addChange(Run run, List<Outgoing> sends, Control control) {
     Outgoing send = sends.getFirst();
     Access before = run.access();
+    if (!(control instanceof Control.Voided) && !areReturnsSettled(run, control)) {
+      return;
+    }
 
     Fault fault =
         run.add(
@@ -115,6 +121,28 @@ final class Sealer {
         addMessages(run, key, sends.subList(1, sends.size()));
       }
     }
+  }
+
+  /** If not, the change must wait. The run may then hold what has to land before it. */
+  private boolean areReturnsSettled(Run run, Control change) {
+    Returns returns = Returns.in(state, services.revocations());
+    if (returns.putOff().isEmpty()) {
+      return true;
+    }
+    // All whom the change will ask about, so that one answer serves both.
+    Set<UserId> wanted = new LinkedHashSet<>(run.access().members().keySet());
+    Seats.addedBy(change).forEach(seat -> wanted.add(seat.user()));
+    List<Certificate> devices = rekeyer.devicesOfMembers(wanted);
+    if (devices == null) {
+      return false;
+    }
+    Optional<Control> settling =
+        returns.settle(
+            user ->
+                services.directory().isAwaited(user)
+                    || devices.stream().anyMatch(it -> it.subject().equals(user)));
+    settling.ifPresent(run::add);
+    return settling.isEmpty();
   }
 
   /** A send that has left passed this check then, and may land whatever is decided now. */

@@ -83,6 +83,9 @@ class RelayConnectionTest implements RelayConnection.Events {
   public void onDisconnected() {}
 
   @Override
+  public void onStranded() {}
+
+  @Override
   public void onFrame(RelayFrame frame) {}
 
   @Override

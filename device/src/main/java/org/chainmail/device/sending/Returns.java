@@ -1,0 +1,42 @@
+package org.chainmail.device.sending;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.roster.Cutoffs;
+import org.chainmail.protocol.Access;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.UserId;
+
+/**
+ * A chat puts its partner's departure off, and would carry it out on becoming a ward. Only an admin
+ * can make it one, so an admin first settles the departures of whoever has returned.
+ */
+record Returns(Access access, List<Revocation> putOff) {
+  static Returns in(ConversationState state, Revocations revocations) {
+    Access access = state.view().access();
+    Cutoffs cutoffs = state.roster().cutoffs();
+    // Seating them again would also confirm them.
+    return new Returns(
+        access,
+        state.view().isChat() && access.isAdmin(state.user())
+            ? revocations.departuresIn(access).stream()
+                .filter(it -> !cutoffs.isUnconfirmed(it.subject()))
+                .filter(it -> !cutoffs.isUnconfirmedAdmin(it.subject()))
+                .toList()
+            : List.of());
+  }
+
+  Optional<Control> settle(Predicate<UserId> isBack) {
+    List<Revocation> over = putOff.stream().filter(it -> isBack.test(it.subject())).toList();
+    List<UserId> back = over.stream().map(Revocation::subject).distinct().toList();
+    List<Control.Seat> seats =
+        back.stream().map(user -> new Control.Seat(user, access.isAdmin(user))).toList();
+    return over.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Control.Members(List.of(), seats, back).with(over));
+  }
+}

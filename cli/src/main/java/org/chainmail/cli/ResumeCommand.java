@@ -1,7 +1,6 @@
 package org.chainmail.cli;
 
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.annotation.Target;
 import java.util.ArrayList;
@@ -32,8 +31,10 @@ final class ResumeCommand extends ClusterCommands.Change {
       names = "--at",
       paramLabel = "HOST:PORT",
       defaultValue = "${env:CHAINMAIL_AUTHORITY}",
-      description = "With --config: where the authority is. Default: $CHAINMAIL_AUTHORITY.")
-  @Nullable HostAndPort address;
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      description = "With --config: the authority and any standby. Default: $CHAINMAIL_AUTHORITY.")
+  @Nullable List<HostAndPort> addresses;
 
   @Override
   int run(Session session) throws IOException, InterruptedException {
@@ -50,10 +51,12 @@ final class ResumeCommand extends ClusterCommands.Change {
       long stores =
           status.getNodesList().stream().filter(node -> Groups.stores(node.getSpec())).count();
       int wanted = Math.max(MapEdits.usualShards((int) stores), waiting(status, authority).size());
+      int earlier =
+          notices(authority).stream().mapToInt(it -> it.successorShard() + 1).max().orElse(0);
       // A shard that the backup never knew is closed as soon as it is made again.
       while (shards(status, false).size() < wanted) {
         int total = status.getShardsCount() + wanted - shards(status, false).size();
-        session.send(ClusterCommand.newBuilder().setGrowToShards(total));
+        session.send(ClusterCommand.newBuilder().setGrowToShards(total).setEarlierShards(earlier));
         Predicate<ClusterStatus> grown = now -> now.getReady() && now.getShardsCount() >= total;
         status = statusWhen(session, limit, grown);
         if (!grown.test(status)) {
@@ -74,11 +77,16 @@ final class ResumeCommand extends ClusterCommands.Change {
       throws IOException {
     List<Integer> open = shards(status, false);
     List<Integer> waiting = new ArrayList<>(shards(status, true));
-    for (ByteString encoded : authority.decrees().getRestoreNoticesList()) {
-      RestoreNotice notice = RestoreNotice.decode(encoded.toByteArray());
+    for (RestoreNotice notice : notices(authority)) {
       waiting.removeIf(shard -> shard == notice.shard() && open.contains(notice.successorShard()));
     }
     return waiting;
+  }
+
+  private static List<RestoreNotice> notices(AuthorityClient authority) throws IOException {
+    return authority.decrees().getRestoreNoticesList().stream()
+        .map(encoded -> RestoreNotice.decode(encoded.toByteArray()))
+        .toList();
   }
 
   private void announce(AuthorityClient authority, List<Integer> closed, List<Integer> open)
@@ -102,10 +110,10 @@ final class ResumeCommand extends ClusterCommands.Change {
     return switch (target) {
       case Target.Folder(var cluster) -> cluster.connectToAuthority();
       case Target.Listed(var config) -> {
-        if (address == null) {
+        if (addresses == null) {
           throw misuse("Say where the authority is, with --at or CHAINMAIL_AUTHORITY.");
         }
-        yield AuthorityClient.connect(Identity.load(config.identity()), List.of(address));
+        yield AuthorityClient.connect(Identity.load(config.identity()), addresses);
       }
     };
   }

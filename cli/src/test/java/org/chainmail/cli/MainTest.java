@@ -46,6 +46,7 @@ class MainTest {
           cluster create --dir HERE --shards 65  | 1 | can carry at most 64 shards
           up --dir HERE --port 65530             | 1 | would pass 65535
           node HERE/none.toml                    | 1 | there is no file at
+          cluster resume --at a:1,b:2 --dir HERE | 1 | There is no cluster in
           """)
   void aMistakeIsNamed(String words, int status, String message) {
     assertThat(run(words)).isEqualTo(status);

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
 import org.chainmail.consensus.admin.GetStatus;
@@ -71,17 +72,21 @@ final class OperatorCommands {
           edit(command, forwarded, map -> MapEdits.withNode(map, command.getAddNode()));
       case DRAIN_NODE ->
           edit(command, forwarded, map -> MapEdits.draining(map, command.getDrainNode()));
-      case GROW_TO_SHARDS ->
-          edit(
-              command,
-              forwarded,
-              map ->
-                  MapEdits.withShards(
-                      map,
-                      command.getGrowToShards(),
-                      MapEdits.usableNodes(map, services.reports())));
+      case GROW_TO_SHARDS -> edit(command, forwarded, map -> grown(map, command));
       case COMMAND_NOT_SET -> throw new RefusedException("this node does not know that command");
     };
+  }
+
+  /** A shard that existed before a restore starts as one that has lost its disks, and so closes. */
+  private ClusterMap grown(ClusterMap map, ClusterCommand command) {
+    int total = command.getGrowToShards();
+    ClusterMap grown =
+        MapEdits.withShards(map, total, MapEdits.usableNodes(map, services.reports()));
+    int earlier =
+        IntStream.range(0, total)
+            .map(shard -> services.outside().successorOf(shard).orElse(-1) + 1)
+            .reduce(command.getEarlierShards(), Math::max);
+    return grown.toBuilder().setOpenShards(Math.clamp(earlier, map.getOpenShards(), total)).build();
   }
 
   private ClusterReply status() {

@@ -85,7 +85,7 @@ public final class MetaMachine implements ShardMachine {
     if (changed.equals(base)) {
       return CompletableFuture.completedFuture(null);
     }
-    ClusterMap next = changed.toBuilder().setVersion(base.getVersion() + 1).build();
+    ClusterMap next = changed.toBuilder().setVersion(versionAfter(base, changed)).build();
     return replica
         .propose(leaderTerm, next.toByteArray())
         .thenRun(
@@ -94,6 +94,16 @@ public final class MetaMachine implements ShardMachine {
                 throw new RefusedException("the cluster changed meanwhile; try again");
               }
             });
+  }
+
+  /**
+   * A restored cluster counts on from its backup, and a node that was away may hold a higher number
+   * from the history that was lost. A map that adds shards must outrank it, so it leaps to the
+   * time.
+   */
+  private static long versionAfter(ClusterMap base, ClusterMap changed) {
+    boolean grows = Groups.shardCount(changed) > Groups.shardCount(base);
+    return Math.max(base.getVersion() + 1, grows ? System.currentTimeMillis() : 0);
   }
 
   @Override

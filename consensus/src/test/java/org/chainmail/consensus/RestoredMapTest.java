@@ -1,0 +1,119 @@
+package org.chainmail.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.chainmail.consensus.TestCluster.await;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.chainmail.consensus.admin.ClusterCommand;
+import org.chainmail.consensus.admin.NodeSpec;
+import org.chainmail.consensus.admin.ShardStatus;
+import org.chainmail.consensus.peer.Position;
+import org.chainmail.consensus.replica.OutsideRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore takes the cluster's map back too. */
+class RestoredMapTest {
+  private final Map<TestNode, Path> backups = new HashMap<>();
+  private TestCluster cluster;
+  private List<TestNode> stores;
+  private TestNode gateway;
+
+  @BeforeEach
+  void backUp(@TempDir Path folder) throws IOException {
+    cluster = new TestCluster(folder, 0).create(3, 1);
+    stores = List.copyOf(cluster.nodes);
+    gateway = cluster.newNode();
+    gateway.start();
+    putGatewayIn("first");
+    cluster.commit(0, "admit", stores);
+    for (TestNode store : stores) {
+      Path backup = folder.resolve("backup-" + store.name());
+      var reply = store.command(ClusterCommand.newBuilder().setBackupTo(backup.toString()));
+      assertThat(reply.getError()).isEmpty();
+      backups.put(store, backup);
+    }
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aNodeThatComesBackLateTakesNoNewShardOffTheMap() throws IOException {
+    for (int change = 0; change < 10; change++) {
+      putGatewayIn("zone" + change);
+    }
+    restore();
+    grow(ClusterCommand.newBuilder());
+    cluster.commit(1, "stop dose", stores);
+
+    gateway.start();
+
+    assertThat(cluster.awaitSettled().getShardsCount()).isEqualTo(2);
+    assertThat(gateway.status().getShardsCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aShardThatTheOperatorKnowsOfIsClosedWhenItIsMadeAgain() throws IOException {
+    restore();
+
+    assertThat(grow(ClusterCommand.newBuilder().setEarlierShards(2)).getMayHaveLostData()).isTrue();
+  }
+
+  @Test
+  void soIsOneThatANoticeNames() throws IOException {
+    stores.forEach(store -> store.outside = new ResumedInShardOne());
+    restore();
+
+    assertThat(grow(ClusterCommand.newBuilder()).getMayHaveLostData()).isTrue();
+  }
+
+  private void putGatewayIn(String zone) {
+    cluster.run(
+        ClusterCommand.newBuilder()
+            .setAddNode(gateway.spec.toBuilder().setZone(zone).setJob(NodeSpec.Job.GATEWAY)));
+    cluster.awaitSettled();
+  }
+
+  private void restore() throws IOException {
+    cluster.nodes.forEach(TestNode::crash);
+    for (TestNode store : stores) {
+      store.restoreDisk(backups.get(store));
+    }
+    stores.forEach(TestNode::start);
+    await().until(() -> stores.getFirst().status().getReady());
+  }
+
+  private ShardStatus grow(ClusterCommand.Builder command) {
+    cluster.run(command.setGrowToShards(2));
+    return await()
+        .until(stores.getFirst()::status, now -> now.getShardsCount() == 2 && now.getReady())
+        .getShards(1);
+  }
+
+  private static final class ResumedInShardOne implements OutsideRecord {
+    @Override
+    public void lodge(ByteString cluster, int shard, Position committed) {}
+
+    @Override
+    public Optional<Map<String, Position>> lodged(ByteString cluster, int shard) {
+      return Optional.of(Map.of());
+    }
+
+    @Override
+    public OptionalInt successorOf(int shard) {
+      return shard == 0 ? OptionalInt.of(1) : OptionalInt.empty();
+    }
+  }
+}

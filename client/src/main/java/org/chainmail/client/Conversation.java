@@ -117,7 +117,7 @@ public final class Conversation
 
   /**
    * Removes, then seats, in one entry. Seating someone whom this device holds to be a member is as
-   * {@link #changeRights}.
+   * {@link #changeRights}, except that a plain seat beside a removal is always an addition.
    */
   public Send changeMembers(List<UserId> removed, List<Control.Seat> added) {
     Control.Members change = new Control.Members(List.copyOf(removed), List.copyOf(added));

@@ -1,5 +1,6 @@
 package org.chainmail.device;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,6 +38,7 @@ final class TestDevice implements DeviceListener {
   /** Changes or, by giving nothing, loses what the relay sends to this device. */
   Function<RelayFrame, Optional<RelayFrame>> onTheWay = Optional::of;
 
+  Duration clockAhead = Duration.ZERO;
   boolean reachable = true;
   DeviceCore core;
   TestHost.Dialled connection;
@@ -65,7 +67,7 @@ final class TestDevice implements DeviceListener {
   }
 
   void step(Runnable events) {
-    core.step(ward.nowMillis(), ward.wallMillis(), events);
+    core.step(ward.nowMillis(), ward.wallMillis() + clockAhead.toMillis(), events);
   }
 
   <T> T call(Function<DeviceCore, T> query) {

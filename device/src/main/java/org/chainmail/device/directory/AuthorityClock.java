@@ -1,6 +1,7 @@
 package org.chainmail.device.directory;
 
 import com.google.common.primitives.Longs;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.chainmail.client.DeviceTime;
 import org.chainmail.client.store.DeviceStore;
@@ -38,6 +39,9 @@ public final class AuthorityClock implements Revocations.Clock {
 
   private long storedLagMillis;
 
+  /** The device's clock less the monotonic one, when last read. */
+  private OptionalLong settingMillis = OptionalLong.empty();
+
   /** The authority's time less the monotonic clock's, at least. No setting of a clock moves it. */
   private long floorMillis = Long.MIN_VALUE / 2;
 
@@ -67,11 +71,23 @@ public final class AuthorityClock implements Revocations.Clock {
 
   @Override
   public long nowMillis() {
+    followSettings();
     return Math.max(steps.wallMillis() + lagMillis, steps.nowMillis() + floorMillis);
+  }
+
+  /** A clock that jumps by just its lag has been set right. Any other jump may be a sleep. */
+  private void followSettings() {
+    long setting = steps.wallMillis() - steps.nowMillis();
+    long jump = setting - settingMillis.orElse(setting);
+    settingMillis = OptionalLong.of(setting);
+    if (Math.abs(jump) > NEGLIGIBLE_MILLIS && Math.abs(jump - lagMillis) <= NEGLIGIBLE_MILLIS) {
+      setLag(0);
+    }
   }
 
   /** For dating messages. A stored lag does not count, since the clock may have been set since. */
   public DeviceTime now() {
+    followSettings();
     long wallMillis = steps.wallMillis();
     long error = Math.min(Math.max(0, -lagMillis), wallMillis - (steps.nowMillis() + floorMillis));
     return Math.abs(error) > NEGLIGIBLE_MILLIS

@@ -23,8 +23,12 @@ import org.jspecify.annotations.Nullable;
  * with every signature checked. Several pages travel at once.
  */
 public final class Backfill {
-  private static final int PAGE_ENTRIES = 1024;
+  private static final int LONGEST_PAGE = 1024;
+  private static final int SHORTEST_PAGE = 16;
   private static final int WINDOW = 4;
+
+  /** Whatever else the device asks for, such as a receipt, waits behind the pages on their way. */
+  private static final long QUEUE_MILLIS = 1000;
 
   private final ConversationState state;
   private final Task task;
@@ -38,6 +42,7 @@ public final class Backfill {
 
   private long wanted = Long.MAX_VALUE;
   private long requestedFrom = Long.MAX_VALUE;
+  private int pageEntries = 64;
   private int pending;
   private boolean failed;
 
@@ -93,7 +98,7 @@ public final class Backfill {
         && requestedFrom > wanted
         && pending + arrived.size() < WINDOW
         && failures.isReady()) {
-      request(Math.max(wanted, requestedFrom - PAGE_ENTRIES), requestedFrom - 1);
+      request(Math.max(wanted, requestedFrom - pageEntries), requestedFrom - 1);
     }
     return true;
   }
@@ -101,18 +106,27 @@ public final class Backfill {
   private void request(long from, long through) {
     requestedFrom = from;
     pending++;
+    int asked = pageEntries;
+    long askedAtMillis = state.steps().nowMillis();
     RangeFetch.fetch(
         state,
         task,
         verifier,
         from,
         through,
-        PAGE_ENTRIES,
+        asked,
         whole -> {
           pending--;
+          fitPages(asked, state.steps().nowMillis() - askedAtMillis);
           failed |= whole.isEmpty();
           whole.ifPresent(range -> arrived.put(through, range.entries()));
         });
+  }
+
+  private void fitPages(int asked, long tookMillis) {
+    long queuedMillis = Math.max(1, tookMillis - state.relay().roundTripMillis());
+    long fitting = Math.min(2L * asked, asked * QUEUE_MILLIS / queuedMillis);
+    pageEntries = Math.clamp(fitting, SHORTEST_PAGE, LONGEST_PAGE);
   }
 
   private void storeArrived() throws BrokenChain {

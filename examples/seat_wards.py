@@ -103,7 +103,7 @@ class Seating:
         for title, logins in seats.items():
             new = Ward(founding=secrets.token_hex(16), conversation=None, listed=[])
             ward = self.wards.setdefault(title, new)
-            ward["listed"] = sorted({*ward["listed"], *logins})
+            ward["listed"] = sorted({*map(as_login, ward["listed"]), *logins})
         self.save()
 
     def found(self, seats: Seats) -> None:
@@ -128,7 +128,7 @@ class Seating:
     def seat(self, seats: Seats) -> None:
         founded = [title for title in seats if title not in self.troubled]
         statuses = self.pipe.ask_all({title: self.request("status", title) for title in founded})
-        removed, added, promoted = {}, {}, {}
+        removed, added, promoted, awaited = {}, {}, {}, {}
         for title, status in statuses.items():
             if status["event"] != "status":
                 self.report(title, why(status))
@@ -136,11 +136,14 @@ class Seating:
             wanted, members = seats[title], set(status["members"])
             admins = {login for login, admin in wanted.items() if admin}
             removed[title] = (members & set(self.wards[title]["listed"])) - wanted.keys()
+            # A seat that a restore lost can be given again later, and must not pass for one made by hand.
+            restored = status["conversation"] != self.wards[title]["conversation"]
+            awaited[title] = set(self.wards[title]["listed"]) - members if restored else set()
             added[title] = wanted.keys() - admins - members
             promoted[title] = admins - set(status["admins"])
         self.change("removed", removed, "remove")
         for title in removed.keys() - self.troubled:
-            self.wards[title]["listed"] = sorted(seats[title])
+            self.wards[title]["listed"] = sorted({*seats[title], *awaited[title]})
         self.save()
         self.change("added", added, "add")
         self.change("made admin", promoted, "add", admin=True)
@@ -167,6 +170,11 @@ def why(answer: Event) -> str:
     return answer.get("reason") or answer.get("text") or answer["outcome"]
 
 
+def as_login(text: str) -> str:
+    """As Chainmail spells it. A spreadsheet curls the apostrophe."""
+    return text.strip().replace("\u2019", "'").lower()
+
+
 def read_seats(file: Path) -> Seats:
     seats: Seats = defaultdict(dict)
     with file.open(encoding="utf-8-sig", newline="") as text:
@@ -176,8 +184,11 @@ def read_seats(file: Path) -> Seats:
         ward = next((it for it in ("ward", "department") if it in headings), None)
         if ward is None or "login" not in headings:
             sys.exit(f"{file} needs a column headed login, and one headed ward or department")
-        for row in csv.DictReader(text, headings, restval="", delimiter=separator, strict=True):
-            title, login = " ".join(row[ward].split()), row["login"].strip().lower()
+        rows = csv.DictReader(text, headings, restval="", delimiter=separator, strict=True)
+        for row in rows:
+            if None in row:
+                raise csv.Error(f"line {rows.line_num + 1} has more cells than there are headings")
+            title, login = " ".join(row[ward].split()), as_login(row["login"])
             if title and login:
                 admin = row.get("admin", "").strip().lower() == "yes"
                 seats[title][login] = admin or seats[title].get(login, False)

@@ -6,8 +6,8 @@
 
 **Cause.** `Photos` looked for the name of the field and not its value, copied all that follows a JPEG's first scan, and did not know BigTIFF.
 
-**Fix.** `Xmp` reads the values. Segments between scans are filtered as those before them are. A BigTIFF is refused.
+**Fix.** `Xmp` reads the values. Segments between scans are filtered as those before them are. A BigTIFF is refused, and so is a video with one of Apple's `mebx` tracks that names a location.
 
-**Test.** The last three tests of `PhotosTest`.
+**Test.** `PhotosTest`, with files made by hand.
 
 **Cost.** A BigTIFF must be saved in another format first.

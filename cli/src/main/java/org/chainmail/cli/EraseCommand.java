@@ -9,6 +9,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
+import org.chainmail.client.Status;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -78,17 +79,27 @@ final class EraseCommand extends DeviceAction {
   private int eraseExpired(List<Conversation> parts, long cutoffMillis) throws Exception {
     int worst = Exit.DONE;
     boolean any = false;
+    if (parts.getFirst().summary().get().charter().restored().isPresent()) {
+      tell(
+          "This device lacks the part from before a restore, so nothing there was ordered erased.");
+      worst = Exit.PENDING;
+    }
     for (Conversation part : parts) {
       if (parts.size() > 1 && !catchesUp(part)) {
         throw new CommandFailure(noAnswer() + " Nothing more was ordered.");
       }
-      long before = endOfExpired(part, cutoffMillis);
-      if (before > 0) {
+      Expired expired = expiredIn(part, cutoffMillis);
+      if (expired.before() > 0) {
         any = true;
-        worst = Math.max(worst, order(part, before));
+        worst = Math.max(worst, order(part, expired.before()));
+      }
+      if (expired.lacksKey()) {
+        tell(
+            "This device lacks a key, so it cannot date every message. Try again when a member is online.");
+        worst = Math.max(worst, Exit.PENDING);
       }
     }
-    if (!any) {
+    if (!any && worst == Exit.DONE) {
       tell("No message is that old.");
     }
     return worst;
@@ -103,23 +114,30 @@ final class EraseCommand extends DeviceAction {
   }
 
   /**
-   * The index after the leading messages that are all too old, or 0. Times are their authors' word,
-   * so this stops at the first doubt: a wrong clock must never cost someone else's message.
+   * @param before the index after the leading messages that are all too old, or 0
+   * @param lacksKey whether more may follow that the device cannot date
    */
-  private long endOfExpired(Conversation conversation, long cutoffMillis) throws Exception {
+  private record Expired(long before, boolean lacksKey) {}
+
+  /**
+   * Times are their authors' word, so this stops at the first doubt: a wrong clock must never cost
+   * someone else's message.
+   */
+  private Expired expiredIn(Conversation conversation, long cutoffMillis) throws Exception {
     long end = 0;
     List<Item> page = await(conversation.from(0, PAGE));
     for (; !page.isEmpty(); page = await(conversation.from(page.getLast().index() + 1, PAGE))) {
-      for (Item item : page) {
-        if (item instanceof Message message) {
-          if (message.legibility() == Message.Legibility.AWAITING_KEY
-              || message.letter().filter(l -> l.writtenAtMillis() >= cutoffMillis).isPresent()) {
-            return end;
-          }
-          end = message.letter().isPresent() ? message.index() + 1 : end;
+      for (Message message : Item.messagesIn(page)) {
+        boolean locked = message.legibility() == Message.Legibility.AWAITING_KEY;
+        if (locked
+            || message.letter().filter(l -> l.writtenAtMillis() >= cutoffMillis).isPresent()) {
+          return new Expired(end, locked);
         }
+        end = message.letter().isPresent() ? message.index() + 1 : end;
       }
     }
-    return end;
+    // A device with no key at all shows nothing.
+    return new Expired(
+        end, conversation.summary().get().status().waitingFor().contains(Status.Wait.KEY));
   }
 }

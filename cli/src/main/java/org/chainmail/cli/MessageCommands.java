@@ -31,8 +31,11 @@ final class MessageCommands {
     @Override
     int run(Device device) throws Exception {
       Conversation conversation = findToWrite(device, name);
-      Send send = Messages.acknowledge(device, messageIn(device, conversation));
-      return conclude(conversation, report(send, send.await(patience)));
+      Message urgent = messageIn(device, conversation);
+      Send send = Messages.acknowledge(device, urgent);
+      int status = report(send, send.await(patience));
+      Messages.cautionsAbout(this, device, urgent).forEach(this::tell);
+      return conclude(conversation, status);
     }
   }
 
@@ -44,7 +47,9 @@ final class MessageCommands {
     @Override
     int run(Device device) throws Exception {
       Conversation conversation = find(device, name);
-      Messages.saveFile(device, messageIn(device, conversation), file);
+      Message message = messageIn(device, conversation);
+      Messages.saveFile(device, message, file);
+      Messages.cautionsAbout(this, device, message).forEach(this::tell);
       print("Wrote " + file + ".", new JsonObject().put("file", file));
       return conclude(conversation, Exit.DONE);
     }

@@ -13,7 +13,9 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Message;
 import org.chainmail.client.Send;
+import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
 
@@ -75,6 +77,24 @@ final class Messages {
       throw new CommandFailure("#" + message.index() + " is not someone else's urgent message.");
     }
     return device.acknowledge(message);
+  }
+
+  /** What {@code read} would say of a message that does not stand, and nothing of one that does. */
+  static List<String> cautionsAbout(DeviceAction action, Device device, Message message)
+      throws InterruptedException, ExecutionException {
+    Conversation part = device.conversation(message.conversation());
+    boolean _ = !device.isOnline() || action.catchesUp(part);
+    Annotations annotations =
+        new Reading(device, part).annotationsSince(message.index(), part.summary().get());
+    boolean stands =
+        !message.disowned()
+            && annotations.successorOf(message).isEmpty()
+            && !annotations.mayBeCorrected(message)
+            && annotations.stopOf(message).isEmpty();
+    return Caveats.of(message, annotations, Wording::time).stream()
+        .filter(_ -> !stands)
+        .map(caveat -> "#%d: %s.".formatted(message.index(), caveat))
+        .toList();
   }
 
   /** The path is the caller's: a sender's name for a file is never used as one. */

@@ -168,15 +168,14 @@ final class PipeCommand extends DeviceAction {
                   .put("event", "status")
                   .put("ref", request.ref()));
       case "save" -> {
-        Messages.saveFile(
-            device,
-            messageIn(named(device, request), request),
-            Path.of(required(request.file(), "file")));
-        output.emit(
-            new JsonObject()
-                .put("file", request.file())
-                .put("event", "saved_file")
-                .put("ref", request.ref()));
+        Message message = messageIn(named(device, request), request);
+        Messages.saveFile(device, message, Path.of(required(request.file(), "file")));
+        JsonObject saved = new JsonObject().put("file", request.file());
+        List<String> cautions = Messages.cautionsAbout(this, device, message);
+        if (!cautions.isEmpty()) {
+          saved.put("cautions", cautions);
+        }
+        output.emit(saved.put("event", "saved_file").put("ref", request.ref()));
       }
       case "follow" -> {
         Conversation conversation = named(device, request);
@@ -261,7 +260,11 @@ final class PipeCommand extends DeviceAction {
       options = options.withId(SendId.parse(request.id()));
     }
     if (request.expiry() != null) {
-      options = options.withExpiry(Duration.ofSeconds(request.expiry()));
+      try {
+        options = options.withExpiry(Duration.ofSeconds(request.expiry()));
+      } catch (IllegalArgumentException _) {
+        throw new CommandFailure("\"expiry\" is from 1 second to a year.");
+      }
     }
     if (request.feed() && (request.seen() != null || request.strict())) {
       throw new CommandFailure(

@@ -43,7 +43,10 @@ final class StatusCommand extends DeviceAction {
   private int showAll(Device device) throws Exception {
     boolean caughtUp = finishes(device.catchUp(), patience);
     checkWithWitness(device);
-    List<Summary> all = device.conversations().join();
+    List<Summary> all =
+        device.conversations().join().stream()
+            .filter(it -> it.members().containsKey(device.user()) || isWorthListing(device, it))
+            .toList();
     if (json) {
       all.forEach(summary -> out().println(json(summary)));
     } else {
@@ -67,6 +70,11 @@ final class StatusCommand extends DeviceAction {
             .filter(each -> each.status().state().accuses() || successors.of(each).isEmpty())
             .toList(),
         caughtUp);
+  }
+
+  private static boolean isWorthListing(Device device, Summary summary) {
+    return summary.isWorthListing(
+        device.user(), !device.conversation(summary.id()).keys().join().isEmpty());
   }
 
   private void checkWithWitness(Device device) {

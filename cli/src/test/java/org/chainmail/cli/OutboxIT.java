@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Function;
@@ -83,6 +84,19 @@ class OutboxIT {
   }
 
   @Test
+  void savingOrAcknowledgingAWithdrawnVersionSaysSo() throws IOException {
+    String chat = ward.create("alice", "Charts", "bob");
+    Files.writeString(folder.resolve("chart.txt"), "another patient's");
+    ward.as("alice", "send", chat, "bed 4", "--urgent", "--file=chart.txt").succeeds();
+    ward.read("bob", chat);
+    ward.as("alice", "send", chat, "wrong chart", "--correct=1").succeeds();
+
+    assertThat(ward.as("bob", "save", chat, "1", "saved.txt").succeeds().err())
+        .contains("CORRECTED: #2");
+    assertThat(ward.as("bob", "acknowledge", chat, "1").succeeds().err()).contains("CORRECTED: #2");
+  }
+
+  @Test
   void aTitleDoesNotLeadIntoAConversationThatHasLostIt() {
     String old = ward.create("alice", "Bed 4", "bob");
     ward.as("bob", "send", old, "going home").succeeds();
@@ -108,6 +122,23 @@ class OutboxIT {
     } finally {
       ward.onCluster("cluster", "start", "authority").succeeds();
     }
+  }
+
+  @Test
+  void aNewDeviceNeitherListsWhatItsUserLeftNorDatesWhatItCannotRead() {
+    String left = ward.create("alice", "Left", "carol");
+    ward.as("carol", "leave", left).succeeds();
+    String kept = ward.create("carol", "Kept", "alice");
+    ward.as("carol", "send", kept, "of unknown age").succeeds();
+    ward.onCluster("enroll", "carol", "--home", ward.home("new").toString()).succeeds();
+
+    assertThat(ward.as("new", "status", "--json").succeeds().out())
+        .contains(kept)
+        .doesNotContain(left);
+    assertThat(ward.as("new", "erase", kept, "--keep-days=1").exitsWith(Exit.PENDING).err())
+        .contains("lacks a key")
+        .doesNotContain("No message is that old");
+    assertThat(ward.as("carol", "status", "--json").succeeds().out()).contains(left);
   }
 
   private static void queueOffline(String user, String chat, Function<Conversation, Send> send) {

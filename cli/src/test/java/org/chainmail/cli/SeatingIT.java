@@ -27,7 +27,7 @@ class SeatingIT {
   static void start() {
     ward = new Ward(folder);
     ward.up();
-    ward.enroll("ann", "bob", "cy", "seater");
+    ward.enroll("ann", "bob", "cy", "seater", "o'brien");
   }
 
   @AfterAll
@@ -88,6 +88,16 @@ class SeatingIT {
     assertThat(seat("ann;Ward 1;yes", "bob;Ward 2;", "cy;Ward 2;").succeeds().out()).isEmpty();
     assertThat(ward.as("ann", "status", first).succeeds().out())
         .contains("ann (admin), cy, seater (admin)");
+  }
+
+  @Test
+  void theExampleKnowsACurlyApostropheAndRefusesAShiftedRow() throws IOException {
+    seat("ann;Ward 3;", "o’brien;Ward 3;").succeeds();
+
+    assertThat(seat("ann;MD;Ward 3;").exitsWith(Exit.ERROR).err())
+        .contains("line 2 has more cells");
+    assertThat(seat("ann;Ward 3;").succeeds().out().lines())
+        .containsExactly("Ward 3: removed o'brien");
   }
 
   private static Typed seat(String... rows) throws IOException {

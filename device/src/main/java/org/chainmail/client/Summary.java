@@ -66,4 +66,12 @@ public record Summary(
     Access.Member member = members.get(user);
     return member != null && member.admin();
   }
+
+  /**
+   * False for one that the user has left, on a device that has no key to it and never will. Such a
+   * device cannot even name it.
+   */
+  public boolean isWorthListing(UserId user, boolean hasKey) {
+    return hasKey || members.containsKey(user) || status.state().accuses();
+  }
 }

@@ -31,6 +31,7 @@ final class Films {
   /** Action cameras and drones record their path as a track, among the pictures. */
   private static final Set<String> PATH_TRACKS = Set.of("gpmd", "camm", "djmd", "rtmd");
 
+  private static final long MOST_DESCRIPTION_BYTES = 16 * 1024;
   private static final int SAMPLE_FORMAT_OFFSET = 16;
 
   /** Old QuickTime packs the tracks in one box with the details that must go. */
@@ -128,9 +129,18 @@ final class Films {
     return holds(file, 4, "ftyp")
         && IntStream.range(0, file.length)
             .filter(at -> file[at] == 's' && holds(file, at, "stsd"))
-            .anyMatch(
-                at ->
-                    PATH_TRACKS.stream()
-                        .anyMatch(name -> holds(file, at + SAMPLE_FORMAT_OFFSET, name)));
+            .anyMatch(at -> describesPath(file, at));
+  }
+
+  /** Apple's tracks of metadata name their contents, which mostly hold no position. */
+  private static boolean describesPath(byte[] file, int stsd) {
+    int format = stsd + SAMPLE_FORMAT_OFFSET;
+    if (!holds(file, format, "mebx")) {
+      return PATH_TRACKS.stream().anyMatch(name -> holds(file, format, name));
+    }
+    long end = stsd + Integer.toUnsignedLong(ByteBuffer.wrap(file).getInt(stsd - Integer.BYTES));
+    return IntStream.range(
+            format, (int) Math.min(Math.min(file.length, end), format + MOST_DESCRIPTION_BYTES))
+        .anyMatch(at -> holds(file, at, ".location."));
   }
 }

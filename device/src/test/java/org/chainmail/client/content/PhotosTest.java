@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Function;
 import javax.imageio.ImageIO;
 import org.apache.commons.imaging.Imaging;
 import org.apache.commons.imaging.formats.jpeg.JpegImageMetadata;
@@ -91,6 +92,23 @@ class PhotosTest {
     assertThatThrownBy(() -> Photos.withoutMetadata(film))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("header is compressed");
+  }
+
+  @Test
+  void aTrackOfMetadataIsRefusedOnlyIfItHoldsPositions() {
+    Function<String, byte[]> naming =
+        key ->
+            bytes(
+                box("ftyp", "qt  ")
+                    + box(
+                        "moov",
+                        box(
+                            "stsd",
+                            "\0\0\0\0\0\0\0\1" + box("mebx", "mdtacom.apple.quicktime." + key))));
+
+    assertThat(Photos.withoutMetadata(naming.apply("video-orientation"))).isNotEmpty();
+    assertThatThrownBy(() -> Photos.withoutMetadata(naming.apply("location.ISO6709")))
+        .hasMessageContaining("where it was taken");
   }
 
   private static String film(String extra, String format) {

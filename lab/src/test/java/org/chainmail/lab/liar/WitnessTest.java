@@ -108,7 +108,20 @@ class WitnessTest extends Story {
   }
 
   @Test
-  void aWitnessThatLostItsDiskIsRefilledByDevices() throws IOException {
+  void aWitnessThatLostItsDiskGetsItsEvidenceBackFromADevice() throws IOException {
+    Device tablet = hospital.device("alice");
+    awaitTexts(tablet, "good morning");
+    tablet.suspend();
+    forkWhileTheOwnerIsDown();
+    awaitEvidence(alice, bob);
+    bob.suspend();
+    restartOwner("emptied");
+    tablet.resume();
+
+    awaitEvidence(tablet);
+  }
+
+  @Test void aWitnessThatLostItsDiskIsRefilledByDevices() throws IOException {
     Device carol = hospital.device("carol");
     carol.suspend();
     relay.keepInTheDark(carol.user());

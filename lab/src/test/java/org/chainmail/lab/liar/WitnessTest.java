@@ -121,7 +121,8 @@ class WitnessTest extends Story {
     awaitEvidence(tablet);
   }
 
-  @Test void aWitnessThatLostItsDiskIsRefilledByDevices() throws IOException {
+  @Test
+  void aWitnessThatLostItsDiskIsRefilledByDevices() throws IOException {
     Device carol = hospital.device("carol");
     carol.suspend();
     relay.keepInTheDark(carol.user());

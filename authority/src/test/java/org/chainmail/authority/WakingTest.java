@@ -1,5 +1,6 @@
 package org.chainmail.authority;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -165,6 +166,69 @@ class WakingTest {
     assertThat(pushes).extracting(Push::path).doesNotContain("/cleo");
   }
 
+  @Test
+  void aCallWakesWhoeverTheAuthorityKnowsToHoldTheRole() throws Exception {
+    subscribe(bob, "/bob");
+    UserId role = role("Renal", bob, hospital.device("cleo"));
+
+    call(alice, role, false);
+
+    assertThat(next().path).isEqualTo("/bob");
+  }
+
+  @Test
+  void anOverdueCallOnAVacantRoleGoesOnToABackupWhoIsNamedLater() throws Exception {
+    Signer holder = hospital.device("holder");
+    Signer other = hospital.device("other");
+    ListRole.Builder order = ListRole.newBuilder().setName("Renal").setPatienceSeconds(1);
+    UserId vacant =
+        hospital
+            .operator()
+            .listRoles(List.of(order.addPeople("holder").addPeople("bob").build()))
+            .getFirst()
+            .role();
+    subscribe(other, "/other");
+    call(alice, vacant, false);
+    call(alice, role("Later", holder, other), false);
+    assertThat(next().path).isEqualTo("/other"); // So the first call is overdue too.
+
+    subscribe(bob, "/bob");
+    hospital.authority.handOver(
+        Handover.Request.sign(vacant, Head.ZERO, new UserId("holder"), Optional.empty(), holder));
+
+    assertThat(next().path).isEqualTo("/bob");
+  }
+
+  @Test
+  void onlyAnArmedWakingThatIsNeverSettledFiresThoughTheAuthorityRestarts() throws Exception {
+    subscribe(bob, "/bob");
+    Signer cleo = hospital.device("cleo");
+    subscribe(cleo, "/cleo");
+    Signer dan = hospital.device("dan");
+    subscribe(dan, "/dan");
+    UserId role = role("Renal", dan, hospital.device("backup"));
+    Wake.Armed.Builder settled = armed("settled").addUsers("cleo");
+    Wake.Armed.Builder lost = armed("lost").addUsers("bob");
+
+    ask(alice, Wake.newBuilder().addArmed(settled).addArmed(lost));
+    ask(alice, Wake.newBuilder().addSettled(settled.getSend()));
+    ask(cleo, Wake.newBuilder().addSettled(lost.getSend()));
+    ask(alice, Wake.newBuilder().addArmed(armed("to a role").setRole(role.name())));
+    hospital.restart();
+
+    assertThat(List.of(next().path, next().path)).containsOnly("/bob", "/dan");
+    await().until(() -> MoreFiles.listFiles(hospital.folder().resolve("armed")).isEmpty());
+    assertThat(pushes).extracting(Push::path).doesNotContain("/cleo");
+  }
+
+  private static Wake.Armed.Builder armed(String send) {
+    return Wake.Armed.newBuilder().setSend(Protos.bytes(Hash.digest(send.getBytes(UTF_8))));
+  }
+
+  private void ask(Signer device, Wake.Builder wake) throws IOException {
+    hospital.ask(device, AuthorityRequest.newBuilder().setWake(wake));
+  }
+
   private UserId role(String name, Signer holder, Signer backup) throws IOException {
     UserId holding = holder.certificate().subject();
     ListRole order =
@@ -185,7 +249,7 @@ class WakingTest {
         Wake.Call.newBuilder()
             .setRole(role.name())
             .setMessage(Protos.bytes(Hash.ZERO))
-            .setAnswered(answered);
+            .setStage(answered ? Wake.Call.Stage.ANSWERED : Wake.Call.Stage.OPENED);
     hospital.ask(device, AuthorityRequest.newBuilder().setWake(Wake.newBuilder().addCalls(call)));
   }
 

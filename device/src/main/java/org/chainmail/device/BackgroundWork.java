@@ -2,10 +2,11 @@ package org.chainmail.device;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.chainmail.client.Message;
 import org.chainmail.client.Payload;
+import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
@@ -17,10 +18,10 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.restoring.ErasureCourier;
 import org.chainmail.device.restoring.HandBack;
 import org.chainmail.device.restoring.Restoration;
+import org.chainmail.device.sending.Called;
 import org.chainmail.device.sending.Wakes;
 import org.chainmail.device.wards.Escalations;
 import org.chainmail.device.wards.WarrantSweep;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * acting on the authority's word and carrying on after a restore. Most devices never need most of
  * it, so each part is made on first use.
  */
-final class BackgroundWork implements ActiveConversation.Features {
+final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties {
   private final DeviceParts parts;
   private final Sweep warrantSweep;
   private @Nullable Wakes wakes;
@@ -83,34 +84,41 @@ final class BackgroundWork implements ActiveConversation.Features {
     escalations().watch(message);
   }
 
-  void onPosted(View view, Hash entry, Outgoing.Post post) {
-    wakeWhoIsCalled(view.access(), entry, post.payload());
+  @Override
+  public void onPosted(View view, Hash entry, SendId send, Outgoing.Post post) {
+    wakeWhoIsCalled(calledIn(view), entry, send, post.payload());
     if (view.access().charter().restored().isPresent()) {
       new ConversationCore(view.id(), parts).chunks().copyToNewest(post.chunks());
     }
   }
 
-  private void wakeWhoIsCalled(Access access, Hash entry, Payload saved) {
-    UserId self = parts.user();
-    List<Wake.Call> calls = Wakes.callsIn(saved, entry, self, access);
-    if (!calls.isEmpty()) {
-      wakes().add(List.of(), calls);
+  private void wakeWhoIsCalled(Called called, Hash entry, SendId send, Payload saved) {
+    List<Wake.Call> calls = called.calls(saved, entry);
+    if (Content.isUrgent(saved)) {
+      wakes().add(called.users(), calls, List.of(send));
+    } else if (!calls.isEmpty()) {
+      wakes().add(List.of(), calls, List.of());
     }
-    Runnable wake =
-        () -> {
-          List<UserId> called =
-              Wakes.calledBy(saved, self, access, access.role().flatMap(parts.decrees::duty))
-                  .stream()
-                  .filter(user -> !user.equals(self))
-                  .toList();
-          if (!called.isEmpty()) {
-            wakes().add(called);
-          }
-        };
-    // Only those on a rota are told of its handovers, so a sender asks who holds the role now.
-    access
-        .role()
-        .ifPresentOrElse(role -> parts.directory.lookUp(Set.of(role), _ -> wake.run()), wake);
+  }
+
+  @Override
+  public void arm(View view, List<Outgoing> urgent, Runnable then) {
+    Called called = calledIn(view);
+    wakes().arm(urgent.stream().map(send -> called.armed(send.id())).toList(), then);
+  }
+
+  @Override
+  public void onRefused(SendId send) {
+    wakes().add(List.of(), List.of(), List.of(send));
+  }
+
+  private Called calledIn(View view) {
+    Optional<UserId> role =
+        view.roster()
+            .cutoffs()
+            .roleIn(view.access())
+            .filter(it -> parts.decrees.duty(it).isPresent());
+    return new Called(parts.user(), view.access(), role);
   }
 
   Wakes wakes() {
@@ -119,6 +127,9 @@ final class BackgroundWork implements ActiveConversation.Features {
   }
 
   void sweep() {
+    if (escalations != null) {
+      escalations.onRolesChanged();
+    }
     if (parts.readiness.hasCaughtUp() && parts.revocations.isCurrent(parts.clock.nowMillis())) {
       warrantSweep.review();
       parts.spareKeys.sweep();

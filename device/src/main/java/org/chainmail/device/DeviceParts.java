@@ -143,7 +143,7 @@ final class DeviceParts {
             revocationWatch,
             clock,
             new KeyWrapper(steps, revocations, clock),
-            background::onPosted,
+            background,
             warrants);
     spareKeys =
         new SpareKeys(

@@ -2,6 +2,7 @@ package org.chainmail.authority.push;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.URI;
@@ -10,12 +11,16 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.chainmail.authority.web.WebTrust;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
@@ -30,7 +35,7 @@ import org.chainmail.wire.directory.DirectoryState;
 public final class Waker implements AutoCloseable {
   private static final int REQUESTS_A_MINUTE = 60;
 
-  /** No login is empty, so calls on backups have a turn of their own. */
+  /** No login is empty, so calls on roles have a turn of their own. */
   private static final String THE_ROTA = "";
 
   private final PushServices services;
@@ -41,8 +46,9 @@ public final class Waker implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
   private final PushQueue queue;
   private final BackupCalls calls;
-  private final LoadingCache<UserId, AtomicInteger> requests =
-      Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build(_ -> new AtomicInteger());
+  private final ArmedWakings armed;
+  private final LoadingCache<UserId, AtomicInteger> requests = countsByTheMinute();
+  private final LoadingCache<UserId, AtomicInteger> armings = countsByTheMinute();
 
   public Waker(
       PushServices services,
@@ -57,10 +63,16 @@ public final class Waker implements AutoCloseable {
     vapid = new Vapid(services.contactFor(page), secret, InstantSource.system());
     PushSender sender = new PushSender(vapid, WebTrust.ofThisMachine());
     queue = new PushQueue(services, subscriptions, sender, directory::isRevoked, timer);
-    calls =
-        new BackupCalls(
-            folder.resolve("calls"), directory.decrees(), timer, users -> wakeAll(THE_ROTA, users));
+    calls = new BackupCalls(folder.resolve("calls"), directory.decrees(), timer, this::wakeRota);
+    armed = new ArmedWakings(folder.resolve("armed"), timer, this::fire);
     calls.resume();
+    armed.resume();
+  }
+
+  private static LoadingCache<UserId, AtomicInteger> countsByTheMinute() {
+    return Caffeine.newBuilder()
+        .expireAfterWrite(Duration.ofMinutes(1))
+        .build(_ -> new AtomicInteger());
   }
 
   public byte[] publicKey() {
@@ -86,10 +98,16 @@ public final class Waker implements AutoCloseable {
   /** Does not wait for the pushes. */
   public void wake(UserId asker, Wake asked) throws IOException {
     MalformedException.requireAtMost(
-        Math.max(asked.getUsersCount(), asked.getCallsCount()),
+        Ints.max(
+            asked.getUsersCount(),
+            asked.getCallsCount(),
+            asked.getArmedCount(),
+            asked.getSettledCount()),
         Limits.MEMBERS,
         "the number of people to wake");
-    if (requests.get(asker).incrementAndGet() > REQUESTS_A_MINUTE) {
+    boolean onlyArms =
+        asked.getArmedCount() > 0 && asked.getUsersCount() + asked.getCallsCount() == 0;
+    if ((onlyArms ? armings : requests).get(asker).incrementAndGet() > REQUESTS_A_MINUTE) {
       throw new AuthorityRefusal(
           "one person may wake others " + REQUESTS_A_MINUTE + " times a minute");
     }
@@ -97,6 +115,28 @@ public final class Waker implements AutoCloseable {
     for (Wake.Call call : asked.getCallsList()) {
       calls.take(asker, call);
     }
+    for (Wake.Armed leaving : asked.getArmedList()) {
+      armed.arm(asker, leaving);
+    }
+    Set<Hash> settled =
+        asked.getSettledList().stream().map(Protos::hash).collect(Collectors.toSet());
+    for (Hash send : settled) {
+      armed.disarm(new ArmedWakings.Send(asker, send));
+    }
+    calls.withdraw(asker, settled);
+  }
+
+  /** Its entry's hash is unknown, so a call on a role goes by the send until its sender returns. */
+  private void fire(ArmedWakings.Armed due) throws IOException {
+    UserId sender = due.send().sender();
+    wakeAll(sender.name(), due.users());
+    for (UserId role : due.roles()) {
+      calls.open(sender, role, due.send().name());
+    }
+  }
+
+  private void wakeRota(UserId asker, List<UserId> called) {
+    wakeAll(THE_ROTA, called.stream().filter(user -> !user.equals(asker)).toList());
   }
 
   private void wakeAll(String asker, List<UserId> users) {

@@ -30,6 +30,7 @@ final class Flight {
   private final Gap gap;
   private final RunWindow window;
   private final SendOutcomes outcomes;
+  private final Arming arming;
   private @Nullable Append signed;
   private Head signedAfter = Head.NONE;
   private long firstTriedAfter;
@@ -54,6 +55,7 @@ final class Flight {
     this.gap = gap;
     this.outcomes = outcomes;
     this.window = window;
+    arming = outcomes.armingOf(run);
   }
 
   /** Signs and sends the run, if it is time to. */
@@ -65,7 +67,7 @@ final class Flight {
     if (now >= dueMillis && unanswered) {
       awaitDraining();
     } else if (now >= dueMillis) {
-      if (!window.admits(state.id(), now)) {
+      if (!arming.mayLeave() || !window.admits(state.id(), now)) {
         return;
       }
       Head head = state.view().head();

@@ -56,14 +56,18 @@ final class SendOutcomes {
   private final ConversationState state;
   private final Task task;
   private final DeviceStore store;
-  private final Wakes.Posted onPosted;
+  private final Wakes.Duties duties;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
 
-  SendOutcomes(ConversationState state, Task task, Wakes.Posted onPosted) {
-    this.onPosted = onPosted;
+  SendOutcomes(ConversationState state, Task task, Wakes.Duties duties) {
+    this.duties = duties;
     this.state = state;
     this.task = task;
     store = state.store();
+  }
+
+  Arming armingOf(Run run) {
+    return new Arming(state, task, duties, run.sends);
   }
 
   boolean hasTickets() {
@@ -250,7 +254,7 @@ final class SendOutcomes {
     settle(send, new Outcome.Saved(stored.index(), stored.hash(), receipt));
     if (send.intent() instanceof Outgoing.Post post
         && !(post.payload().type().equals(Payload.TEXT) && post.chunks().isEmpty())) {
-      onPosted.onPosted(state.view(), stored.hash(), post);
+      duties.onPosted(state.view(), stored.hash(), send.id(), post);
     }
   }
 
@@ -533,6 +537,9 @@ final class SendOutcomes {
     if (outcome instanceof Outcome.Refused && hasUnknownBody(send)) {
       abandon(send);
       return;
+    }
+    if (outcome instanceof Outcome.Refused && send.exposed() && Wakes.isUrgent(send)) {
+      duties.onRefused(send.id());
     }
     Outgoing settled = send.settled(outcome);
     store.put(settled);

@@ -16,5 +16,5 @@ public record SendingServices(
     RevocationWatch revocationWatch,
     AuthorityClock clock,
     KeyWrapper wrapper,
-    Wakes.Posted onPosted,
+    Wakes.Duties onPosted,
     Warrants warrants) {}

@@ -6,10 +6,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import org.chainmail.client.Payload;
-import org.chainmail.client.content.Citation;
+import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
@@ -20,9 +18,7 @@ import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
-import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Decoder;
-import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
@@ -36,18 +32,24 @@ import org.chainmail.wire.authority.Wake;
  */
 public final class Wakes {
   private static final String NOTE = "to-wake";
-  private static final Set<Citation.Kind> ENDING =
-      Set.of(Citation.Kind.ACKNOWLEDGEMENT, Citation.Kind.CORRECTION, Citation.Kind.ESCALATED);
+  private static final List<Wake.Call.Stage> STAGES =
+      List.of(Wake.Call.Stage.OPENED, Wake.Call.Stage.ANSWERED, Wake.Call.Stage.PASSED_ON);
   private static final long WORTH_WAKING_MILLIS = 3_600_000;
 
-  /** Told of each of this device's messages that is saved, unless it is only plain text. */
-  public interface Posted {
-    void onPosted(View view, Hash entry, Outgoing.Post post);
+  /** What goes with this device's messages. Plain text has none. */
+  public interface Duties {
+    /** These urgent messages are about to leave. {@code then} lets them. */
+    void arm(View view, List<Outgoing> urgent, Runnable then);
+
+    void onPosted(View view, Hash entry, SendId send, Outgoing.Post post);
+
+    /** For an urgent message that had left. */
+    void onRefused(SendId send);
   }
 
-  private record Due(long sinceMillis, Set<UserId> users, Set<Wake.Call> calls) {
+  private record Due(long sinceMillis, Set<UserId> users, Set<Wake.Call> calls, Set<Hash> settled) {
     boolean isEmpty() {
-      return users.isEmpty() && calls.isEmpty();
+      return users.isEmpty() && calls.isEmpty() && settled.isEmpty();
     }
   }
 
@@ -73,17 +75,26 @@ public final class Wakes {
   }
 
   public void add(Collection<UserId> users) {
-    add(users, List.of());
+    add(users, List.of(), List.of());
   }
 
-  public void add(Collection<UserId> users, List<Wake.Call> calls) {
+  /** {@code settled} are urgent sends for which nothing need stay armed once this is done. */
+  public void add(Collection<UserId> users, List<Wake.Call> calls, List<SendId> settled) {
     Due due = due(store);
     due.users.addAll(users);
     due.calls.addAll(calls);
+    settled.forEach(send -> due.settled.add(nameOf(send)));
     addedWhileAsking.addAll(users);
-    save(new Due(steps.wallMillis(), due.users, due.calls));
+    save(new Due(steps.wallMillis(), due.users, due.calls, due.settled));
     retries.reset();
     task.soon();
+  }
+
+  /** {@code then} runs whatever the authority answers. */
+  public void arm(List<Wake.Armed> leaving, Runnable then) {
+    authority.ask(
+        AuthorityRequest.newBuilder().setWake(Wake.newBuilder().addAllArmed(leaving)),
+        Callback.of(_ -> then.run(), _ -> then.run()));
   }
 
   public void resume() {
@@ -104,6 +115,7 @@ public final class Wakes {
     if (!due.isEmpty() && steps.wallMillis() - due.sinceMillis > WORTH_WAKING_MILLIS) {
       due.users.clear();
       due.calls.clear();
+      due.settled.clear();
       save(due);
     }
     if (due.isEmpty() || !retries.isReady()) {
@@ -115,16 +127,20 @@ public final class Wakes {
     addedWhileAsking.clear();
     List<UserId> asked = due.users.stream().limit(Limits.MEMBERS).toList();
     List<Wake.Call> told = due.calls.stream().limit(Limits.MEMBERS).toList();
+    boolean isAll = asked.size() == due.users.size() && told.size() == due.calls.size();
+    List<Hash> settled = due.settled.stream().limit(isAll ? Limits.MEMBERS : 0).toList();
     Wake.Builder wake =
         Wake.newBuilder().addAllUsers(Lists.transform(asked, UserId::name)).addAllCalls(told);
+    settled.forEach(send -> wake.addSettled(Protos.bytes(send)));
     authority.ask(
         AuthorityRequest.newBuilder().setWake(wake),
-        Callback.of(_ -> onWoken(asked, told), _ -> onFailed()));
+        Callback.of(_ -> onWoken(asked, told, settled), _ -> onFailed()));
   }
 
-  private void onWoken(List<UserId> asked, List<Wake.Call> told) {
+  private void onWoken(List<UserId> asked, List<Wake.Call> told, List<Hash> settled) {
     Due due = due(store);
     told.forEach(due.calls::remove);
+    settled.forEach(due.settled::remove);
     asked.stream().filter(user -> !addedWhileAsking.contains(user)).forEach(due.users::remove);
     save(due);
     asking = false;
@@ -140,7 +156,7 @@ public final class Wakes {
   private static Due due(DeviceStore store) {
     byte[] note = store.note(NOTE);
     return note == null
-        ? new Due(0, new LinkedHashSet<>(), new LinkedHashSet<>())
+        ? new Due(0, new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>())
         : Decoder.whole(
             note,
             NOTE,
@@ -148,7 +164,9 @@ public final class Wakes {
                 new Due(
                     in.u64(),
                     new LinkedHashSet<>(in.list(UserId::read)),
-                    new LinkedHashSet<>(in.list(d -> call(UserId.read(d), d.hash(), d.bool())))));
+                    new LinkedHashSet<>(
+                        in.list(d -> call(UserId.read(d), d.hash(), d.choice(STAGES)))),
+                    new LinkedHashSet<>(in.hasMore() ? in.list(Decoder::hash) : List.of())));
   }
 
   private void save(Due due) {
@@ -162,54 +180,25 @@ public final class Wakes {
                 (call, out) ->
                     out.name(call.getRole())
                         .hash(Protos.hash(call.getMessage()))
-                        .bool(call.getAnswered()))
+                        .u8(STAGES.indexOf(call.getStage())))
+            .list(due.settled, (send, out) -> out.hash(send))
             .toBytes());
   }
 
-  /** The calls on a role's backup that a message opens or ends. */
-  public static List<Wake.Call> callsIn(Payload message, Hash entry, UserId author, Access access) {
-    List<Wake.Call> calls = new ArrayList<>();
-    access
-        .role()
-        .ifPresent(
-            role -> {
-              Content.citationIn(message)
-                  .filter(cited -> ENDING.contains(cited.kind()))
-                  .ifPresent(cited -> calls.add(call(role, cited.hash(), true)));
-              if (Content.isUrgent(message) && access.isAdmin(author)) {
-                calls.add(call(role, entry, false));
-              }
-            });
-    return calls;
+  static boolean isUrgent(Outgoing send) {
+    return send.intent() instanceof Outgoing.Post post && Content.isUrgent(post.payload());
   }
 
-  private static Wake.Call call(UserId role, Hash message, boolean answered) {
+  /** What the authority knows a send by. */
+  static Hash nameOf(SendId send) {
+    return Hash.digest(send.bytes());
+  }
+
+  static Wake.Call call(UserId role, Hash message, Wake.Call.Stage stage) {
     return Wake.Call.newBuilder()
         .setRole(role.name())
         .setMessage(Protos.bytes(message))
-        .setAnswered(answered)
+        .setStage(stage)
         .build();
-  }
-
-  /** Whose phones a message is to wake. Only an urgent one does, or its going on to a backup. */
-  public static List<UserId> calledBy(
-      Payload message, UserId author, Access access, Optional<Duty> duty) {
-    if (!Content.isUrgent(message)) {
-      boolean escalates =
-          Content.citationIn(message)
-              .filter(cited -> cited.kind() == Citation.Kind.ESCALATED)
-              .isPresent();
-      return duty.filter(_ -> escalates).map(Duty::nextCalled).orElse(List.of());
-    }
-    if (duty.isPresent() && access.isAdmin(author)) {
-      return duty.get().firstCalled();
-    }
-    return access.members().keySet().stream()
-        .filter(
-            user ->
-                duty.isPresent()
-                    ? access.isAdmin(user)
-                    : !access.charter().guest().equals(Optional.of(user)))
-        .toList();
   }
 }

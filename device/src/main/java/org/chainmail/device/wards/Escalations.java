@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.Item;
+import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
@@ -70,6 +71,10 @@ public final class Escalations {
     }
   }
 
+  public void onRolesChanged() {
+    task.in(0);
+  }
+
   public void review() {
     List<Watched> all = stored(store);
     long now = clock.now().hospitalMillis();
@@ -84,7 +89,7 @@ public final class Escalations {
     }
   }
 
-  /** False if it must be looked at again, for which the timer is set. */
+  /** False if it must be looked at again, at a time that is set or when the role changes. */
   private boolean settle(Watched watched) {
     ActiveConversation conversation = conversations.get(watched.conversation);
     Summary summary = conversation.summary();
@@ -97,11 +102,11 @@ public final class Escalations {
         duty == null
             ? RETRY_MILLIS
             : dueMillis(startOf(watched, conversation), duty, self) - clock.now().hospitalMillis();
-    List<Message> since =
+    List<Item> items =
         left > 0
             ? List.of()
-            : Item.messagesIn(
-                conversation.timeline().stored(watched.index, summary.shown()).orElse(List.of()));
+            : conversation.timeline().stored(watched.index, summary.shown()).orElse(List.of());
+    List<Message> since = Item.messagesIn(items);
     // Until it has caught up, the device cannot know that nobody has answered.
     if (duty == null
         || since.isEmpty()
@@ -113,10 +118,21 @@ public final class Escalations {
     Annotations annotations =
         new Annotations(index -> since.stream().filter(it -> it.index() == index).findAny());
     since.forEach(annotations::add);
+    items.forEach(
+        item -> {
+          if (item instanceof MembershipChange change) {
+            annotations.add(change);
+          }
+        });
     annotations.update(summary.members(), -1, summary.duty());
-    if (annotations.awaitsHolder(since.getFirst()) && !duty.nextCalled().isEmpty()) {
-      escalate.accept(since.getFirst());
+    if (!annotations.awaitsHolder(since.getFirst())) {
+      return true;
     }
+    // All are called already. A handover can end that, and the call must then go on.
+    if (duty.nextCalled().isEmpty()) {
+      return false;
+    }
+    escalate.accept(since.getFirst());
     return true;
   }
 

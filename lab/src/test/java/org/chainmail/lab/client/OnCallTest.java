@@ -200,6 +200,30 @@ class OnCallTest {
     eventually(() -> !annotations(backup, thread).owedBy(backup.user()).isEmpty());
   }
 
+  @Test
+  void anOverdueCallOnAVacantRoleGoesOnToABackupWhoIsNamedLater() {
+    ListRole.Builder vacant =
+        ListRole.newBuilder().setName(hospital.user("renal").name()).setPatienceSeconds(1);
+    vacant.addPeople(holder.user().name()).addPeople(backup.user().name());
+    hospital.order(authority -> authority.listRoles(List.of(vacant.build())));
+    eventually(() -> !get(nurse.onCall().search(vacant.getName(), 1)).isEmpty());
+    UserId renal = get(nurse.onCall().search(vacant.getName(), 1)).getFirst().role();
+    Conversation first = get(nurse.onCall().writeTo(renal));
+    Conversation later = get(nurse.onCall().writeTo(role));
+    Stream.of(holder, offDuty).forEach(Device::suspend);
+    saved(Content.of("Bed 4").asUrgent().sendTo(first, SendOptions.DEFAULT));
+    assertThat(texts(backup, first)).hasSize(1);
+    saved(Content.of("Bed 9").asUrgent().sendTo(later, SendOptions.DEFAULT));
+    nurse.suspend();
+    eventually(() -> !annotations(backup, later).owedBy(backup.user()).isEmpty());
+
+    Message overdue = messages(backup, first).getFirst();
+    get(backup.onCall().handOver(renal, holder.user(), Optional.of(backup.user())));
+
+    eventually(() -> annotations(backup, first).isEscalated(overdue));
+    assertThat(annotations(backup, first).owedBy(backup.user())).hasSize(1);
+  }
+
   private void list(Device... people) {
     list(1, people);
   }

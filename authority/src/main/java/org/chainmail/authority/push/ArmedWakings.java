@@ -1,0 +1,137 @@
+package org.chainmail.authority.push;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Wake;
+import org.chainmail.wire.identity.PrivateFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Wakes the readers of an urgent message whose sender said that it was leaving, and then nothing
+ * more. Each waking is a file, and outlasts a restart. Thread-safe.
+ */
+final class ArmedWakings {
+  private static final Logger LOG = LoggerFactory.getLogger(ArmedWakings.class);
+  private static final int ARMED_PER_USER = 100;
+  private static final Duration DELAY = Duration.ofSeconds(15);
+
+  interface Firing {
+    void fire(Armed armed) throws IOException;
+  }
+
+  record Send(UserId sender, Hash name) {
+    Encoder encode() {
+      return new Encoder().name(sender.name()).hash(name);
+    }
+  }
+
+  /** {@code roles} has one at most. */
+  record Armed(Send send, List<UserId> users, List<UserId> roles) {
+    static Armed read(Decoder in) {
+      return new Armed(
+          new Send(UserId.read(in), in.hash()), in.list(UserId::read), in.list(UserId::read));
+    }
+
+    byte[] encode() {
+      return send.encode().list(users, UserId::write).list(roles, UserId::write).toBytes();
+    }
+  }
+
+  private final Path folder;
+  private final ScheduledExecutorService timer;
+  private final Firing firing;
+  private final Map<Send, Future<?>> waiting = new HashMap<>();
+
+  /** A send's end can overtake its arming. */
+  private final Cache<Send, Boolean> settled =
+      Caffeine.newBuilder().maximumSize(100_000).expireAfterWrite(Duration.ofMinutes(5)).build();
+
+  ArmedWakings(Path folder, ScheduledExecutorService timer, Firing firing) {
+    this.folder = folder;
+    this.timer = timer;
+    this.firing = firing;
+  }
+
+  synchronized void resume() throws IOException {
+    for (Path file : HashNamedFiles.in(folder)) {
+      schedule(Decoder.whole(Files.readAllBytes(file), file.toString(), Armed::read));
+    }
+  }
+
+  /** The delay starts again if it is armed already, since the sender is still trying. */
+  synchronized void arm(UserId sender, Wake.Armed told) throws IOException {
+    MalformedException.requireAtMost(
+        told.getUsersCount(), Limits.MEMBERS, "the number of people to wake");
+    Send send = new Send(sender, Protos.hash(told.getSend()));
+    Armed armed =
+        new Armed(
+            send,
+            told.getUsersList().stream().distinct().map(UserId::new).toList(),
+            Stream.of(told.getRole()).filter(it -> !it.isEmpty()).map(UserId::new).toList());
+    long others =
+        waiting.keySet().stream()
+            .filter(it -> it.sender.equals(sender) && !it.equals(send))
+            .count();
+    if (settled.getIfPresent(send) == null && others < ARMED_PER_USER) {
+      PrivateFiles.write(fileOf(send), armed.encode());
+      schedule(armed);
+    }
+  }
+
+  synchronized void disarm(Send send) throws IOException {
+    settled.put(send, true);
+    forget(send);
+  }
+
+  private void schedule(Armed armed) {
+    cancelTimer(armed.send);
+    waiting.put(
+        armed.send, timer.schedule(() -> onDue(armed), DELAY.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  private synchronized void onDue(Armed armed) {
+    try {
+      if (waiting.containsKey(armed.send)) {
+        firing.fire(armed);
+        forget(armed.send);
+      }
+    } catch (IOException e) {
+      LOG.warn("Those whom {} called will be woken again after a restart", armed.send.sender, e);
+    }
+  }
+
+  private void forget(Send send) throws IOException {
+    cancelTimer(send);
+    Files.deleteIfExists(fileOf(send));
+  }
+
+  private void cancelTimer(Send send) {
+    Future<?> due = waiting.remove(send);
+    if (due != null) {
+      due.cancel(false);
+    }
+  }
+
+  private Path fileOf(Send send) {
+    return folder.resolve(Hash.digest(send.encode().toBytes()).toString());
+  }
+}

@@ -1,0 +1,50 @@
+package org.chainmail.device.sending;
+
+import java.util.List;
+import org.chainmail.client.store.Outgoing;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.step.Task;
+
+/**
+ * Holds a run with an urgent message until the authority is set to wake its readers, since the
+ * message may be saved and this device never hear of it. A silent authority holds it only briefly.
+ */
+final class Arming {
+  private static final long LONGEST_HOLD_MILLIS = 1000;
+
+  /** Well within the authority's delay, which starts again each time. */
+  private static final long GOOD_FOR_MILLIS = 5000;
+
+  private final ConversationState state;
+  private final Task task;
+  private final Wakes.Duties duties;
+  private final List<Outgoing> urgent;
+  private long goodUntilMillis;
+  private long heldUntilMillis;
+
+  Arming(ConversationState state, Task task, Wakes.Duties duties, List<Outgoing> sends) {
+    this.state = state;
+    this.task = task;
+    this.duties = duties;
+    urgent = sends.stream().filter(Wakes::isUrgent).toList();
+  }
+
+  /** If not, the task is called when it may. */
+  boolean mayLeave() {
+    long now = state.steps().nowMillis();
+    if (!urgent.isEmpty() && now >= goodUntilMillis) {
+      goodUntilMillis = now + GOOD_FOR_MILLIS;
+      heldUntilMillis = now + LONGEST_HOLD_MILLIS;
+      duties.arm(state.view(), urgent, this::release);
+    }
+    if (now < heldUntilMillis) {
+      task.at(heldUntilMillis);
+    }
+    return now >= heldUntilMillis;
+  }
+
+  private void release() {
+    heldUntilMillis = 0;
+    task.soon();
+  }
+}

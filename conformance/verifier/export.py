@@ -43,6 +43,11 @@ class History:
     first: int = 0
 
 
+def _read_correction(reader: Reader, has_part: bool) -> tuple[int, int, bytes | None]:
+    index, by = reader.u64(), reader.u64()
+    return index, by, reader.optional(lambda part: part.take(34)) if has_part else None
+
+
 @dataclass(frozen=True)
 class Extent:
     snapshot: bytes
@@ -55,9 +60,7 @@ class Extent:
         extent = Extent(reader.blob(), reader.u64(), reader.head(), reader.many(Reader.hash))
         _exporters_word = reader.blob(), reader.u64(), reader.u64(), reader.many(Reader.u64)
         if version > 3:
-            _corrected_later = reader.many(
-                lambda r: (r.u64(), r.u64(), version > 4 and r.optional(lambda part: part.take(34)))
-            )
+            _corrected_later = reader.many(lambda r: _read_correction(r, has_part=version > 4))
         if version > 4:
             _marks = reader.many(lambda r: (r.u64(), r.number(1, 3)))
         return extent

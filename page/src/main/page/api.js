@@ -133,8 +133,12 @@ export function conversation(id) {
     cancel: (send) => post(`${at}/cancel`, { send }),
     /** @param {string} send */
     discard: (send) => post(`${at}/discard`, { send }),
-    /** @param {string} send @param {Seen} seen @param {PickedFile} [file] in place of one that the device lacks */
-    resend: (send, seen, file) => post(`${at}/resend`, { send, file, ...seen }),
+    /** @param {string} send @param {Seen} seen @param {{ file?: PickedFile, dropsFile?: boolean }} [instead] of its own file */
+    resend: (send, seen, instead) => post(`${at}/resend`, { send, ...instead, ...seen }),
+    /** @param {number} index @returns {Promise<Excerpt>} */
+    excerpt: (index) => get(`${at}/excerpt`, { index }),
+    /** @param {number} index of any version @returns {Promise<Latest>} */
+    latest: (index) => get(`${at}/latest`, { index }),
     /** @param {{ draft: string, id: string, contents: string, files: PickedFile[] }} draft no contents removes it @returns {Promise<DraftChange>} */
     keepDraft: async (draft) => {
       const body = JSON.stringify(draft);

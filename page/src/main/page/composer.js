@@ -1,14 +1,19 @@
-/** @import { Cited, Writing } from "./draft.js" */
-import { Draft, correctsNothing, draftsIn, isBlank } from "./draft.js";
-import { redraw, state } from "./state.js";
+/** @import { Writing } from "./draft.js" */
+import { Draft, draftsIn, isBlank } from "./draft.js";
+import { redraw } from "./state.js";
+import { newestPart } from "./wards.js";
 
-/** @param {Row} row @returns {Omit<Cited, "kind">} */
-export const citationOf = ({ index, sender, text, file, current, disowned }) => ({
+/** @param {string} conversation @param {Row} row @returns {Excerpt} */
+export const excerptOf = (conversation, { index, sender, at, text, file, current, disowned, unsure, stopped }) => ({
+  conversation,
   index,
   sender,
+  at,
   text: text || (file?.name ?? ""),
   current,
   disowned,
+  unsure,
+  stopped,
 });
 
 /** @param {Draft} draft */
@@ -30,12 +35,17 @@ export class Composer {
     this.#message = new Draft(conversation);
   }
 
+  /** The newest part of its conversation. */
+  get ward() {
+    return newestPart(this.#conversation);
+  }
+
   get draft() {
     // Another tab may have sent or discarded either.
     if (this.#correction && (this.#correction.writing.sent || !isCorrection(this.#correction)))
       this.#correction = undefined;
     if (this.#message.writing.sent || isCorrection(this.#message))
-      this.#message = new Draft(this.#conversation);
+      this.#message = new Draft(this.ward);
     return this.#correction ?? this.#message;
   }
 
@@ -47,7 +57,7 @@ export class Composer {
   /** The conversation's other drafts: those that I turned from, and those of other tabs. */
   get setAside() {
     const { draft } = this;
-    return draftsIn(this.#conversation).filter((each) => each !== draft && !each.writing.sent);
+    return draftsIn(this.ward).filter((each) => each !== draft && !each.writing.sent);
   }
 
   /** As the conversation is opened. */
@@ -65,22 +75,23 @@ export class Composer {
     redraw();
   }
 
-  /** @param {Row} row */
-  replyTo(row) {
+  /** @param {string} part @param {Row} row */
+  replyTo(part, row) {
     this.#correction = undefined;
-    this.draft.change({ cites: { ...citationOf(row), kind: "reply" } });
+    this.draft.change({ cites: { ...excerptOf(part, row), kind: "reply" } });
   }
 
-  /** @param {Row} row */
-  correct(row) {
-    const { index, text, urgent, file } = row;
-    const begun = [this.draft, ...this.setAside].find(
-      (draft) => isCorrection(draft) && draft.writing.cites?.index === index,
-    );
-    const draft = begun ?? new Draft(this.#conversation);
+  /** @param {Latest} latest */
+  correct({ standing, text, urgent, file }) {
+    const begun = [this.draft, ...this.setAside].find((draft) => {
+      const { cites } = draft.writing;
+      const isSame = cites?.conversation === standing.conversation && cites.index === standing.index;
+      return isCorrection(draft) && isSame;
+    });
+    const draft = begun ?? new Draft(this.ward);
     /** @type {Partial<Writing>} */
     const start = { text, urgent, original: { text, urgent, file } };
-    if (!begun) draft.change({ ...start, cites: { ...citationOf(row), kind: "correction" } });
+    if (!begun) draft.change({ ...start, cites: { ...standing, kind: "correction" } });
     this.turnTo(draft);
   }
 
@@ -89,25 +100,14 @@ export class Composer {
     if (isCorrection(draft)) draft.discard();
     else if (draft.writing.cites) draft.change({ cites: undefined });
   }
-
-  /** Gives the draft to send, if there is one. */
-  take() {
-    const { draft } = this;
-    if (isBlank(draft.writing)) return undefined;
-    state.problem = correctsNothing(draft.writing)
-      ? "You have changed nothing, so no correction was sent."
-      : "";
-    redraw();
-    return draft.matters ? draft : undefined;
-  }
 }
 
-/** @type {Map<string, Composer>} */
-const composers = new Map();
+/** @type {Composer[]} */
+const composers = [];
 
-/** @param {string} id */
+/** One for all the parts of a conversation, so that a restore leaves the box as it is. @param {string} id */
 export function composerFor(id) {
-  const composer = composers.get(id) ?? new Composer(id);
-  composers.set(id, composer);
+  const composer = composers.find(({ ward }) => ward === newestPart(id)) ?? new Composer(id);
+  if (!composers.includes(composer)) composers.push(composer);
   return composer;
 }

@@ -6,13 +6,14 @@ import { newId } from "./ids.js";
 import { hasUnstoredFiles, isBeingStored, pick, storeFiles, unpick } from "./picked-files.js";
 import { explain } from "./problems.js";
 import { redraw, state } from "./state.js";
+import { newestPart } from "./wards.js";
 
 const FILE_BYTES = 25 * 1024 * 1024;
 const TYPING_PAUSE_MS = 250;
 /** A message that the device takes sooner is not drawn on its way there. */
 const SLOW_MS = 200;
 
-/** @typedef {{ kind: CitationKind, index: number, sender: Person, text: string, current?: Excerpt, disowned: boolean }} Cited */
+/** @typedef {Excerpt & { kind: CitationKind }} Cited */
 
 /**
  * @typedef {object} Writing
@@ -100,7 +101,7 @@ export class Draft {
 
   /** Whether anything of the user's own is in it. */
   get matters() {
-    return !isBlank(this.writing) && !correctsNothing(this.writing);
+    return !isBlank(this.writing) && (this.writing.sent === true || !correctsNothing(this.writing));
   }
 
   get isKept() {
@@ -138,8 +139,8 @@ export class Draft {
       this.change({ files: this.writing.files.filter(({ key }) => key !== file.key) });
   }
 
-  /** @param {Seen} seen */
-  async send(seen) {
+  /** @param {string} to the part on screen @param {Seen} seen */
+  async send(to, seen) {
     this.writing = { ...this.writing, sent: true, problem: undefined };
     this.delivery = "quick";
     const slowness = setTimeout(() => {
@@ -148,12 +149,12 @@ export class Draft {
     }, SLOW_MS);
     redraw();
     const { writing } = this;
-    await inTurn(() => this.#deliver(writing, seen));
+    await inTurn(() => this.#deliver(writing, to, seen));
     clearTimeout(slowness);
     this.delivery = undefined;
     this.save();
     redraw();
-    if (this.writing.problem) onUnsent(this.conversation);
+    if (this.writing.problem) onUnsent(to);
   }
 
   /** A save that fails is made again later. */
@@ -185,24 +186,30 @@ export class Draft {
     this.#kept = contents;
     if (!followed) return;
     this.writing = { ...blank(), ...JSON.parse(contents || "{}") };
+    // An earlier release cited only within the draft's own part.
+    if (this.writing.cites) this.writing.cites.conversation ??= this.conversation;
     // What an earlier release kept has no id, and is kept again with one.
     if (!this.isKept) this.save();
   }
 
-  /** @param {Writing} writing @param {Seen} seen */
-  async #deliver(writing, seen) {
-    const { id, text, urgent, strict, cites, files } = writing;
-    const keepsFile = inheritedFile(writing) !== undefined;
+  /** @param {Writing} writing @param {string} to @param {Seen} seen */
+  async #deliver(writing, to, seen) {
+    const { id, text, urgent, strict, cites, files, dropsFile } = writing;
     const offered = state.link === "up";
     try {
-      const change = await api.conversation(this.conversation).send({
+      const change = await api.conversation(to).send({
         id,
         draft: this.key,
         text: withoutBlankEnds(text),
         urgent,
         strict,
         files,
-        cites: cites && { kind: cites.kind, index: cites.index, keepsFile },
+        cites: cites && {
+          kind: cites.kind,
+          conversation: cites.conversation,
+          index: cites.index,
+          dropsFile,
+        },
         ...seen,
       });
       noteOwn(change);
@@ -282,9 +289,9 @@ export function saveDrafts() {
 /** For a page that is going, and gets no later turn. */
 export const saveDraftsNow = () => Promise.all([...drafts.values()].map((draft) => draft.saveNow()));
 
-/** Those that hold anything, the last changed last. @param {string} id */
+/** Those of all its parts that hold anything, the last changed last. @param {string} id its newest part */
 export const draftsIn = (id) =>
-  [...drafts.values()].filter((draft) => draft.conversation === id && draft.matters);
+  [...drafts.values()].filter((draft) => newestPart(draft.conversation) === id && draft.matters);
 
 /** Whether closing the page now would lose something. */
 export const isAnythingAtRisk = () =>

@@ -1,12 +1,15 @@
+/** @import { Draft } from "./draft.js" */
 import * as api from "./api.js";
-import { composerFor } from "./composer.js";
+import { composerFor, excerptOf } from "./composer.js";
 import { Downloads } from "./downloads.js";
+import { correctsNothing, draftsIn, isBlank } from "./draft.js";
 import { EarlierPart } from "./earlier-part.js";
 import { Readers } from "./readers.js";
 import { Sight } from "./sight.js";
 import { explain } from "./problems.js";
-import { redraw, state } from "./state.js";
+import { attempt, redraw, state } from "./state.js";
 import { Viewport } from "./viewport.js";
+import { newestPart } from "./wards.js";
 
 const SLOW_MS = 400;
 const STEP = 60;
@@ -63,6 +66,8 @@ export class OpenConversation {
     this.sight = new Sight(this);
     this.newAfter = Infinity;
     this.#openAt = index;
+    /** Whether the user came on purpose to a part from before a restore. */
+    this.looksBack = newestPart(id) !== id;
     this.refresh();
   }
 
@@ -219,22 +224,54 @@ export class OpenConversation {
     });
   }
 
+  /** What goes with a message: all that is on screen, of every part. @returns {Seen} */
+  testify() {
+    const earlier = this.earlier.map(({ id, sight }) => ({ conversation: id, saw: sight.testify().saw }));
+    return { ...this.sight.testify(), earlier };
+  }
+
   send() {
-    const draft = this.composer.take();
-    if (!draft) return;
-    void draft.send(this.sight.testify());
+    const { draft } = this.composer;
+    if (isBlank(draft.writing)) return;
+    state.problem = "";
+    if (correctsNothing(draft.writing)) void attempt(() => this.#sendUnlessItStands(draft));
+    else this.#send(draft);
+  }
+
+  /** @param {Draft} draft */
+  #send(draft) {
+    void draft.send(this.id, this.testify());
     this.newAfter = Infinity;
     this.showNewest();
   }
 
-  /** Starts from the message's current version, so that a withdrawn dose cannot come back. @param {number} index */
-  async correct(index) {
-    /** @param {number} at */
-    const find = async (at) =>
-      this.rows.find((row) => row.index === at) ?? (await this.api.page(at, at)).rows[0];
-    let row = await find(index);
-    if (row?.current) row = await find(row.current.index);
-    if (row) this.composer.correct(row);
+  /** Going back to the words that it began as is a change, if another version may have come since. @param {Draft} draft */
+  async #sendUnlessItStands(draft) {
+    const { id, cites } = draft.writing;
+    if (!cites) return;
+    const { settled, text, urgent, file } = await api.conversation(cites.conversation).latest(cites.index);
+    if (draft.writing.id !== id || draft.writing.sent) return;
+    if (settled && correctsNothing({ ...draft.writing, original: { text, urgent, file } }))
+      state.problem = "You have changed nothing, so no correction was sent.";
+    else this.#send(draft);
+  }
+
+  /** Starts from what I last wrote of it, so that a withdrawn dose cannot come back. @param {string} part @param {number} index */
+  async correct(part, index) {
+    this.composer.correct(this.#latestOnScreen(part, index) ?? (await api.conversation(part).latest(index)));
+  }
+
+  /** Known at once, so that the first keys go into the correction. @param {string} part @param {number} index @returns {Latest | undefined} */
+  #latestOnScreen(part, index) {
+    const row = [this, ...this.earlier].find(({ id }) => id === part)?.rows.find((each) => each.index === index);
+    const isWriting =
+      !this.detail ||
+      this.detail.outgoing.some(({ cites }) => cites === "correction") ||
+      draftsIn(this.composer.ward).some(({ delivery }) => delivery);
+    if (!row || isWriting) return undefined;
+    if (row.current) return this.#latestOnScreen(row.current.conversation, row.current.index);
+    const { text, urgent, file } = row;
+    return { standing: excerptOf(part, row), text, urgent, file, settled: false };
   }
 
   async #loadEarlier() {

@@ -46,7 +46,11 @@ export class Readers {
     const mine = rows.filter(
       (row) => row.kind === "message" && row.cites?.kind !== "acknowledgement" && isMe(row.sender),
     );
-    const others = (detail?.members.length ?? 0) - 1;
-    if (!document.hidden && mine.some((row) => this.of(row).length < others)) void this.load();
+    const others = detail?.members.filter(({ person }) => !isMe(person)) ?? [];
+    const isAwaited = (/** @type {Row} */ row) => {
+      const readers = new Set(this.of(row).map(({ user }) => user));
+      return others.some(({ person }) => !readers.has(person.user));
+    };
+    if (!document.hidden && mine.some(isAwaited)) void this.load();
   }
 }

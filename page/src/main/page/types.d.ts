@@ -56,6 +56,20 @@ interface Excerpt {
   /** Its one current version, if it has been corrected. */
   current?: Excerpt;
   disowned: boolean;
+  /** Whether a version that this device lacks may stand in its place. */
+  unsure: boolean;
+  /** Why its sender did not expect it to land. */
+  stopped?: "cancelled" | "expired";
+}
+
+/** What I last wrote of a message of mine, saved or not. */
+interface Latest {
+  standing: Excerpt;
+  text: string;
+  urgent: boolean;
+  file?: FileLabel;
+  /** Whether no other version can be on its way. */
+  settled: boolean;
 }
 
 /** Indexes of entries, both ends included. */
@@ -70,6 +84,8 @@ interface Seen {
   seen: number;
   /** The rows that were, of which the device's process has not been told yet. */
   saw: Span[];
+  /** The same, for parts from before a restore. */
+  earlier?: { conversation: string; saw: Span[] }[];
 }
 
 interface Unanswered extends Excerpt {
@@ -112,6 +128,8 @@ interface Summary {
   continues?: { conversation: string; founder: string };
   /** Where it goes on after a restore. What is sent here leads there. */
   goesOnIn?: string;
+  /** The parts that it continues after restores, oldest first. */
+  earlier: string[];
   /** I am in it only as the records keeper, or am off call. */
   quiet: boolean;
 }
@@ -132,6 +150,9 @@ interface Outgoing {
   state: "uploading" | "doubtful" | "pending" | "stopping" | "refused" | "unknown" | "went";
   /** Where it landed, if it went. */
   index?: number;
+  conversation?: string;
+  /** How it cites another message, if it does. */
+  cites?: string;
   reason?: string;
   text: string;
   urgent: boolean;
@@ -139,6 +160,8 @@ interface Outgoing {
   file?: FileLabel;
   /** Whether the device has yet to be given all of its file. */
   lacksFile: boolean;
+  /** Whether its file has yet to be saved. */
+  awaitsFile: boolean;
 }
 
 /** A file that the user has attached, under the key that its bytes are kept by. */
@@ -191,6 +214,8 @@ type CitationKind = "reply" | "correction" | "acknowledgement";
 interface Citation {
   kind: CitationKind;
   index: number;
+  /** Whether that index counts in an earlier part. */
+  beforeRestore: boolean;
   /** Absent unless the device holds that entry, under the cited hash. */
   original?: Excerpt;
 }
@@ -205,14 +230,19 @@ interface Row {
   urgent: boolean;
   file?: FileLabel;
   cites?: Citation;
+  /** What it replies to, if it corrects a reply. */
+  answers?: Citation;
+  /** Whether a version that this device lacks may stand in its place. */
+  unsure: boolean;
   /** How many messages its author had not seen (0 if not known), and the last few of them. */
   crossed?: { count: number; atLeast?: boolean; latest: Excerpt[] };
   /** Its one current version, if it has been corrected. */
   current?: Excerpt;
   acknowledgements: Excerpt[];
   outstanding: Person[];
-  /** They owed an acknowledgement, and are no longer members. */
+  /** They owed an acknowledgement, and have left or been removed. */
   departed: Person[];
+  removed: Person[];
   /** It came from a revoked device after its cut-off, or from someone whom only such a device let in. */
   disowned: boolean;
   /** It came from a program that reads nothing. */
@@ -278,7 +308,7 @@ interface NewMessage extends Seen {
   text: string;
   urgent?: boolean;
   strict?: boolean;
-  cites?: { kind: CitationKind; index: number; keepsFile?: boolean };
+  cites?: { kind: CitationKind; conversation?: string; index: number; dropsFile?: boolean };
   /** Each goes in a message of its own, once its bytes have followed. */
   files?: PickedFile[];
   /** The key of the draft that it was. */

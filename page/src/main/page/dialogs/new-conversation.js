@@ -1,6 +1,6 @@
 import { device, needsConfirming } from "../api.js";
 import { html } from "../lit.js";
-import { goWhenListed } from "../navigation.js";
+import { goOnceCreated } from "../navigation.js";
 import { redraw } from "../state.js";
 import { inputOf, submitting } from "../parts.js";
 import { finish, showDialog } from "./dialog.js";
@@ -20,7 +20,7 @@ export function newConversation() {
   const create = () =>
     finish(async () => {
       try {
-        void goWhenListed(await device.create(title, picker.users, isTaken()));
+        await goOnceCreated(device.create(title, picker.users, isTaken()));
       } catch (error) {
         if (needsConfirming(error)) taken = title;
         throw error;

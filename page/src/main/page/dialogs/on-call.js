@@ -1,7 +1,7 @@
 import { device } from "../api.js";
 import { html, live, nothing } from "../lit.js";
 import { Lookup } from "../lookup.js";
-import { goWhenListed } from "../navigation.js";
+import { goOnceCreated } from "../navigation.js";
 import { isMe, redraw, state } from "../state.js";
 import { icon, inputOf, submitting } from "../parts.js";
 import { duration, moment } from "../words.js";
@@ -50,7 +50,7 @@ export function onCall() {
 /** @param {Role} role */
 function line(role) {
   const own = state.roles.find(({ id }) => id === role.id);
-  const write = () => finish(async () => void goWhenListed(await device.writeToRole(role.id)));
+  const write = () => finish(() => goOnceCreated(device.writeToRole(role.id)));
   return html`<li>
     <span><b><bdi>${role.name}</bdi></b><small>${whoHolds(own ?? role)}</small></span>
     <span class="buttons">

@@ -4,7 +4,7 @@ import { followDrafts, loadDrafts, saveDrafts, whenUnsent } from "../draft.js";
 import { host, useHost } from "../host.js";
 import { makeRoomForKeyboard } from "../keyboard.js";
 import { render } from "../lit.js";
-import { followHistory, goWhenListed } from "../navigation.js";
+import { followHistory, followRestore } from "../navigation.js";
 import {
   alertAbout,
   alertAboutSilence,
@@ -13,8 +13,10 @@ import {
   withdrawSettled,
 } from "../notifications.js";
 import { keepingAim } from "../pointer.js";
+import { onChanged } from "../quotes.js";
 import { drawWith, redraw, redrawWithin, state } from "../state.js";
 import { page } from "../views/page.js";
+import { newestPart, noteParts } from "../wards.js";
 
 const RECONNECT_MS = 1000;
 const CLOCK_MS = 5000;
@@ -47,17 +49,12 @@ function apply(update) {
   for (const summary of summaries) {
     const before = state.conversations.get(summary.id);
     state.conversations.set(summary.id, summary);
+    noteParts(summary);
     if (before || update.conversations.includes(summary)) alertAbout(summary, before);
-    if (
-      before &&
-      !before.goesOnIn &&
-      summary.goesOnIn &&
-      summary.id === state.open?.id &&
-      state.open.composer.isIdle
-    )
-      void goWhenListed(summary.goesOnIn);
-    if (!before && summary.id === history.state) followHistory();
+    if (!before && summary.id === newestPart(history.state)) followHistory();
+    onChanged(summary.id);
   }
+  followRestore();
   if (unlisted === 0) state.remembered = [];
   followDrafts(update.draftsRevision);
   withdrawSettled();

@@ -47,9 +47,9 @@ const banner = (tone, symbol, words, show) => html`
 `;
 
 /** @param {Summary} summary @param {string} more */
-const alarm = ({ id, title }, more) =>
+const alarm = ({ id, title, goesOnIn, head }, more) =>
   banner("alarm", "alarm", html`<b>Tampering detected</b> in <bdi>${title}</bdi>${more}`, () =>
-    go(id),
+    go(id, goesOnIn ? head : undefined),
   );
 
 /** Names the newest, so that each one changes the banner, and leads to the oldest. @param {Summary[]} summaries */
@@ -123,12 +123,12 @@ function wrongClock() {
 }
 
 /** @param {Summary} summary @param {string} more */
-const withheld = ({ id, title }, more) =>
+const withheld = ({ id, title, goesOnIn, head }, more) =>
   banner(
     "caution",
     "clock",
     html`<b>A message has not arrived</b> in <bdi>${title}</bdi>${more}`,
-    () => go(id),
+    () => go(id, goesOnIn ? head : undefined),
   );
 
 function outage() {

@@ -1,10 +1,10 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
 /** @import { Cited, Draft } from "../draft.js" */
 /** @import { IconName } from "../parts.js" */
-import { citationOf } from "../composer.js";
 import { inheritedFile, isBlank } from "../draft.js";
 import { focusComposer, isForInputMethod, onTouchScreen } from "../keyboard.js";
 import { html, live, nothing, ref, repeat } from "../lit.js";
+import { upToDate } from "../quotes.js";
 import { previewOf } from "../unsent.js";
 import { nameOf } from "../words.js";
 import { fileLabel } from "./attachment.js";
@@ -134,6 +134,7 @@ function toggle(draft, option, symbol, label, hint) {
     class="toggle ${option}"
     title=${hint}
     aria-pressed=${draft.writing[option]}
+    ?disabled=${option === "urgent" && draft.writing.original?.urgent}
     @click=${flip}
   >
     ${icon(symbol)}${label}
@@ -141,17 +142,15 @@ function toggle(draft, option, symbol, label, hint) {
 }
 
 /** @param {OpenConversation} open @param {Cited} cites */
-function citing({ composer, rows }, cites) {
+function citing({ composer }, cites) {
   const { kind, index, sender } = cites;
-  // It may have been corrected since it was cited.
-  const row = rows.find((each) => each.index === index);
   return html`
     <div class="extra">
       <p class="quote">
         <b
           >${kind === "correction" ? `Correcting #${index}. The original stays visible.` : `Replying to ${nameOf(sender)}`}</b
         >
-        ${quoted(row ? citationOf(row) : cites)}
+        ${quoted(upToDate(cites))}
       </p>
       ${iconButton("close", `Cancel the ${kind}`, () => composer.stopCiting())}
     </div>

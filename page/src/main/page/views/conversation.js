@@ -1,9 +1,12 @@
 /** @import { OpenConversation } from "../open-conversation.js" */
+import * as api from "../api.js";
 import { about } from "../dialogs/about.js";
 import { whoHolds } from "../dialogs/on-call.js";
 import { draftsIn } from "../draft.js";
 import { html, nothing } from "../lit.js";
 import { backToList, go } from "../navigation.js";
+import { attempt, state } from "../state.js";
+import { earlierParts, newestPart } from "../wards.js";
 import { composer, draftsAside } from "./composer.js";
 import { outbox } from "./outbox.js";
 import { conversationAvatar, icon, iconButton } from "../parts.js";
@@ -19,13 +22,13 @@ export function conversation(open) {
         <span class="narrow-only">${iconButton("back", "Back to conversations", backToList)}</span>
         ${conversationAvatar(summary)}
         <div class="heading">
-          <h2 id="title"><bdi>${summary.title}</bdi></h2>
+          <h2 id="title"><bdi>${state.conversations.get(newestPart(open.id))?.title}</bdi></h2>
           ${detail ? standingLine(open, detail.standing) : nothing}
         </div>
         ${iconButton("people", "Members and export", () => about(open))}
       </header>
       ${detail ? standingPanel(open, detail) : nothing} ${timeline(open)} ${outbox(open)}
-      ${detail ? footer(open, detail) : nothing}
+      ${unreadBeforeRestore(open)} ${detail ? footer(open, detail) : nothing}
     </section>
   `;
 }
@@ -34,9 +37,23 @@ export function conversation(open) {
 const caution = (sentences) =>
   html`<p class="before-writing" role="status">${icon("info")}<span>${sentences}</span></p>`;
 
+/** @param {OpenConversation} open */
+function unreadBeforeRestore({ summary }) {
+  const parts = earlierParts(summary).filter(({ unread }) => unread > 0);
+  const [first] = parts;
+  if (!first) return nothing;
+  const skip = () => Promise.all(parts.map(({ id, head }) => api.conversation(id).skip(head)));
+  return html`<p class="before-writing" role="status">
+    ${icon("info")}<span>
+      <button class="link" @click=${() => go(first.id, first.read + 1)}>Unread messages from before the restore</button>
+      · <button class="link" @click=${() => attempt(skip)}>Skip them</button>
+    </span>
+  </p>`;
+}
+
 /** @param {OpenConversation} open @param {Detail} detail */
 function footer(open, detail) {
-  const { replacedBy, goesOnIn } = open.summary;
+  const { replacedBy } = open.summary;
   const drafts = draftsIn(open.id).filter(({ writing }) => !writing.sent);
   const idle = open.composer.isIdle && drafts.length === 0;
   if (replacedBy && idle)
@@ -44,10 +61,10 @@ function footer(open, detail) {
       You have another chat with this colleague.
       <button class="link" @click=${() => go(replacedBy)}>Write there</button>
     </p>`;
-  if (goesOnIn && idle)
+  if (open.looksBack)
     return html`<p class="closed">
       This is the part before the servers were restored.
-      <button class="link" @click=${() => go(goesOnIn)}>Back to the newest messages</button>
+      <button class="link" @click=${() => go(open.id)}>Back to the newest messages</button>
     </p>`;
   if (open.canWrite)
     return html`${detail.role && !detail.role.ended ? html`<p class="on-call">${whoHolds(detail.role)}.</p>` : nothing}${detail.cautions.length > 0 ? caution(detail.cautions.join(" ")) : nothing}${composer(open)}`;

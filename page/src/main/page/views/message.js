@@ -60,28 +60,33 @@ function contents(open, row) {
   const { current } = row;
   return html`
     ${row.disowned ? disownment() : nothing} ${row.urgent ? urgentLabel() : nothing}
+    ${row.answers ? citation(open, row.answers) : nothing}
     ${row.cites ? citation(open, row.cites) : nothing}
     ${row.file ? attachment(open, row.index, row.file) : nothing} ${words(row.text)}
-    ${current ? quotation(current, `Corrected in #${current.index} to`, quoted(current)) : nothing}
+    ${current ? quotation(current, `Corrected in #${current.index}${current.conversation === open.id ? "" : ", across the restore,"} to`, quoted(current)) : nothing}
   `;
 }
 
 /** @param {Part} open @param {Citation} cites */
-function citation(open, { kind, index, original }) {
+function citation(open, { kind, index, beforeRestore, original }) {
   const verb = kind === "correction" ? "Corrects" : "Replying to";
+  const number = `#${index}${beforeRestore ? " from before the restore" : ""}`;
   if (!original) {
     const excuse = quoted({ text: "The original could not be checked on this device" });
-    return quotation({ conversation: open.id, index }, `${verb} #${index}`, excuse);
+    return beforeRestore
+      ? html`<p class="quote"><b>${verb} ${number}</b>${excuse}</p>`
+      : quotation({ conversation: open.id, index }, `${verb} ${number}`, excuse);
   }
   if (kind === "reply")
-    return quotation(original, `${verb} ${nameOf(original.sender)} · #${index}`, quoted(original));
+    return quotation(original, `${verb} ${nameOf(original.sender)} · ${number}`, quoted(original));
   const withdrawn = html`<s class="quoted">${directed(original.text)}</s>`;
-  return quotation(original, `${verb} #${original.index}`, withdrawn);
+  return quotation(original, `${verb} ${number}`, withdrawn);
 }
 
 /** @param {Row} row */
-function untimely({ sender, timing, stopped, returnedLate }) {
+function untimely({ sender, timing, stopped, returnedLate, unsure }) {
   const notes = [
+    unsure && "This may have been corrected. Messages that could replace it cannot be read here yet.",
     stopped === "cancelled" &&
       `${isMe(sender) ? "You" : "Its sender"} cancelled this, but too late. Check that it applies.`,
     stopped === "expired" && "This went after its time had run out. Check that it applies.",
@@ -111,10 +116,11 @@ function crossed(sender, { count, atLeast, latest }, { crossedAlike }) {
       </p>
     </div>`;
   const unlisted = count - latest.length;
+  const isOvertaken = latest.length > 0 && latest.every((each) => each.sender.user === sender.user);
   return html`
     <div class="crossed" role="note">
       <p>
-        ${icon("crossed")}<b>${isMe(sender) ? "You" : nameOf(sender)} wrote this before seeing:</b>
+        ${icon("crossed")}<b>${isMe(sender) ? "You" : nameOf(sender)} wrote this before${isOvertaken ? "" : " seeing"}:</b>
       </p>
       ${latest.map((each) => quotation(each, `${isMe(each.sender) ? "You" : nameOf(each.sender)} · #${each.index}`, quoted(each)))}
       ${unlisted > 0 ? html`<p>and ${atLeast ? "at least " : ""}${counted(unlisted, "earlier message")}</p>` : nothing}
@@ -153,10 +159,10 @@ function acknowledge({ api, sight }, index, { target }) {
 }
 
 /** Green only when everyone who was asked has answered. @param {Row} row */
-function tally({ acknowledgements, outstanding, departed, current, escalated }) {
+function tally({ acknowledgements, outstanding, departed, removed, current, escalated }) {
   const signers = names(acknowledgements.map(({ sender }) => sender));
   const signed = acknowledgements.length;
-  const silent = outstanding.length + departed.length;
+  const silent = outstanding.length + departed.length + removed.length;
   if (current)
     return signed > 0
       ? html`<span>Acknowledged by ${signers}, before it was corrected</span>`
@@ -170,6 +176,7 @@ function tally({ acknowledgements, outstanding, departed, current, escalated }) 
     ${escalated ? "It has gone on to the backup." : nothing}
     ${outstanding.length > 0 ? `Waiting for ${names(outstanding)}.` : nothing}
     ${departed.length > 0 ? `${names(departed)} left without acknowledging.` : nothing}
+    ${removed.length > 0 ? `${names(removed)} ${removed.length > 1 || removed.some(isMe) ? "were" : "was"} removed without acknowledging.` : nothing}
   </span>`;
 }
 
@@ -194,19 +201,19 @@ function footer(open, row, { disputed, continues }) {
 
 /** @param {Part} open @param {Row} row */
 function actions(open, row) {
-  // An index means something only in its own chain, so a message before a restore is cited from there.
+  // Whatever part it cites, a message is written in the newest.
   const writing = () => {
-    if (open !== state.open) go(open.id, row.index);
+    if (state.open?.looksBack) go(open.id);
     return state.open;
   };
   const reply = () => {
-    writing()?.composer.replyTo(row);
+    writing()?.composer.replyTo(open.id, row);
     focusComposer();
   };
   const correct = () => {
     // At once, since a phone raises its keyboard only in answer to a touch.
     focusComposer();
-    void attempt(async () => writing()?.correct(row.index));
+    void attempt(async () => writing()?.correct(open.id, row.index));
   };
   const citable = open.canWrite && row.kind === "message";
   return html`

@@ -2,8 +2,7 @@
 // below it wherever it is scrolled to.
 
 /** @import { OpenConversation } from "../open-conversation.js" */
-/** @import { Draft } from "../draft.js" */
-import { draftsIn, inheritedFile, pickAll } from "../draft.js";
+import { Draft, draftsIn, inheritedFile, pickAll } from "../draft.js";
 import { focusComposer } from "../keyboard.js";
 import { html, nothing, repeat } from "../lit.js";
 import { storeFiles } from "../picked-files.js";
@@ -72,10 +71,10 @@ function doubtful(_, send) {
 
 /** @param {OpenConversation} open @param {Outgoing} send */
 function went(open, send) {
-  const { id, index = 0, reason } = send;
+  const { id, conversation = open.id, index = 0, reason } = send;
   const correct = async () => {
     focusComposer();
-    await open.correct(index);
+    await open.correct(conversation, index);
     await open.api.discard(id);
   };
   return unsaved(
@@ -117,7 +116,7 @@ function progress(send, waitingFor) {
 
 /** @param {OpenConversation} open @param {Outgoing} send */
 function unknown(open, send) {
-  const anew = choice("Send anew", () => open.api.resend(send.id, open.sight.testify()));
+  const anew = choice("Send anew", () => open.api.resend(send.id, open.testify()));
   return unsaved(
     "refused",
     send,
@@ -133,14 +132,29 @@ function unknown(open, send) {
 function refused(open, send) {
   const again = send.lacksFile
     ? attachAgain(open, send)
-    : choice("Send again", () => open.api.resend(send.id, open.sight.testify()));
+    : choice("Send again", () => open.api.resend(send.id, open.testify()));
   return unsaved(
     "refused",
     send,
     html`<span role="alert"><b>Not sent.</b> ${send.reason}</span>
       ${open.canWrite ? again : nothing}
+      ${open.canWrite && send.awaitsFile && send.text ? withoutFile(open, send) : nothing}
       ${choice("Discard", () => open.api.discard(send.id))}`,
   );
+}
+
+/** The words need not wait for a file that was not saved. @param {OpenConversation} open @param {Outgoing} send */
+function withoutFile(open, { id, text, urgent, cites }) {
+  const edit = async () => {
+    const draft = new Draft(open.id);
+    draft.change({ text, urgent });
+    open.composer.turnTo(draft);
+    focusComposer();
+    await draft.saveNow();
+    await open.api.discard(id);
+  };
+  return html`${choice("Send without the file", () => open.api.resend(id, open.testify(), { dropsFile: true }))}
+  ${cites ? nothing : choice("Edit", edit)}`;
 }
 
 /** @param {OpenConversation} open @param {Outgoing} send */
@@ -152,7 +166,7 @@ function attachAgain(open, send) {
       inputOf(event).value = "";
       if (!file) return;
       await open.api
-        .resend(send.id, open.sight.testify(), file)
+        .resend(send.id, open.testify(), { file })
         .finally(() => void storeFiles([file]));
     });
   return html`<label class="link">
@@ -176,7 +190,7 @@ function failed(open, draft) {
     "refused",
     contentsOf(draft),
     html`<span role="alert">${verdict}</span>
-      ${open.canWrite ? choice("Send again", () => draft.send(open.sight.testify())) : nothing}
+      ${open.canWrite ? choice("Send again", () => draft.send(open.id, open.testify())) : nothing}
       ${open.canWrite && !draft.doubtful ? choice("Edit", () => open.composer.turnTo(draft)) : nothing}
       ${choice("Discard", () => draft.discard())}`,
   );

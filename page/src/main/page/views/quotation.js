@@ -1,18 +1,29 @@
 // A message shown away from its own place. A withdrawn one is never shown without its correction.
 
-import { html } from "../lit.js";
+import { html, nothing } from "../lit.js";
 import { go } from "../navigation.js";
 import { directed } from "./text.js";
 
 export const disownment = () =>
   html`<b class="disownment">From a revoked device: do not act on it.</b>`;
 
-/** @param {{ text: string, current?: Excerpt, disowned?: boolean }} excerpt @param {unknown} [words] its text, drawn otherwise */
-export function quoted({ text, current, disowned }, words = directed(text)) {
+const STOPPED = { cancelled: "Its sender cancelled this, but too late.", expired: "Sent after its time had run out." };
+
+/** @typedef {{ text: string } & Partial<import("../quotes.js").Marks>} Quoted */
+
+/** @param {Quoted} excerpt @param {unknown} [words] its text, drawn otherwise */
+export function quoted(excerpt, words = directed(excerpt.text)) {
+  const { current, disowned } = excerpt;
   if (disowned) return html`${disownment()} <s class="quoted">${words}</s>`;
-  if (!current) return html`<span class="quoted">${words}</span>`;
+  if (!current) return html`<span class="quoted">${doubts(excerpt)}${words}</span>`;
   return html`<s class="quoted">${words}</s>
-    <span class="quoted"><b>Corrected to:</b> <bdi>${directed(current.text)}</bdi></span>`;
+    <span class="quoted"><b>Corrected to:</b> ${doubts(current)}<bdi>${directed(current.text)}</bdi></span>`;
+}
+
+/** Ahead of the words, where a narrow line cannot cut them off. @param {Quoted} excerpt */
+function doubts({ stopped, unsure }) {
+  const notes = [stopped && STOPPED[stopped], unsure && "May have been corrected."].filter(Boolean);
+  return notes.length > 0 ? html`<b>${notes.join(" ")}</b> ` : nothing;
 }
 
 /** Leads to the message. @param {{ conversation: string, index: number }} place @param {string} heading @param {unknown} body */

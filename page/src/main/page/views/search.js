@@ -1,9 +1,11 @@
 import { device } from "../api.js";
 import { whoHolds } from "../dialogs/on-call.js";
 import { html, nothing } from "../lit.js";
-import { go, goWhenListed } from "../navigation.js";
+import { go, goOnceCreated } from "../navigation.js";
+import { upToDate } from "../quotes.js";
 import { isSearchingFurther, roleSearch, search, searchFor, searchFurther } from "../search.js";
 import { attempt, state } from "../state.js";
+import { newestPart } from "../wards.js";
 import { counted, timeOrDate } from "../words.js";
 import { avatar, conversationAvatar, icon, inputOf } from "../parts.js";
 import { quoted } from "./quotation.js";
@@ -35,7 +37,7 @@ function roles() {
 
 /** @param {Role} found */
 function role(found) {
-  const write = () => attempt(async () => goWhenListed(await device.writeToRole(found.id)));
+  const write = () => attempt(() => goOnceCreated(device.writeToRole(found.id)));
   return html`<li>
     <button class="line hit" @click=${write}>
       ${avatar(found.name, found.name, "ward")}
@@ -74,7 +76,7 @@ function rest({ unsearched, offline, next }) {
 
 /** @param {Hit} found */
 function hit({ conversation, excerpt, marks }) {
-  const summary = state.conversations.get(conversation);
+  const summary = state.conversations.get(newestPart(conversation));
   if (!summary) return nothing;
   return html`
     <li>
@@ -84,7 +86,7 @@ function hit({ conversation, excerpt, marks }) {
         <time>${timeOrDate(excerpt.at)}</time>
         <span class="preview"
           ><bdi>${excerpt.sender.name}</bdi>:
-          <bdi>${quoted(excerpt, directed(excerpt.text, marking(marks)))}</bdi></span
+          <bdi>${quoted(upToDate(excerpt), directed(excerpt.text, marking(marks)))}</bdi></span
         >
       </button>
     </li>

@@ -8,8 +8,9 @@ import { guard, html, nothing, repeat } from "../lit.js";
 import { go } from "../navigation.js";
 import { askToNotify, canAskToNotify } from "../notifications.js";
 import { search } from "../search.js";
-import { attempt, isConnecting, isMe, redraw, state, unreadIn } from "../state.js";
+import { attempt, isConnecting, isMe, redraw, state } from "../state.js";
 import { draftPreview, unsentIn } from "../unsent.js";
+import { newestPart, unreadInWhole, whole } from "../wards.js";
 import { calendar, timeOrDate } from "../words.js";
 import { conversationAvatar, fullName, icon, iconButton, personAvatar } from "../parts.js";
 import { quoted } from "./quotation.js";
@@ -32,7 +33,9 @@ let linesDrawn = linesNear(0);
 /** The conversations that have a line, from the top. */
 export const inListOrder = () =>
   [...state.conversations.values(), ...state.remembered.filter(({ id }) => !state.conversations.has(id))]
-    .filter((summary) => !isSpare(summary) && !isContinued(summary))
+    .filter((summary) => newestPart(summary.id) === summary.id)
+    .map(whole)
+    .filter((summary) => !isSpare(summary))
     .sort((a, b) => Number(b.alarm) - Number(a.alarm) || b.activeAt - a.activeAt);
 
 export function sidebar() {
@@ -59,11 +62,11 @@ export function sidebar() {
             ({ id }) => id,
             (summary, position) => {
               // A remembered line that is pressed opens once the device has listed it.
-              const open = (state.open?.id ?? history.state) === summary.id;
+              const open = newestPart(state.open?.id ?? history.state) === summary.id;
               const look = {
                 open,
                 tabStop: position === 0,
-                unread: unreadIn(summary),
+                unread: unreadInWhole(summary),
                 unsent: unsentIn(summary),
                 draft: open ? undefined : draftPreview(summary.id),
               };
@@ -91,12 +94,6 @@ const isSpare = (summary) =>
   summary.pending + unsentIn(summary) === 0 &&
   !draftPreview(summary.id) &&
   summary.id !== state.open?.id;
-
-/** Its successor stands for it, unless something here still needs the user. @param {Summary} summary */
-const isContinued = (summary) =>
-  summary.goesOnIn !== undefined &&
-  summary.unread + summary.toAcknowledge.length + summary.went + unsentIn(summary) === 0 &&
-  !summary.alarm;
 
 /** @param {Role} role */
 function duty({ name, holder, backup }) {
@@ -134,7 +131,7 @@ const line = (summary, { open, tabStop, unread, unsent, draft }) => html`
       @click=${() => go(summary.id)}
     >
       ${conversationAvatar(summary)}
-      <bdi class="title">${summary.title}${summary.goesOnIn ? " (before the restore)" : ""}</bdi>
+      <bdi class="title">${summary.title}</bdi>
       <time>${summary.last?.at ? timeOrDate(summary.last.at) : ""}</time>
       ${preview(summary, unsent, draft)}
       ${

@@ -7,7 +7,7 @@ import { download } from "../download.js";
 import { useSpareKey } from "../dialogs/spare-keys.js";
 import { host } from "../host.js";
 import { html, nothing } from "../lit.js";
-import { go, goWhenListed } from "../navigation.js";
+import { go, goOnceCreated } from "../navigation.js";
 import { attempt } from "../state.js";
 import { counted, moment, names } from "../words.js";
 import { icon } from "../parts.js";
@@ -211,7 +211,7 @@ function continuation(open) {
       Go to the new conversation
     </button>`;
   if (!open.membership?.admin) return nothing;
-  const carryOn = () => attempt(async () => goWhenListed(await open.api.continueInSuccessor()));
+  const carryOn = () => attempt(() => goOnceCreated(open.api.continueInSuccessor()));
   return html`<button class="button" @click=${carryOn}>Continue in a new conversation</button>`;
 }
 

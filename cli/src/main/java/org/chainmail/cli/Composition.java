@@ -19,10 +19,10 @@ import org.chainmail.client.Send;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Unsent;
-import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Latest;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.content.Version;
@@ -79,9 +79,9 @@ record Composition(
       // Readers make up for what is missed here, so an outage holds a correction up only briefly.
       DeviceAction.finishes(part.catchUp(), Comparators.min(action.patience, BRIEF_CATCH_UP));
       if (attached.isEmpty()
-          && standsAlready(device, original, content)
+          && standsAlready(device, original)
           && action.catchesUp(part)
-          && standsAlready(device, original, content)) {
+          && standsAlready(device, original)) {
         throw new CommandFailure("That changes nothing, so no correction was sent.");
       }
     }
@@ -104,21 +104,18 @@ record Composition(
    * Going back to an earlier version's words is a change. So is anything while another version may
    * yet land, or may have done so unseen.
    */
-  private boolean standsAlready(Device device, Message original, Content draft) {
+  private boolean standsAlready(Device device, Message original) {
     Conversation conversation = device.conversation(original.conversation());
     // The outbox first, because a send may leave it at any moment by being saved.
-    boolean mayYetChange =
+    List<Content> unsent =
         conversation.unsent().join().stream()
             .filter(send -> !(send.outcome() instanceof Outcome.Refused))
             .flatMap(send -> Content.in(send.payload()).stream())
-            .anyMatch(draft::mayCorrectTheSameAs);
-    Annotations annotations =
-        new Reading(device, conversation)
-            .annotationsSince(original.index(), conversation.summary().join());
-    Message standing = annotations.successorOf(original).orElse(annotations.completed(original));
-    return !mayYetChange
-        && !annotations.mayBeCorrected(standing)
-        && standing
+            .toList();
+    Latest latest = new Reading(device, conversation).latest(original, unsent);
+    return latest.isSettled()
+        && latest
+            .standing()
             .content()
             .filter(it -> it.text().equals(text) && (it.urgent() || !urgent))
             .isPresent();

@@ -99,11 +99,17 @@ final class MessageLines {
     if (annotations.mayBeCorrected(message)) {
       line.put("may_be_corrected", true);
     }
+    Optional<Citation> question =
+        message.content().flatMap(Content::version).flatMap(Version::answers);
+    question.ifPresent(cited -> line.put("replies_to", cited.index()));
+    question
+        .flatMap(annotations::whereElse)
+        .ifPresent(where -> line.put("replies_in", where.part().orElse(null)));
     message
         .content()
-        .flatMap(Content::version)
-        .flatMap(Version::answers)
-        .ifPresent(cited -> line.put("replies_to", cited.index()));
+        .flatMap(Content::cites)
+        .flatMap(annotations::whereElse)
+        .ifPresent(where -> line.put("cites_in", where.part().orElse(null)));
     if (annotations.isEscalated(message)) {
       line.put("escalated", true);
     }

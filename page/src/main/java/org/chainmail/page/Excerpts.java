@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param annotations complete for every message that is quoted
  */
 record Excerpts(Annotations annotations, People people) {
-  Shown.Excerpt of(Message message) {
+  Shown.Excerpt of(Message written) {
+    Message message = annotations.completed(written);
     return of(
         message,
         annotations
@@ -32,6 +33,8 @@ record Excerpts(Annotations annotations, People people) {
         text,
         message.atMillis(),
         message.disowned(),
+        annotations.mayBeCorrected(message),
+        annotations.stopOf(message).map(Shown::word).orElse(null),
         current(message));
   }
 

@@ -11,15 +11,23 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.ConversationCore;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the user's messages that are on their way, were not sent, or went unwanted. */
-record Outboxes(Unfinished unfinished) {
+record Outboxes(DeviceCore device, Unfinished unfinished) {
 
+  /** Those of all its parts, which only the newest shows. */
   List<Shown.Outgoing> of(ConversationCore conversation) {
     List<Shown.Outgoing> all = new ArrayList<>();
+    List<ConversationId> parts = conversation.history().parts();
+    if (!parts.getLast().equals(conversation.id())) {
+      return all;
+    }
     for (Unsent unsent : conversation.unsent()) {
       Content content =
           Content.in(unsent.payload()).orElse(Content.of(unsent.payload().toString()));
@@ -27,18 +35,23 @@ record Outboxes(Unfinished unfinished) {
         all.add(unsent(unsent, content));
       }
     }
-    for (Overruled overruled : conversation.explainOverruled()) {
+    parts.forEach(part -> all.addAll(overruled(device.conversation(part))));
+    unfinished.messagesOf(conversation).forEach(message -> all.add(waiting(message)));
+    return all;
+  }
+
+  private static List<Shown.Outgoing> overruled(ConversationCore part) {
+    List<Shown.Outgoing> all = new ArrayList<>();
+    for (Overruled overruled : part.explainOverruled()) {
       Content content =
-          conversation
-              .history()
+          part.history()
               .tryBetween(overruled.index(), overruled.index())
               .flatMap(items -> Item.messagesIn(items).stream().findFirst())
               .flatMap(Message::content)
               .orElse(Content.of(""));
-      all.add(
-          shown(overruled.id(), "went", whyItWent(overruled.stop()), content, overruled.index()));
+      Place place = new Place(part.id(), overruled.index());
+      all.add(shown(overruled.id(), "went", whyItWent(overruled.stop()), content, place));
     }
-    unfinished.messagesIn(conversation.id()).forEach(message -> all.add(waiting(message)));
     return all;
   }
 
@@ -52,7 +65,7 @@ record Outboxes(Unfinished unfinished) {
           case WaitingMessage.Doubtful _ -> shown(id, "doubtful", null, content, null);
           case WaitingMessage.Unknown _ -> shown(id, "unknown", null, content, null);
           case WaitingMessage.Went(long index, Refusal stop) ->
-              shown(id, "went", whyItWent(stop), content, index);
+              shown(id, "went", whyItWent(stop), content, new Place(message.conversation(), index));
         };
     return message.file().map(file -> withFile(shown, file)).orElse(shown);
   }
@@ -67,7 +80,10 @@ record Outboxes(Unfinished unfinished) {
         null,
         file.label(),
         !unfinished.files().isWhole(file),
-        null);
+        true,
+        null,
+        null,
+        send.cites());
   }
 
   private static Shown.Outgoing unsent(Unsent unsent, Content content) {
@@ -80,7 +96,7 @@ record Outboxes(Unfinished unfinished) {
   }
 
   private static Shown.Outgoing shown(
-      SendId id, String state, @Nullable String reason, Content content, @Nullable Long index) {
+      SendId id, String state, @Nullable String reason, Content content, @Nullable Place landed) {
     return new Shown.Outgoing(
         id.toString(),
         state,
@@ -90,7 +106,10 @@ record Outboxes(Unfinished unfinished) {
         content.cites().filter(_ -> content.isAcknowledgement()).map(Citation::index).orElse(null),
         Excerpts.fileOf(content),
         false,
-        index);
+        false,
+        landed == null ? null : landed.index(),
+        landed == null ? null : landed.part().toString(),
+        content.cites().map(cited -> Shown.word(cited.kind())).orElse(null));
   }
 
   private static String whyItWent(Refusal stop) {

@@ -37,7 +37,7 @@ public final class PageService {
     host.step(this::load);
     Uploads uploads = new Uploads(session, unfinished);
     Presenter presenter =
-        new Presenter(session, people, titles, readings, marks, new Outboxes(unfinished));
+        new Presenter(session, people, titles, readings, marks, new Outboxes(device, unfinished));
 
     routes.addEvenIfEnded(
         "GET updates", call -> updates.stream(call, presenter, unfinished::draftsRevision));
@@ -47,7 +47,9 @@ public final class PageService {
     new DraftRoutes(unfinished, uploads).addTo(routes);
     new ConversationRoutes(session, presenter, onScreen).addTo(routes);
     new ReadRoutes(readings, marks, people).addTo(routes);
-    new SendRoutes(session, readings, marks, unfinished, uploads).addTo(routes);
+    Citing citing = new Citing(session, readings, unfinished, people);
+    citing.addTo(routes);
+    new SendRoutes(session, readings, marks, unfinished, uploads, citing).addTo(routes);
     new CheckRoutes(session, updates, people).addTo(routes);
     new RoleRoutes(session, people).addTo(routes);
     new RecordRoutes(session, people, titles).addTo(routes);

@@ -11,7 +11,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Acknowledgements;
 import org.chainmail.client.content.Annotations;
-import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Place;
 import org.chainmail.client.content.Unread;
 import org.chainmail.client.store.Recent;
 import org.chainmail.device.ConversationCore;
@@ -59,7 +59,11 @@ final class Presenter {
   /** Empty until the conversation's founding has been saved. */
   Optional<Shown.Summary> summary(ConversationId id) {
     ConversationCore conversation = device.conversation(id);
-    return conversation.summary().map(summary -> summary(conversation, summary));
+    return conversation
+        .summary()
+        // A title without a chain is this device's own founding, which may yet lose to another's.
+        .filter(summary -> summary.head().index() >= 0 || summary.title().isEmpty())
+        .map(summary -> summary(conversation, summary));
   }
 
   private Shown.Summary summary(ConversationCore conversation, Summary summary) {
@@ -102,7 +106,13 @@ final class Presenter {
         Standings.hindrance(summary.status()),
         succession(conversation, summary),
         summary.successor().map(ConversationId::toString).orElse(null),
+        earlierParts(id).stream().map(ConversationId::toString).toList(),
         !summary.calls(session.user()));
+  }
+
+  private List<ConversationId> earlierParts(ConversationId id) {
+    List<ConversationId> parts = device.conversation(id).history().parts();
+    return parts.subList(0, parts.indexOf(id));
   }
 
   private static List<Shown.Outgoing> inState(List<Shown.Outgoing> outbox, String state) {
@@ -168,9 +178,12 @@ final class Presenter {
             oldestQuoted,
             index -> excerpts(summary, index),
             this::crossedBy,
-            citation -> quoteEarlier(summary, citation));
+            this::quoteEarlier);
     List<Shown.Row> rows = new Rows(source, excerpts, session.user()).of(items);
-    long revision = readings.of(conversation.id()).revision() + device.addressBook().revision();
+    long revision =
+        readings.of(conversation.id()).revision()
+            + device.addressBook().revision()
+            + summary.duty().map(duty -> duty.head().index()).orElse(0L);
     return new Shown.Page(
         from, through, rows, detail(summary, outboxes.of(conversation), revision, knownMembers));
   }
@@ -223,18 +236,12 @@ final class Presenter {
   }
 
   /** The message before a restore that a later one cites, if the device has it. */
-  private Optional<Shown.Excerpt> quoteEarlier(Summary summary, Citation citation) {
-    long index = citation.index();
-    Summary old = predecessor(summary).orElse(null);
-    if (old == null
-        || index > old.shown()
-        || index < Math.max(old.oldest(), old.shown() - DeviceListener.LOOK_BACK)) {
-      return Optional.empty();
-    }
-    return Item.messagesIn(device.conversation(old.id()).history().between(index, index)).stream()
-        .filter(citation::matches)
-        .map(message -> excerpts(old, index).of(message))
-        .findAny();
+  private Optional<Shown.Excerpt> quoteEarlier(Place place) {
+    ConversationCore part = device.conversation(place.part());
+    Summary old = Routes.summaryOf(part);
+    return place.index() < old.shown() - DeviceListener.LOOK_BACK
+        ? Optional.empty()
+        : part.history().messageAt(place.index()).map(excerpts(old, place.index())::of);
   }
 
   private Optional<Summary> predecessor(Summary summary) {

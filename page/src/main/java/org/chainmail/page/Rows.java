@@ -15,6 +15,8 @@ import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Excerpt;
+import org.chainmail.client.content.Place;
+import org.chainmail.client.content.Version;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.content.MessageSource;
 import org.chainmail.device.content.TranscriptParts;
@@ -38,7 +40,7 @@ final class Rows {
       long oldest,
       LongFunction<Excerpts> excerptsSince,
       Function<Message, List<Long>> crossedBy,
-      Function<Citation, Optional<Shown.Excerpt>> beforeRestore) {}
+      Function<Place, Optional<Shown.Excerpt>> beforeRestore) {}
 
   private final Source source;
   private final People people;
@@ -114,11 +116,15 @@ final class Rows {
             Excerpts.fileOf(content),
             annotations.successorOf(message).filter(it -> hasSameFile(it, content)).isPresent(),
             content.cites().map(citation -> cited(citation, message)).orElse(null),
+            content.version().flatMap(Version::answers).map(it -> cited(it, message)).orElse(null),
             message.crossed() ? crossing(message) : null,
             excerpts.current(message),
+            annotations.mayBeCorrected(message),
             answers.given().stream().map(excerpts::of).toList(),
             people.of(answers.outstanding()),
-            people.of(answers.departed()),
+            people.of(
+                answers.departed().stream().filter(it -> !annotations.wasRemoved(it)).toList()),
+            people.of(answers.departed().stream().filter(annotations::wasRemoved).toList()),
             answers.outstanding().contains(me),
             message.isFromFeed(),
             message.timing() == Message.Timing.ON_TIME
@@ -157,12 +163,30 @@ final class Rows {
                 .map(cited -> excerpts.annotations().predecessorOf(by).orElse(cited))
                 .map(replaced -> excerpts.of(replaced, Excerpt.contrasting(replaced, by)))
             : original.map(it -> excerpts.of(it));
-    if (quoted.isEmpty() && citation.kind() != Citation.Kind.ACKNOWLEDGEMENT) {
-      quoted = source.beforeRestore.apply(citation);
+    Optional<Annotations.Elsewhere> elsewhere =
+        quoted.isEmpty() && citation.kind() != Citation.Kind.ACKNOWLEDGEMENT
+            ? excerpts.annotations().whereElse(citation)
+            : Optional.empty();
+    if (elsewhere.isPresent()) {
+      Optional<Message> replaced =
+          excerpts
+              .annotations()
+              .predecessorOf(by)
+              .filter(_ -> citation.kind() == Citation.Kind.CORRECTION);
+      quoted =
+          replaced.isPresent()
+              ? replaced.map(it -> excerpts.of(it, Excerpt.contrasting(it, by)))
+              : elsewhere
+                  .get()
+                  .part()
+                  .flatMap(part -> source.beforeRestore.apply(new Place(part, citation.index())));
     }
     return new Shown.Citation(
         Shown.word(citation.kind()),
         quoted.map(Shown.Excerpt::index).orElse(citation.index()),
+        quoted
+            .map(it -> !it.conversation().equals(by.conversation().toString()))
+            .orElse(elsewhere.isPresent()),
         quoted.orElse(null));
   }
 

@@ -3,10 +3,7 @@ package org.chainmail.page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.chainmail.client.Item;
-import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
@@ -19,14 +16,18 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.ConversationCore;
-import org.chainmail.device.content.ConversationReading;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 
 /** Sending messages and files. A call is answered once the message is on the device's disk. */
 record SendRoutes(
-    Session session, Readings readings, MarkTraffic marks, Unfinished unfinished, Uploads uploads) {
+    Session session,
+    Readings readings,
+    MarkTraffic marks,
+    Unfinished unfinished,
+    Uploads uploads,
+    Citing citing) {
   void addTo(Routes routes) {
     routes.post("send", this::send);
     routes.post("resend", this::resend);
@@ -45,24 +46,42 @@ record SendRoutes(
       return;
     }
     Citation.Kind kind = kindOf(cited.text("kind"));
-    withMessage(
-        conversation,
-        cited.number("index"),
+    ConversationCore part =
+        cited.optionalText("conversation").map(id -> partOf(conversation, id)).orElse(conversation);
+    long index = cited.number("index");
+    if (kind == Citation.Kind.CORRECTION) {
+      citing.withMessage(
+          part,
+          index,
+          call,
+          original -> {
+            Content draft = content.correcting(original);
+            boolean replacesFile = cited.flag("dropsFile") || !message.objects("files").isEmpty();
+            post(conversation, message, replacesFile ? draft.withoutFile() : draft, call);
+          });
+      return;
+    }
+    Citing.withStored(
+        part,
+        index,
         call,
         original -> {
-          Content citing =
-              new Content(
-                  content.text(),
-                  content.urgent(),
-                  Optional.of(Citation.of(kind, original)),
-                  original.content().flatMap(Content::file).filter(_ -> cited.flag("keepsFile")));
-          if (citing.isAcknowledgement()) {
+          Content answer = content.citing(Citation.of(kind, original));
+          if (answer.isAcknowledgement()) {
             sight(conversation, message);
             conversation.acknowledge(original, call.untilQueued(call::done));
           } else {
-            post(conversation, message, citing, call);
+            post(conversation, message, answer, call);
           }
         });
+  }
+
+  private ConversationCore partOf(ConversationCore conversation, String named) {
+    ConversationId id = ConversationId.parse(named);
+    if (!conversation.history().parts().contains(id)) {
+      throw Problem.badRequest("That is no part of this conversation.");
+    }
+    return session.device().conversation(id);
   }
 
   /** Its draft goes in the same commit, so that no tab can send it again. */
@@ -70,17 +89,22 @@ record SendRoutes(
     SendId id =
         message.optionalText("id").map(SendId::parse).orElseGet(session.device()::newSendId);
     List<PickedFile> files = message.objects("files").stream().map(PickedFile::in).toList();
-    Payload payload = content.toPayload();
+    var _ = content.toPayload(); // What is too long is refused before any file is kept.
     SendOptions options =
         sight(conversation, message)
             .declareIn(SendOptions.DEFAULT.withStrict(message.flag("strict")).withId(id));
     if (!unfinished.wasSent(id) && files.isEmpty()) {
-      conversation.send(payload, options, SendWatcher.NONE);
+      sendNow(conversation, content, options);
     } else if (!unfinished.wasSent(id)) {
-      postFiles(conversation.id(), content, files, options);
+      postFiles(conversation.id(), citing.written(conversation, content), files, options);
     }
     message.optionalText("draft").ifPresent(unfinished::removeDraft);
     call.answer(new Shown.DraftChange(unfinished.draftsRevision(), false));
+  }
+
+  private void sendNow(ConversationCore conversation, Content content, SendOptions options) {
+    Payload payload = citing.written(conversation, content).toPayload();
+    uploads.onOvertakenBy(conversation.send(payload, options, SendWatcher.NONE), conversation);
   }
 
   /** A message holds one file, so further files follow in messages of their own. */
@@ -97,7 +121,7 @@ record SendRoutes(
               first ? options : options.withId(session.device().newSendId()),
               new WaitingMessage.Moving()));
     }
-    messages.forEach(uploads::start);
+    uploads.start(messages);
   }
 
   private static Citation.Kind kindOf(String word) {
@@ -114,37 +138,37 @@ record SendRoutes(
     unfinished
         .message(id)
         .filter(WaitingMessage::awaitsUser)
-        .ifPresent(message -> resend(message, sight, asked.object("file").map(PickedFile::in)));
+        .ifPresent(message -> resend(conversation, message, sight, asked));
     for (Unsent unsent : conversation.unsent()) {
       if (unsent.id().equals(id) && !unsent.outcome().equals(Outcome.PENDING)) {
-        if (Content.in(unsent.payload()).isEmpty()) {
-          throw Problem.badRequest("Only the program that wrote that can send it again.");
-        }
+        Content content =
+            Content.in(unsent.payload())
+                .orElseThrow(
+                    () ->
+                        Problem.badRequest("Only the program that wrote that can send it again."));
         SendOptions options = SendOptions.DEFAULT.withStrict(unsent.strict()).withId(after(id));
-        conversation.send(unsent.payload(), sight.declareIn(options), SendWatcher.NONE);
+        sendNow(conversation, content, sight.declareIn(options));
         conversation.dismiss(id);
       }
     }
     call.done();
   }
 
-  /** {@code picked} takes the place of a file whose bytes the device lacks. */
-  private void resend(WaitingMessage message, Sight sight, Optional<PickedFile> picked) {
+  /** The page may give another file in the place of its own, or none. */
+  private void resend(
+      ConversationCore conversation, WaitingMessage message, Sight sight, Fields asked) {
     SendOptions options = sight.declareIn(message.options());
-    if (message.file().isPresent()) {
+    if (message.file().isPresent() && !asked.flag("dropsFile")) {
       uploads.start(
-          new WaitingMessage(
-              message.conversation(),
-              message.content(),
-              picked.or(message::file),
-              options,
-              message.state()));
+          List.of(
+              new WaitingMessage(
+                  conversation.id(),
+                  citing.written(conversation, message.content()),
+                  asked.object("file").map(PickedFile::in).or(message::file),
+                  options,
+                  message.state())));
     } else {
-      session
-          .device()
-          .conversation(message.conversation())
-          .send(
-              message.content().toPayload(), options.withId(after(message.id())), SendWatcher.NONE);
+      sendNow(conversation, message.content(), options.withId(after(message.id())));
       unfinished.remove(message);
     }
   }
@@ -156,11 +180,17 @@ record SendRoutes(
 
   private Sight sight(ConversationCore conversation, Fields seen) {
     long head = seen.number("seen");
-    ConversationReading reading = readings.of(conversation.id());
-    if (reading.saw(seen.spans("saw"))) {
-      marks.onReadHere(conversation.id());
+    for (Fields earlier : seen.objects("earlier")) {
+      onSeen(partOf(conversation, earlier.text("conversation")).id(), earlier);
     }
-    return reading.sight(ReadMark.NONE, head);
+    onSeen(conversation.id(), seen);
+    return readings.of(conversation.id()).sight(ReadMark.NONE, head);
+  }
+
+  private void onSeen(ConversationId part, Fields seen) {
+    if (readings.of(part).saw(seen.spans("saw"))) {
+      marks.onReadHere(part);
+    }
   }
 
   private void cancel(ConversationCore conversation, Call call) {
@@ -188,7 +218,7 @@ record SendRoutes(
   }
 
   private void download(ConversationCore conversation, Call call) {
-    withMessage(
+    citing.withMessage(
         conversation,
         call.request().number("index"),
         call,
@@ -216,24 +246,5 @@ record SendRoutes(
               call.patiently(
                   piece -> call.part(piece, () -> download(conversation, file, next + 1, call))));
     }
-  }
-
-  private static void withMessage(
-      ConversationCore conversation, long index, Call call, Consumer<Message> next) {
-    conversation
-        .history()
-        .from(
-            index,
-            1,
-            call.then(
-                items ->
-                    next.accept(
-                        Item.messagesIn(items).stream()
-                            .filter(message -> message.index() == index)
-                            .findAny()
-                            .orElseThrow(
-                                () ->
-                                    Problem.notFound(
-                                        "There is no message #" + index + " here.")))));
   }
 }

@@ -23,7 +23,12 @@ final class Shown {
       String text,
       long at,
       boolean disowned,
+      boolean unsure,
+      @Nullable String stopped,
       @Nullable Excerpt current) {}
+
+  record Latest(
+      Excerpt standing, String text, boolean urgent, @Nullable FileLabel file, boolean settled) {}
 
   record Unanswered(Excerpt inline, int acknowledged, List<Person> outstanding) {}
 
@@ -49,6 +54,7 @@ final class Shown {
       @Nullable String hindrance,
       @Nullable Succession continues,
       @Nullable String goesOnIn,
+      List<String> earlier,
       boolean quiet) {}
 
   record Role(
@@ -81,7 +87,10 @@ final class Shown {
       @Nullable Long acknowledges,
       @Nullable FileLabel file,
       boolean lacksFile,
-      @Nullable Long index) {}
+      boolean awaitsFile,
+      @Nullable Long index,
+      @Nullable String conversation,
+      @Nullable String cites) {}
 
   record Draft(String key, String conversation, String contents, List<String> lackingFiles) {}
 
@@ -105,7 +114,7 @@ final class Shown {
 
   record FileLabel(String name, long size, String type) {}
 
-  record Citation(String kind, long index, @Nullable Excerpt original) {}
+  record Citation(String kind, long index, boolean beforeRestore, @Nullable Excerpt original) {}
 
   record Crossing(int count, boolean atLeast, List<Excerpt> latest) {}
 
@@ -116,11 +125,14 @@ final class Shown {
       @Nullable FileLabel file,
       boolean fileStands,
       @Nullable Citation cites,
+      @Nullable Citation answers,
       @Nullable Crossing crossed,
       @Nullable Excerpt current,
+      boolean unsure,
       List<Excerpt> acknowledgements,
       List<Person> outstanding,
       List<Person> departed,
+      List<Person> removed,
       boolean owed,
       boolean feed,
       @Nullable Timing timing,
@@ -129,8 +141,8 @@ final class Shown {
       boolean returnedLate) {
     static final Body NONE =
         new Body(
-            false, null, false, null, null, null, List.of(), List.of(), List.of(), false, false,
-            null, null, false, false);
+            false, null, false, null, null, null, null, false, List.of(), List.of(), List.of(),
+            List.of(), false, false, null, null, false, false);
   }
 
   record Row(

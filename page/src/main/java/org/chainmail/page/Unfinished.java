@@ -1,5 +1,6 @@
 package org.chainmail.page;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.chainmail.client.SendId;
+import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.protocol.ConversationId;
 
@@ -61,12 +63,12 @@ final class Unfinished {
   void put(Draft draft) {
     drafts.remove(draft.key());
     drafts.put(draft.key(), draft);
-    keepDrafts();
+    keepDraft(draft.key());
   }
 
   void removeDraft(String key) {
     if (drafts.remove(key) != null) {
-      keepDrafts();
+      keepDraft(key);
     }
   }
 
@@ -75,8 +77,10 @@ final class Unfinished {
     return List.copyOf(messages.values());
   }
 
-  List<WaitingMessage> messagesIn(ConversationId conversation) {
-    return messages.values().stream().filter(it -> it.conversation().equals(conversation)).toList();
+  /** Those of all its parts. */
+  List<WaitingMessage> messagesOf(ConversationCore conversation) {
+    List<ConversationId> parts = messages.isEmpty() ? List.of() : conversation.history().parts();
+    return messages.values().stream().filter(it -> parts.contains(it.conversation())).toList();
   }
 
   Optional<WaitingMessage> message(SendId id) {
@@ -90,12 +94,12 @@ final class Unfinished {
 
   void put(WaitingMessage message) {
     messages.put(message.id(), message);
-    keepMessages(message.conversation());
+    keep(message);
   }
 
   void remove(WaitingMessage message) {
     messages.remove(message.id());
-    keepMessages(message.conversation());
+    keep(message);
   }
 
   Stream<PickedFile> pickedFiles() {
@@ -104,20 +108,34 @@ final class Unfinished {
         messages.values().stream().flatMap(message -> message.file().stream()));
   }
 
-  private void keepDrafts() {
-    Notes.put(device, DRAFTS, drafts.values(), Draft::write);
+  /** Only the one that has changed, since another process on this folder may have its own. */
+  private void keepDraft(String key) {
+    List<Draft> stored = new ArrayList<>(Notes.list(device, DRAFTS, Draft::read));
+    stored.removeIf(draft -> draft.key().equals(key));
+    Optional.ofNullable(drafts.get(key)).ifPresent(stored::add);
+    Notes.put(device, DRAFTS, stored, Draft::write);
     dropUnnamedFiles();
     draftsRevision++;
     onDraftsChanged.run();
   }
 
-  private void keepMessages(ConversationId changed) {
-    Notes.put(device, MESSAGES, messages.values(), WaitingMessage::write);
+  private void keep(WaitingMessage changed) {
+    Map<SendId, WaitingMessage> stored = new LinkedHashMap<>();
+    Notes.list(device, MESSAGES, WaitingMessage::read).forEach(it -> stored.put(it.id(), it));
+    stored.compute(changed.id(), (id, _) -> messages.get(id));
+    Notes.put(device, MESSAGES, stored.values(), WaitingMessage::write);
     dropUnnamedFiles();
-    onMessageChanged.accept(changed);
+    onMessageChanged.accept(
+        device.conversation(changed.conversation()).history().parts().getLast());
   }
 
   private void dropUnnamedFiles() {
-    files.keepOnly(pickedFiles().map(PickedFile::key).collect(Collectors.toSet()));
+    files.keepOnly(
+        Stream.concat(
+                Notes.list(device, DRAFTS, Draft::read).stream().flatMap(it -> it.files().stream()),
+                Notes.list(device, MESSAGES, WaitingMessage::read).stream()
+                    .flatMap(it -> it.file().stream()))
+            .map(PickedFile::key)
+            .collect(Collectors.toSet()));
   }
 }

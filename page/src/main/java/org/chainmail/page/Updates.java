@@ -221,7 +221,11 @@ final class Updates implements DeviceListener {
       due = false;
       List<Shown.Summary> news = new ArrayList<>();
       for (int i = 0; i < SUMMARIES_PER_LINE && !changed.isEmpty(); i++) {
-        summarize(changed.take(), news);
+        ConversationId id = changed.take();
+        // What happens in one part can change how any other reads.
+        List<ConversationId> parts =
+            session.hasEnded() ? List.of() : device.conversation(id).history().parts();
+        parts.forEach(part -> summarize(part, news));
       }
       List<Shown.Summary> next = new ArrayList<>();
       long endMillis = session.host().nowMillis() + LISTING_MILLIS_PER_LINE;

@@ -2,14 +2,23 @@ package org.chainmail.page;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Item;
+import org.chainmail.client.Letter;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.Spans;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.OutgoingFile;
@@ -28,28 +37,75 @@ final class Uploads implements DeviceListener {
   private static final String NO_CONNECTION = "A file needs a connection, and there was none.";
   private static final String CUT_SHORT = "The page closed before the file was stored.";
 
+  private static final String OVERTAKEN_ACROSS_RESTORE =
+      "You wrote more while its file was being saved. Check that it still applies.";
+
+  /** Dates of one moment differ as a device corrects its clock. */
+  private static final long CLOCK_SLACK_MILLIS = 500;
+
   /** With no piece of any file for so long, the tab that had the rest has gone. */
   private static final Duration PIECE_PATIENCE = Duration.ofSeconds(15);
 
   private final Session session;
   private final Unfinished unfinished;
   private final Map<ConversationId, Upload> running = new HashMap<>();
+
+  /** Of each message that is moving. Nothing moves after a restart, so this need not be stored. */
+  private final Map<SendId, Wait> waits = new HashMap<>();
+
   private long piecesHeard;
+
+  /**
+   * @param followers the further files that were sent with it
+   * @param laterWords what the user has sent since, which does not wait for it
+   */
+  private record Wait(long sinceMillis, List<SendId> followers, Set<SendId> laterWords) {}
 
   Uploads(Session session, Unfinished unfinished) {
     this.session = session;
     this.unfinished = unfinished;
   }
 
-  /** For a message that has a file. */
-  void start(WaitingMessage message) {
-    unfinished.put(message.in(new WaitingMessage.Moving()));
-    startNext(message.conversation());
+  /** For the messages of one Send, each of which has a file. */
+  void start(List<WaitingMessage> messages) {
+    long nowMillis = session.device().time().hospitalMillis();
+    for (WaitingMessage message : messages) {
+      List<SendId> followers =
+          message.equals(messages.getFirst()) && !message.content().text().isEmpty()
+              ? messages.stream().skip(1).map(WaitingMessage::id).toList()
+              : List.of();
+      waits.put(message.id(), new Wait(nowMillis, followers, new HashSet<>()));
+      unfinished.put(message.in(new WaitingMessage.Moving()));
+    }
+    startNext(messages.getFirst().conversation());
+  }
+
+  /** The user has sent a message that goes ahead of all that are moving. */
+  void onOvertakenBy(SendId words, ConversationCore conversation) {
+    unfinished.messagesOf(conversation).stream()
+        .flatMap(message -> Optional.ofNullable(waits.get(message.id())).stream())
+        .forEach(wait -> wait.laterWords.add(words));
   }
 
   void stop(WaitingMessage message, String reason) {
-    unfinished.put(message.in(new WaitingMessage.Stopped(reason)));
+    halt(message, reason);
     startNext(message.conversation());
+  }
+
+  private void halt(WaitingMessage message, String reason) {
+    waits.remove(message.id());
+    unfinished.put(message.in(new WaitingMessage.Stopped(reason)));
+  }
+
+  /** Files do not go without the words that were written for them. */
+  private void giveUp(WaitingMessage message, String reason) {
+    Optional.ofNullable(waits.get(message.id())).stream()
+        .flatMap(wait -> wait.followers.stream())
+        .flatMap(id -> unfinished.message(id).stream())
+        .filter(follower -> follower.state() instanceof WaitingMessage.Moving)
+        .toList()
+        .forEach(follower -> halt(follower, Outboxes.inPlainWords(Refusal.EARLIER_SEND_VOIDED)));
+    stop(message, reason);
   }
 
   void onPieceOf(PickedFile file) {
@@ -61,10 +117,7 @@ final class Uploads implements DeviceListener {
 
   @Override
   public void onSettled(ConversationId conversation, SendId send, Outcome outcome) {
-    Upload upload = running.get(conversation);
-    if (upload != null) {
-      session.after(Duration.ZERO, upload::advance);
-    }
+    running.values().forEach(upload -> session.after(Duration.ZERO, upload::advance));
   }
 
   private void startNext(ConversationId conversation) {
@@ -73,7 +126,8 @@ final class Uploads implements DeviceListener {
       return;
     }
     running.remove(conversation);
-    unfinished.messagesIn(conversation).stream()
+    unfinished.messages().stream()
+        .filter(message -> message.conversation().equals(conversation))
         .filter(message -> message.state() instanceof WaitingMessage.Moving)
         .findFirst()
         .ifPresent(
@@ -113,7 +167,7 @@ final class Uploads implements DeviceListener {
               return;
             }
             if (heard == piecesHeard) {
-              stop(message, CUT_SHORT);
+              giveUp(message, CUT_SHORT);
             } else {
               watchPieces();
             }
@@ -132,7 +186,7 @@ final class Uploads implements DeviceListener {
     /** A piece to a step, so that messages get through. */
     private void read(int number, byte[] bytes, int filled) {
       if (!session.isOnline()) {
-        stop(message, NO_CONNECTION);
+        giveUp(message, NO_CONNECTION);
       } else if (filled < bytes.length) {
         byte[] piece = unfinished.files().piece(file, number);
         System.arraycopy(piece, 0, bytes, filled, piece.length);
@@ -153,7 +207,7 @@ final class Uploads implements DeviceListener {
 
     @Override
     public void fail(ChainmailException why) {
-      later(() -> stop(message, explain(why)));
+      later(() -> giveUp(message, explain(why)));
     }
 
     @Override
@@ -161,30 +215,54 @@ final class Uploads implements DeviceListener {
       return !isWanted();
     }
 
-    /** A strict one waits for the user's earlier messages, which are no news to their author. */
+    /** It waits for the user's other messages, so that it can say where they landed. */
     private void post() {
+      Wait wait = Objects.requireNonNull(waits.get(message.id()));
       SendOptions options = message.options();
-      if (options.strict()) {
-        if (conversation.unsent().stream().anyMatch(it -> it.outcome().equals(Outcome.PENDING))) {
-          return;
-        }
-        options = options.withSeen(pastOwnEntries(options.seen().orElseThrow()));
+      if (conversation.unsent().stream()
+          .filter(send -> send.outcome().equals(Outcome.PENDING))
+          .anyMatch(send -> message.options().strict() || wait.laterWords.contains(send.id()))) {
+        return;
+      }
+      Summary summary = Routes.summaryOf(conversation);
+      if (summary.restore().isPresent() && !wait.laterWords.isEmpty()) {
+        giveUp(message, OVERTAKEN_ACROSS_RESTORE);
+        return;
+      }
+      long seen = options.seen().orElseThrow();
+      List<Item> since = conversation.history().tryBetween(seen + 1, summary.shown()).orElse(null);
+      long overtaken = since == null ? summary.shown() : lastOvertaking(since, wait);
+      if (overtaken > seen && !options.strict()) {
+        options =
+            options
+                .withSeen(overtaken)
+                .withSkipped(options.skipped().plus(Spans.of(seen + 1, overtaken)));
+      }
+      if (options.strict() && since != null && since.stream().allMatch(this::isOwn)) {
+        options = options.withSeen(summary.shown()); // They are no news to their author.
       }
       Content content = message.content().with(Objects.requireNonNull(saved));
       conversation.send(content.toPayload(), options, SendWatcher.NONE);
+      waits.remove(message.id());
       unfinished.remove(message);
       startNext(message.conversation());
     }
 
-    private long pastOwnEntries(long seen) {
-      long shown = Routes.summaryOf(conversation).shown();
-      return conversation
-          .history()
-          .tryBetween(seen + 1, shown)
+    /** The index of the last message that the user wrote after this one, on any device, or -1. */
+    private long lastOvertaking(List<Item> since, Wait wait) {
+      return Item.messagesIn(since).stream()
+          .filter(it -> isOwn(it) && it.payload().filter(Content::isRemark).isEmpty())
           .filter(
-              items -> items.stream().allMatch(it -> it.sender().subject().equals(session.user())))
-          .map(_ -> shown)
-          .orElse(seen);
+              it ->
+                  it.letter().map(Letter::id).filter(wait.laterWords::contains).isPresent()
+                      || it.atMillis() > wait.sinceMillis + CLOCK_SLACK_MILLIS)
+          .mapToLong(Message::index)
+          .max()
+          .orElse(-1);
+    }
+
+    private boolean isOwn(Item item) {
+      return item.sender().subject().equals(session.user());
     }
 
     void later(Runnable work) {
@@ -192,7 +270,7 @@ final class Uploads implements DeviceListener {
           Duration.ZERO,
           () -> {
             if (isWanted()) {
-              Session.attempt(work, why -> stop(message, explain(why)));
+              Session.attempt(work, why -> giveUp(message, explain(why)));
             }
           });
     }

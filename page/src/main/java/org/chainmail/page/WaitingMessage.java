@@ -73,13 +73,18 @@ record WaitingMessage(
 
   /** Whatever was moving has been stopped, and the user decides whether it still applies. */
   static WaitingMessage read(Decoder in, String whyStopped) {
+    WaitingMessage stored = read(in);
+    return stored.state instanceof Moving ? stored.in(new Stopped(whyStopped)) : stored;
+  }
+
+  static WaitingMessage read(Decoder in) {
     return new WaitingMessage(
         ConversationId.read(in),
         Content.in(Payload.read(in)).orElseThrow(),
         in.optional(PickedFile::read),
         SendOptions.DEFAULT.withId(SendId.startOf(in.raw(SendId.BYTES))).withStrict(in.bool()),
         switch (in.u8()) {
-          case 0 -> new Stopped(whyStopped);
+          case 0 -> new Moving();
           case 1 -> new Stopped(Notes.text(in));
           case 2 -> new Doubtful(in.u64(), in.optional(from -> Refusal.valueOf(from.name())));
           case 3 -> new Went(in.u64(), Refusal.valueOf(in.name()));

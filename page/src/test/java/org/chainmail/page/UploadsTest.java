@@ -2,6 +2,7 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.grack.nanojson.JsonObject;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,55 @@ class UploadsTest extends WritingTest {
   }
 
   @Test
+  void theLastCorrectionWrittenStandsAndTakesTheFileOfOneThatItOvertook() {
+    send(1, "10 mg", Map.of("files", List.of(chart)));
+    givePiece(chart, 0, 3);
+    Map<String, ?> first = Map.of("kind", "correction", "index", 1);
+    send(2, "5 mg", Map.of("cites", first, "files", List.of(scan)));
+    send(3, "2 mg", Map.of("cites", first));
+    assertThat(standing()).containsExactly("2 mg");
+
+    givePiece(scan, 0, 10);
+    assertThat(doctor.texts()).hasSize(3);
+    assertThat(standing()).containsExactly("2 mg scan");
+  }
+
+  @Test
+  void wordsThatLandAfterTheirAuthorsLaterOnesAreMarkedAndKeepTheirTime() {
+    send(1, "give X", Map.of("files", List.of(scan)));
+    hospital.pass(Duration.ofSeconds(1));
+    send(2, "ignore that", Map.of());
+    hospital.pass(Duration.ofSeconds(5));
+    givePiece(scan, 0, 10);
+
+    List<JsonObject> rows = objects(doctor.get(at + "page?from=1&through=2"), "rows").toList();
+    assertThat(objects(rows.getLast().getObject("crossed"), "latest"))
+        .extracting(it -> it.getString("text"))
+        .containsExactly("ignore that");
+  }
+
+  @Test
+  void filesDoNotGoWithoutTheirWordsAndTheWordsCanGoAlone() {
+    send(1, "for bed 4", Map.of("files", List.of(scan, chart), "urgent", true));
+    givePiece(chart, 0, 3);
+    hospital.pass(Duration.ofSeconds(31));
+    assertThat(outbox()).hasSize(2).allMatch(send -> send.startsWith("refused"));
+
+    sendAgain(id(1), Map.of("dropsFile", true));
+    assertThat(doctor.texts()).containsExactly("[urgent] for bed 4");
+  }
+
+  private List<String> standing() {
+    return objects(page(), "rows")
+        .filter(row -> row.getString("kind").equals("message") && !row.has("current"))
+        .map(
+            it ->
+                it.getString("text")
+                    + (it.has("file") ? " " + it.getObject("file").get("name") : ""))
+        .toList();
+  }
+
+  @Test
   void aLongNameIsShortenedAndKeepsItsEnd() {
     Map<String, Object> greek = file("Α".repeat(150) + "-7.pdf", 0);
 
@@ -76,7 +126,7 @@ class UploadsTest extends WritingTest {
     send(1, "bed 4", Map.of("files", List.of(chart)));
     givePiece(chart, 0, 3);
 
-    send(2, "bed 5", Map.of("cites", Map.of("kind", "correction", "index", 1, "keepsFile", true)));
+    send(2, "bed 5", Map.of("cites", Map.of("kind", "correction", "index", 1)));
 
     assertThat(doctor.texts()).last().isEqualTo("[corrects #1] [file chart, 3 bytes] bed 5");
     assertThat(objects(page(), "rows").filter(row -> row.getBoolean("fileStands")))

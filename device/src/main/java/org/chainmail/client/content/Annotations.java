@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
 import org.chainmail.protocol.Access;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.UserId;
 
@@ -22,7 +24,15 @@ import org.chainmail.protocol.UserId;
  * for a message once all that follow it have been added. Thread-safe.
  */
 public final class Annotations {
+  /**
+   * Where a cited message lies, if a restore has come since.
+   *
+   * @param part empty if this device lacks it
+   */
+  public record Elsewhere(Optional<ConversationId> part) {}
+
   private final Corrections corrections;
+  private final Function<Citation, Optional<Elsewhere>> elsewhere;
   private final ListMultimap<Citation, Message> remarks = ArrayListMultimap.create();
 
   /** With every correction that may keep the urgency of a version that it did not know of. */
@@ -36,11 +46,13 @@ public final class Annotations {
 
   /** {@code messageAt} finds the originals of corrections, wherever they lie. */
   public Annotations(LongFunction<Optional<Message>> messageAt) {
-    this(new Corrections(List.of(), cited -> messageAt.apply(cited.index())));
+    this(
+        new Corrections(List.of(), cited -> messageAt.apply(cited.index())), _ -> Optional.empty());
   }
 
-  public Annotations(Corrections corrections) {
+  public Annotations(Corrections corrections, Function<Citation, Optional<Elsewhere>> elsewhere) {
     this.corrections = corrections;
+    this.elsewhere = elsewhere;
   }
 
   public synchronized void add(Message message) {
@@ -86,6 +98,25 @@ public final class Annotations {
   /** See {@link Corrections#needs}. */
   public synchronized boolean needs(Place entry, Place since) {
     return corrections.needs(entry, since);
+  }
+
+  /** See {@link Corrections#latest}. */
+  public synchronized Latest latest(Message anyVersion, List<Content> unsent) {
+    return corrections.latest(anyVersion, unsent);
+  }
+
+  /** Empty if the citation's index counts in this part. */
+  public Optional<Elsewhere> whereElse(Citation cited) {
+    return elsewhere.apply(cited);
+  }
+
+  /** Whether someone else took a former member out, as far as the changes that are known say. */
+  public synchronized boolean wasRemoved(UserId user) {
+    return changes.descendingMap().values().stream()
+        .filter(change -> change.removed().contains(user))
+        .findFirst()
+        .filter(change -> !change.sender().subject().equals(user))
+        .isPresent();
   }
 
   /** See {@link Corrections#written}. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.protocol.ConversationId;
@@ -26,6 +27,11 @@ public final class Caveats {
     if (annotations.mayBeCorrected(message)) {
       caveats.add(MAY_BE_CORRECTED);
     }
+    message.content().stream()
+        .flatMap(it -> Stream.concat(it.cites().stream(), it.answers().stream()))
+        .distinct()
+        .forEach(
+            cited -> annotations.whereElse(cited).ifPresent(it -> caveats.add(cited(cited, it))));
     annotations.stopOf(message).map(Caveats::stopped).ifPresent(caveats::add);
     if (message.crossed()) {
       caveats.add(message.letter().map(Caveats::crossed).orElse("crossed"));
@@ -66,6 +72,11 @@ public final class Caveats {
   public static String corrected(long by, Optional<ConversationId> otherPart) {
     return "CORRECTED: #%d%s stands instead"
         .formatted(by, otherPart.map(part -> " of part " + part).orElse(""));
+  }
+
+  private static String cited(Citation cited, Annotations.Elsewhere where) {
+    return "the #%d that it cites is from before the restore%s"
+        .formatted(cited.index(), where.part().map(part -> ", in part " + part).orElse(""));
   }
 
   public static String stopped(Citation.Kind stop) {

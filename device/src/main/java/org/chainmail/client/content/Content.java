@@ -89,12 +89,7 @@ public record Content(
 
   /** Asks every reader to acknowledge it. */
   public Content asUrgent() {
-    return withUrgency(true);
-  }
-
-  /** A correction that is given none has that of the version which it replaces. */
-  public Content withUrgency(boolean chosen) {
-    return new Content(text, chosen, cites, file, version.map(Version::choosingUrgency));
+    return new Content(text, true, cites, file, version.map(Version::choosingUrgency));
   }
 
   public Content citing(Citation citation) {
@@ -126,15 +121,6 @@ public record Content(
   /** The version that it cites, if it is a correction. */
   public Optional<Citation> corrects() {
     return cites.filter(cited -> cited.kind() == Citation.Kind.CORRECTION);
-  }
-
-  /** False if either is no correction, or they name different first versions. */
-  public boolean mayCorrectTheSameAs(Content other) {
-    Optional<Citation> first = version.flatMap(Version::first);
-    Optional<Citation> othersFirst = other.version.flatMap(Version::first);
-    return corrects().isPresent()
-        && other.corrects().isPresent()
-        && (first.isEmpty() || othersFirst.isEmpty() || first.equals(othersFirst));
   }
 
   /** What it replies to. A correction keeps that of its first version. */

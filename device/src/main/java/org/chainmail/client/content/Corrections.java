@@ -214,14 +214,9 @@ public final class Corrections {
   public Content written(
       Content draft, UserId author, List<Content> unsent, Place head, long nowMillis) {
     Version meant = draft.version().orElseThrow();
-    VersionLine line = newLine();
-    for (Citation cited : earlierOf(draft)) {
-      line.names().add(cited.hash());
-      Optional.ofNullable(lines.get(new Name(author, cited.hash()))).ifPresent(line::absorb);
-    }
+    VersionLine line = lineFor(draft, author);
     List<Said> earlier = new ArrayList<>(line.said());
-    unsent.stream()
-        .filter(it -> earlierOf(it).stream().map(Citation::hash).anyMatch(line.names()::contains))
+    versionsAmong(unsent, line)
         .forEach(
             it ->
                 earlier.add(
@@ -240,7 +235,7 @@ public final class Corrections {
             order,
             Math.min(meant.fileOrder(), order),
             Math.min(meant.urgencyOrder(), order)));
-    Said file = VersionLine.latest(earlier, Said::fileOrder);
+    Said file = VersionLine.withLatestFile(earlier);
     Said urgency = VersionLine.latest(earlier, Said::urgencyOrder);
     return new Content(
         draft.text(),
@@ -255,6 +250,30 @@ public final class Corrections {
                 urgency.urgencyOrder(),
                 mayLackAfter(meant.known(), author) ? meant.known() : head,
                 meant.answers().or(line::answers))));
+  }
+
+  /** {@code unsent} is what its author has written that may yet land. */
+  public Latest latest(Message anyVersion, List<Content> unsent) {
+    Message standing = successorOf(anyVersion).orElseGet(() -> completed(anyVersion));
+    VersionLine line = lineFor(Content.of("").correcting(anyVersion), anyVersion.author());
+    return new Latest(standing, versionsAmong(unsent, line), !mayBeCorrected(standing));
+  }
+
+  /** A copy of the line that a draft would join. */
+  private VersionLine lineFor(Content draft, UserId author) {
+    VersionLine line = newLine();
+    for (Citation cited : earlierOf(draft)) {
+      line.names().add(cited.hash());
+      Optional.ofNullable(lines.get(new Name(author, cited.hash()))).ifPresent(line::absorb);
+    }
+    return line;
+  }
+
+  private static List<Content> versionsAmong(List<Content> unsent, VersionLine line) {
+    return unsent.stream()
+        .filter(it -> earlierOf(it).stream().map(Citation::hash).anyMatch(line.names()::contains))
+        .sorted(Comparator.comparingLong(it -> it.version().map(Version::order).orElse(0L)))
+        .toList();
   }
 
   private boolean isAfter(Place one, Place other) {

@@ -1,6 +1,7 @@
 package org.chainmail.client.store;
 
 import com.google.common.collect.ImmutableList;
+import java.time.Duration;
 import java.util.List;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
@@ -102,6 +103,18 @@ public record Outgoing(
     Intent nothing = new Change(new Control.Voided());
     return new Outgoing(
         id, conversation, nothing, writtenAtMillis, expiresAtMillis, exposed, null, outcome);
+  }
+
+  public Outgoing writtenEarlierBy(Duration age) {
+    return new Outgoing(
+        id,
+        conversation,
+        intent,
+        writtenAtMillis - age.toMillis(),
+        expiresAtMillis,
+        exposed,
+        stopReason,
+        outcome);
   }
 
   public Outgoing asExposed() {

@@ -34,6 +34,7 @@ final class Annotator {
   private long from;
   private long through = -1;
   private boolean hadAllLaterParts;
+  private boolean isDeclaredRead;
 
   /** How far into each later part it reads. */
   private long wantedLater;
@@ -69,6 +70,16 @@ final class Annotator {
     return revision;
   }
 
+  /** What a message of the user in a later part, from any device, says that they had read here. */
+  Spans declaredLater() {
+    return parts.later().stream()
+        .findFirst()
+        .filter(_ -> isDeclaredRead)
+        .flatMap(next -> next.summary.charter().restored())
+        .map(restored -> Spans.of(0, restored.lastAgreed()))
+        .orElse(Spans.NONE);
+  }
+
   /** The first index that has been read. */
   long from() {
     return from;
@@ -78,13 +89,14 @@ final class Annotator {
   void advance(Summary summary) {
     if (parts.refresh(summary) || through < 0 || through + 1 < summary.oldest()) {
       parts.forget();
-      annotations = new Annotations(new Corrections(parts.ids(), parts::find));
+      annotations = new Annotations(new Corrections(parts.ids(), parts::find), parts::whereElse);
       recent = new RecentMessages(me);
       // From the clock, so that a page which outlives the process sees a new revision.
       revision = Math.max(revision + 1, 1000 * source.nowMillis());
       through = summary.shown();
       from = through + 1;
       last = null;
+      isDeclaredRead = false;
       readForVersions = 0;
     }
     while (through < summary.shown()) {
@@ -189,6 +201,7 @@ final class Annotator {
   private void takeFromElsewhere(Item item) {
     if (item instanceof Message message) {
       annotations.addFromSuccessor(message);
+      isDeclaredRead |= RecentMessages.declaresEarlierParts(message, me);
     }
   }
 

@@ -15,6 +15,7 @@ import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Latest;
 import org.chainmail.client.content.Place;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
@@ -119,6 +120,11 @@ public class ConversationReading {
       return true;
     }
     return annotator.seekEarlierVersions(index, /* fetches= */ true);
+  }
+
+  /** For a message of this part. {@code unsent} is what the user has written that may yet land. */
+  public Latest latest(Message anyVersion, List<Content> unsent) {
+    return annotationsSince(anyVersion.index(), source.summary()).latest(anyVersion, unsent);
   }
 
   /**
@@ -291,7 +297,7 @@ public class ConversationReading {
   }
 
   private Spans known(Spans seen) {
-    return seen.plus(annotator.recent().declared());
+    return seen.plus(annotator.recent().declared()).plus(annotator.declaredLater());
   }
 
   private Spans unseen(Spans seen) {

@@ -10,8 +10,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
+import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Excerpt;
 import org.chainmail.frames.Folding;
@@ -30,6 +32,9 @@ public class MessageSearch {
 
   private static final int FETCHED_AT_ONCE = 2048;
   private static final Pattern WORD = Pattern.compile("\\S+");
+
+  /** A longer run without a space is no word, but a passage in a script that uses none. */
+  private static final int LONGEST_WORD = 24;
 
   /**
    * A message that matches.
@@ -65,6 +70,7 @@ public class MessageSearch {
     this.query = Folding.query(typed);
     if (!query.words().isEmpty()) {
       conversations.forEach(it -> queue(new Cursor(it.id(), it.oldest(), it.shown())));
+      locked = conversations.stream().mapToLong(it -> it.head().index() - it.shown()).sum();
     }
     untouched = onDevice.size();
   }
@@ -133,7 +139,36 @@ public class MessageSearch {
     return WORD.matcher(text)
         .results()
         .filter(this::isWanted)
-        .map(word -> new Match(word.start(), word.end()))
+        .flatMap(
+            word ->
+                word.group().length() > LONGEST_WORD
+                    ? matchesWithin(word).stream()
+                    : Stream.of(new Match(word.start(), word.end())))
+        .toList();
+  }
+
+  /** Folding changes lengths, so each folded character remembers where it came from. */
+  private List<Match> matchesWithin(MatchResult passage) {
+    String text = passage.group();
+    StringBuilder folded = new StringBuilder();
+    List<Match> origins = new ArrayList<>();
+    for (int at = 0; at < text.length(); ) {
+      int end = at + Character.charCount(text.codePointAt(at));
+      folded.append(Folding.fold(text.substring(at, end)));
+      while (origins.size() < folded.length()) {
+        origins.add(new Match(passage.start() + at, passage.start() + end));
+      }
+      at = end;
+    }
+    List<Spans.Span> found = new ArrayList<>();
+    for (String word : query.words()) {
+      for (int at = folded.indexOf(word); at >= 0; at = folded.indexOf(word, at + word.length())) {
+        found.add(
+            new Spans.Span(origins.get(at).start, origins.get(at + word.length() - 1).end - 1));
+      }
+    }
+    return Spans.of(found).list().stream()
+        .map(span -> new Match((int) span.from(), (int) span.through() + 1))
         .toList();
   }
 

@@ -8,6 +8,7 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
 import org.chainmail.client.Summary;
+import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Place;
 import org.chainmail.protocol.ConversationId;
@@ -70,7 +71,7 @@ final class PartsRead {
   }
 
   /** Takes in the state of every part. True if what was read may now read differently. */
-  boolean refresh(Summary summary) {
+  synchronized boolean refresh(Summary summary) {
     List<ConversationId> before = ids;
     boolean isDivided = summary.successor().isPresent() || summary.charter().restored().isPresent();
     ids = isDivided ? source.parts() : List.of(summary.id());
@@ -85,7 +86,7 @@ final class PartsRead {
     return !ids.equals(before) || all().stream().anyMatch(Part::readsDifferently);
   }
 
-  void forget() {
+  synchronized void forget() {
     byId.values().forEach(Part::forget);
   }
 
@@ -134,8 +135,19 @@ final class PartsRead {
     return Optional.empty();
   }
 
+  /** Empty if the cited message is in this part, or may be. */
+  synchronized Optional<Annotations.Elsewhere> whereElse(Citation cited) {
+    Summary here = own().summary;
+    if (here.charter().restored().isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<ConversationId> part = find(cited).map(Message::conversation);
+    boolean mayBeHere = part.map(here.id()::equals).orElse(cited.index() < here.oldest());
+    return mayBeHere ? Optional.empty() : Optional.of(new Annotations.Elsewhere(part));
+  }
+
   /** Never from the relay: a correction of something ancient must not hold up the rest. */
-  Optional<Message> find(Citation cited) {
+  synchronized Optional<Message> find(Citation cited) {
     long index = cited.index();
     for (Part part : all().reversed()) {
       Optional<Message> found =

@@ -14,6 +14,7 @@ import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
+import org.chainmail.client.content.Content;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +72,19 @@ public final class RecentMessages {
       Letter letter = message.letter().get();
       Spans read = Spans.of(0, Math.min(letter.seen(), message.index())).minus(letter.skipped());
       declared = declared.plus(read);
-      declaredEarlierParts |= !letter.missedBeforeRestore() && !letter.isFromFeed();
+      declaredEarlierParts |= declaresEarlierParts(message, me);
     }
+  }
+
+  /** Whether a message says that its author had read all that came before a restore. */
+  static boolean declaresEarlierParts(Message message, UserId user) {
+    return message.author().equals(user)
+        && !message.disowned()
+        && message
+            .letter()
+            .filter(it -> !it.missedBeforeRestore() && !it.isFromFeed())
+            .filter(it -> !Content.isRemark(it.payload()))
+            .isPresent();
   }
 
   /** What the user's own messages, from any device, say that they had read. */
@@ -80,7 +92,6 @@ public final class RecentMessages {
     return declared;
   }
 
-  /** Whether one of them says that they had read all that came before a restore. */
   boolean declaredEarlierParts() {
     return declaredEarlierParts;
   }

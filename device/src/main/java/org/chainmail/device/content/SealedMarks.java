@@ -94,7 +94,7 @@ public record SealedMarks(
         .map(key -> Sealing.sealMark(key, signed, steps.secrets()));
   }
 
-  /** Leaves out whatever is not the mark of a present member. */
+  /** What a former member had read stays read. Only a member ever had a key to seal a mark with. */
   private List<Mark> open(ConversationState state, List<ByteString> sealed) {
     Map<UserId, Mark> marks = new LinkedHashMap<>();
     for (ByteString bytes : sealed) {
@@ -115,8 +115,7 @@ public record SealedMarks(
     byte[] mark = in.blob();
     byte[] signature = in.raw(Ed25519.SIGNATURE_BYTES);
     boolean sound =
-        state.view().access().isMember(device.subject())
-            && !verifier.isRevoked(device.id())
+        !verifier.isRevoked(device.id())
             && verifier
                 .trust()
                 .signed(

@@ -11,6 +11,7 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
@@ -71,10 +72,33 @@ public final class Crossings {
             .plus(message.letter().map(Letter::skipped).orElse(Spans.NONE).through(index - 1));
     return unseen.minus(Spans.of(0, unseen.last() - reach)).list().stream()
         .flatMap(span -> state.entries(span.from(), span.through()).stream())
-        .filter(stored -> !stored.entry().sender().subject().equals(message.author()))
+        .filter(stored -> !isBy(message.author(), stored) || overtook(stored, message))
         .filter(this::counts)
         .map(StoredEntry::index)
         .toList();
+  }
+
+  /** Whether its author wrote this after a message that landed after it, and says so. */
+  private boolean overtook(StoredEntry stored, Message late) {
+    return late.letter().filter(it -> it.skipped().contains(stored.index())).isPresent()
+        && ItemReader.open(state.view(), stored.entry())
+            .filter(letter -> letter.writtenAtMillis() >= late.writtenAtMillis())
+            .isPresent();
+  }
+
+  /** Whether some spans may hold an entry of someone else. */
+  public static boolean holdsAnother(Spans spans, UserId author, ConversationState state) {
+    return spans.list().stream()
+        .anyMatch(
+            span ->
+                span.from() < Math.max(1, state.view().origin().oldest())
+                    || span.through() - span.from() > Limits.BASE_REACH
+                    || !state.entries(span.from(), span.through()).stream()
+                        .allMatch(stored -> isBy(author, stored)));
+  }
+
+  private static boolean isBy(UserId author, StoredEntry stored) {
+    return stored.entry().sender().subject().equals(author);
   }
 
   /** Nobody can have read more than their device had verified. */

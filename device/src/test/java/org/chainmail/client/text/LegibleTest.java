@@ -51,6 +51,8 @@ class LegibleTest {
           أعط >7 mg morphine         | أعط >7 mg morphine
           سرير 12 0.5mL ثم 2-4 Units | سرير 12 >0.5mL ثم >2-4 Units
           محلول:0.9% NaCl            | محلول:>0.9% NaCl
+          أعط 0٫5 mg ثم 0·5 mg       | أعط >0٫5 mg ثم >0·5 mg
+          תן 25 000 units            | תן >25 000 units
           غرفة 2J صدمة 200 J         | غرفة 2J صدمة >200 J
           تشبع 95% الآن              | تشبع 95% الآن
           """)

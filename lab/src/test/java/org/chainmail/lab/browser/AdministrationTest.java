@@ -147,7 +147,6 @@ class AdministrationTest extends BrowserTest {
       max.find(".earlier .message:has-text('stop dose')").hover();
       max.find(".earlier .message:has-text('stop dose')").getByLabel("Reply").click();
       max.send("stopped");
-      max.press("Back to the newest messages");
       assertThat(max.find(".timeline > .message:has-text('stopped') .quote"))
           .containsText("stop dose");
       max.screenshot("reply-across");

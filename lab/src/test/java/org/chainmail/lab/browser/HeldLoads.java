@@ -6,12 +6,12 @@ import com.microsoft.playwright.Page;
 final class HeldLoads {
   private static final String HOLD =
       """
-      () => {
+      (pattern) => {
         const send = window.fetch;
         const held = [];
         window.loads = { held, send };
         window.fetch = async (url, options) => {
-          if (url.includes("/page?")) await new Promise((pass, fail) => held.push({ pass, fail }));
+          if (new RegExp(pattern).test(url)) await new Promise((pass, fail) => held.push({ pass, fail }));
           return send(url, options);
         };
       }\
@@ -20,8 +20,13 @@ final class HeldLoads {
   private final Page page;
 
   HeldLoads(Tab tab) {
+    this(tab, "/page[?]");
+  }
+
+  /** Holds other requests, whose addresses match a pattern. */
+  HeldLoads(Tab tab, String pattern) {
     page = tab.page();
-    page.evaluate(HOLD);
+    page.evaluate(HOLD, pattern);
   }
 
   void awaitOne() {

@@ -44,6 +44,101 @@ class OrdersTest extends WardTest {
   }
 
   @Test
+  void aHitAndABegunReplyAreMarkedOnceTheirDoseIsCorrected() {
+    long order = oscar.say(ward, "Heparin 5000 units");
+    tab.open("Triage").actOn("5000", "Reply");
+    arrive("note ", 300);
+    tab.search("5000");
+    assertThat(tab.find(".hit")).containsText("5000");
+
+    oscar.correct(ward, order, "Heparin 1000 units");
+    assertWithdrawn(tab.find(".hit"), "5000");
+    assertWithdrawn(tab.find(".composer"), "5000");
+  }
+
+  @Test
+  void aCancelledDoseIsMarkedInTheListAndInSearch() {
+    long order = oscar.say(ward, "Morphine 10 mg");
+    oscar.say(ward, Content.of("").citing(oscar.cite(ward, Citation.Kind.CANCELLED, order)));
+
+    assertThat(tab.line("Triage")).containsText("cancelled this");
+    tab.search("morphine");
+    assertThat(tab.find(".hit")).containsText("cancelled this");
+  }
+
+  @Test
+  void goingBackToTheFirstDoseIsAChangeWhileAnotherIsOnItsWay() {
+    nadia.say(ward, "Morphine 2 mg");
+    assertThat(tab.open("Triage").saved("2 mg")).isVisible();
+    nadia.goOffline();
+    tab.actOn("2 mg", "Correct");
+    tab.send("Morphine 20 mg");
+    assertThat(tab.find(".outbox")).containsText("Waiting for a connection");
+    tab.actOn("2 mg", "Correct");
+    assertThat(tab.composer()).hasValue("Morphine 20 mg");
+    tab.send("Morphine 2 mg");
+    nadia.comeBack();
+
+    assertThat(tab.find(".timeline .corrected")).hasCount(2);
+    assertThat(tab.find(".timeline .message:not(.corrected) .text")).hasText("Morphine 2 mg");
+  }
+
+  @Test
+  void correctionsAndWordsThatOvertakeAFileLeaveTheLastWrittenStanding() {
+    nadia.say(ward, "Morphine 10 mg");
+    tab.open("Triage").actOn("10 mg", "Correct");
+    HeldLoads pieces = new HeldLoads(tab, "file-piece");
+    tab.attach("chart.txt", "text/plain", new byte[100]);
+    tab.send("Morphine 5 mg");
+    assertThat(tab.find(".outbox")).containsText("Preparing the file");
+    tab.actOn("10 mg", "Correct");
+    assertThat(tab.composer()).hasValue("Morphine 5 mg");
+    tab.send("Morphine 2 mg");
+    assertThat(tab.saved("Morphine 2 mg")).isVisible();
+    pieces.release();
+
+    assertThat(tab.saved("Morphine 5 mg").locator(".crossed"))
+        .containsText("You wrote this before:");
+    assertThat(tab.find(".timeline .message:not(.corrected) .text")).hasText("Morphine 2 mg");
+    assertThat(tab.saved("Morphine 2 mg")).containsText("chart.txt");
+  }
+
+  @Test
+  void aCorrectionOfAnUrgentReplyStaysUrgentAndKeepsItsQuotation() {
+    long question = oscar.say(ward, "Potassium?");
+    nadia.say(
+        ward,
+        Content.of("K 6.4").asUrgent().citing(nadia.cite(ward, Citation.Kind.REPLY, question)));
+    tab.open("Triage").actOn("K 6.4", "Correct");
+    assertThat(tab.find(".toggle.urgent")).isDisabled();
+    tab.send("K 7.4");
+
+    assertThat(tab.saved("K 7.4")).containsText("Potassium?");
+    assertThat(tab.saved("K 7.4")).containsText("Waiting for");
+    nadia.device().conversation(ward).remove(oscar.device().user()).settled().join();
+    assertThat(tab.saved("K 7.4")).containsText("was removed without acknowledging");
+  }
+
+  @Test
+  void thePageStaysWhereItsUserIsTypingWhenAConversationIsCreatedLate() throws IOException {
+    Clinician rare = colleague("Ximena Quist");
+    tab.open("Triage");
+    HeldLoads creation = new HeldLoads(tab, "conversations$");
+    tab.press("New conversation");
+    tab.pickColleague(rare.device().user().name(), "Ximena Quist");
+    tab.find("dialog form").evaluate("form => form.requestSubmit()");
+    creation.awaitOne();
+    tab.keys("Escape");
+    tab.composer().pressSequentially("Do NOT ");
+    creation.release();
+    assertThat(tab.find(".line")).hasCount(2);
+    tab.page().keyboard().type("give heparin");
+
+    assertThat(tab.find("#title")).hasText("Triage");
+    assertThat(tab.composer()).hasValue("Do NOT give heparin");
+  }
+
+  @Test
   void anUrgentMessageWaitsForEveryoneAndNamesWhoIsLeft() throws IOException {
     ConversationId team = nadia.found("Crash team", oscar, colleague("Pia Novak"));
     long call = nadia.say(team, Content.of("Arrest in bay 2").asUrgent());

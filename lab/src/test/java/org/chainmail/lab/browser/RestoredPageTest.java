@@ -1,0 +1,86 @@
+package org.chainmail.lab.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+
+import com.microsoft.playwright.Locator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.chainmail.client.DeviceFolder;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.directory.AuthorityClient;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A restore concerns everybody, so this has a hospital of its own. */
+class RestoredPageTest extends BrowserTest {
+  private static Hospital hospital;
+
+  @BeforeAll
+  static void startHospital() throws IOException {
+    hospital = new Hospital();
+  }
+
+  @AfterAll
+  static void stopHospital() throws Exception {
+    hospital.close();
+  }
+
+  @Override
+  void provision(Path home, String login, String name) throws IOException {
+    DeviceFolder.enrol(home, hospital.invite(new UserId(login), name));
+  }
+
+  @Test
+  void aWardStaysOneWardWithItsDraftsAndItsVersions() throws IOException {
+    Clinician ada = enrol("Ada Stone");
+    Clinician ben = enrol("Ben Weber");
+    ConversationId ward = ada.found("Ward 7", ben);
+    ada.say(ward, "Bed 11: insulin 6 units");
+    ada.say(ward, "Bed 12: insulin 2 units");
+    ada.say(ward, "Bed 4: morphine 10 mg");
+    Tab hers = browse(ada).open("Ward 7");
+    Tab his = browse(ben);
+    hers.composer().fill("half a thought");
+
+    try (AuthorityClient authority = hospital.authority()) {
+      authority.announceRestore(Map.of(ward.shard(), 1 - ward.shard()));
+    }
+    assertThat(hers.find(".panel")).containsText("restored from a backup");
+    ben.say(ward, "we go on");
+    assertThat(hers.find(".timeline > .message")).containsText("we go on");
+    assertThat(hers.composer()).hasValue("half a thought");
+    hers.page()
+        .waitForFunction(
+            "async () => (await import('./draft.js')).saveDraftsNow().then(() => true)");
+    hers.page().reload();
+    assertThat(hers.composer()).hasValue("half a thought");
+
+    correct(hers, "Bed 4: morphine 10 mg", "Bed 4: morphine 5 mg");
+    correct(hers, "Bed 4: morphine 5 mg", "Bed 4: morphine 2 mg");
+    assertThat(hers.find(".corrected .text"))
+        .hasText(new String[] {"Bed 4: morphine 10 mg", "Bed 4: morphine 5 mg"});
+    assertThat(hers.find(".timeline > .mine .crossed")).hasCount(0);
+    assertThat(hers.composer()).hasValue("half a thought");
+
+    assertThat(his.find(".line")).hasCount(1);
+    assertThat(his.line("Ward 7")).containsText("2 mg");
+    Tab tablet = browse(enrol("Ada Stone"));
+    assertThat(tablet.line("Ward 7")).containsText("2 mg");
+    assertThat(tablet.find(".line")).hasCount(1);
+    assertThat(tablet.find(".line .count")).hasCount(0);
+  }
+
+  /** Always by way of the first version, which lies before the restore. */
+  private static void correct(Tab tab, String standing, String words) {
+    Locator first = tab.saved("morphine 10 mg");
+    first.focus();
+    tab.press("Correct", first);
+    assertThat(tab.composer()).hasValue(standing);
+    tab.send(words);
+    assertThat(tab.find(".timeline > .message .text").last()).hasText(words);
+    assertThat(first).containsText(words);
+  }
+}

@@ -1,0 +1,114 @@
+package org.chainmail.page;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Latest;
+import org.chainmail.client.text.Legible;
+import org.chainmail.device.ConversationCore;
+import org.chainmail.protocol.ConversationId;
+
+/** Finds the messages that the page names, as they now stand, and makes corrections of them. */
+record Citing(Session session, Readings readings, Unfinished unfinished, People people) {
+  void addTo(Routes routes) {
+    routes.get("excerpt", this::excerpt);
+    routes.get("latest", this::latest);
+  }
+
+  private void excerpt(ConversationCore part, Call call) {
+    withMessage(
+        part,
+        call.request().number("index"),
+        call,
+        message -> call.answer(excerpts(message).of(message)));
+  }
+
+  /** With what the user has since written, so that a correction starts from their last words. */
+  private void latest(ConversationCore part, Call call) {
+    withMessage(
+        part,
+        call.request().number("index"),
+        call,
+        message -> {
+          List<Content> unsent = new ArrayList<>();
+          part.unsent().stream()
+              .filter(send -> !(send.outcome() instanceof Outcome.Refused))
+              .forEach(send -> Content.in(send.payload()).ifPresent(unsent::add));
+          unsent.addAll(uploading(part));
+          Latest latest = readings.of(part.id()).latest(message, unsent);
+          Message standing = latest.standing();
+          Content next =
+              part.written(Content.of("").correcting(standing), readings::of, uploading(part));
+          String words =
+              latest.unsent().isEmpty()
+                  ? standing.content().map(Content::text).orElse("")
+                  : latest.unsent().getLast().text();
+          call.answer(
+              new Shown.Latest(
+                  excerpts(message).of(standing),
+                  Legible.text(words),
+                  next.urgent(),
+                  Excerpts.fileOf(next),
+                  latest.isSettled() && session.isOnline()));
+        });
+  }
+
+  /** Gives a draft of a correction its place after all that the user has written so far. */
+  Content written(ConversationCore conversation, Content content) {
+    return content.version().isEmpty()
+        ? content
+        : conversation.written(content.writtenAnew(), readings::of, uploading(conversation));
+  }
+
+  private List<Content> uploading(ConversationCore conversation) {
+    return unfinished.messagesOf(conversation).stream()
+        .filter(message -> message.state() instanceof WaitingMessage.Moving)
+        .map(WaitingMessage::content)
+        .toList();
+  }
+
+  /** Goes on with a message as readers are shown it, once all that bears on it has been read. */
+  void withMessage(ConversationCore part, long index, Call call, Consumer<Message> next) {
+    withStored(
+        part,
+        index,
+        call,
+        message ->
+            readings.readBackTo(
+                index,
+                part,
+                call,
+                () -> next.accept(excerpts(message).annotations().completed(message))));
+  }
+
+  static void withStored(ConversationCore part, long index, Call call, Consumer<Message> next) {
+    part.history()
+        .from(
+            index,
+            1,
+            call.then(
+                items ->
+                    next.accept(
+                        Item.messagesIn(items).stream()
+                            .filter(message -> message.index() == index)
+                            .findAny()
+                            .orElseThrow(
+                                () ->
+                                    Problem.notFound(
+                                        "There is no message #" + index + " here.")))));
+  }
+
+  private Excerpts excerpts(Message message) {
+    ConversationId part = message.conversation();
+    return new Excerpts(
+        readings
+            .of(part)
+            .annotationsSince(
+                message.index(), Routes.summaryOf(session.device().conversation(part))),
+        people);
+  }
+}

@@ -1,0 +1,46 @@
+// Keeps a quotation that outlives its load, such as a search hit, in step with what is later said of
+// its message.
+
+import * as api from "./api.js";
+import { redraw } from "./state.js";
+import { newestPart } from "./wards.js";
+
+/** @typedef {Pick<Excerpt, "current" | "disowned" | "unsure" | "stopped">} Marks */
+
+/** How often each conversation has changed. @type {Map<string, number>} */
+const changes = new Map();
+
+/** @type {WeakMap<object, { asOf: number, asking: boolean, marks?: Marks }>} */
+const known = new WeakMap();
+
+/** @param {string} id */
+export function onChanged(id) {
+  const ward = newestPart(id);
+  changes.set(ward, (changes.get(ward) ?? 0) + 1);
+}
+
+/**
+ * With its marks as last heard. They are asked for again if its conversation has changed since.
+ * @template {Marks & { conversation: string, index: number }} T
+ * @param {T} quote @returns {T}
+ */
+export function upToDate(quote) {
+  const asOf = changes.get(newestPart(quote.conversation)) ?? 0;
+  const entry = known.get(quote) ?? { asOf: -1, asking: false };
+  known.set(quote, entry);
+  if (entry.asOf !== asOf && !entry.asking) {
+    Object.assign(entry, { asOf, asking: true });
+    void api
+      .conversation(quote.conversation)
+      .excerpt(quote.index)
+      .then(
+        ({ current, disowned, unsure, stopped }) => ({ current, disowned, unsure, stopped }),
+        () => ({ ...quote, ...entry.marks, unsure: true }),
+      )
+      .then((marks) => {
+        Object.assign(entry, { marks, asking: false });
+        redraw();
+      });
+  }
+  return { ...quote, ...entry.marks };
+}

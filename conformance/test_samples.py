@@ -125,6 +125,8 @@ class EvidenceTest(unittest.TestCase):
         framing = EVIDENCE[:5] + self.receipt_bytes * 2 + b"\0"
         self.assertRaisesRegex(Invalid, "may agree", evidence.verify, framing, EVIDENCE_TRUST)
 
-    def test_a_revoked_node_counts_for_nothing(self) -> None:
+    def test_evidence_outlasts_the_key_that_it_convicts(self) -> None:
         trust = Trust(EVIDENCE_TRUST.authority, frozenset([self.receipt.seal.signer.id]))
-        self.assertRaisesRegex(Invalid, "revoked", evidence.verify, EVIDENCE, trust)
+        with self.assertWarnsRegex(UserWarning, "revoked"):
+            fork = evidence.verify(EVIDENCE, trust)
+        self.assertEqual(fork, evidence.verify(EVIDENCE, EVIDENCE_TRUST))

@@ -37,6 +37,8 @@ class Found:
     commitment: bytes
     revoked: list[Revocation]
     restore: Restore | None
+    held: bool
+    guest: str | None
 
 
 @dataclass(frozen=True)
@@ -157,13 +159,14 @@ def _read_revocations(reader: Reader, least: int) -> list[Revocation]:
 
 def _read_found(reader: Reader) -> Found:
     seats, commitment, _sealed = reader.many(_read_seat), reader.hash(), reader.blob()
-    form, restore = reader.number(1, 3), None
+    form, restore = reader.number(1, 6), None
     if form:
         predecessor, agreed, _evidence = reader.conversation(), reader.head(), reader.hash()
-        if form == 2:
+        if form in (2, 5):
             restore = Restore(predecessor, agreed.position, RestoreNotice.read(reader))
     revoked = [] if reader.at_end() else _read_revocations(reader, 1)
-    return Found(seats, commitment, revoked, restore)
+    guest = seats[0][0] if form == 5 and seats else None
+    return Found(seats, commitment, revoked, restore, form == 4, guest)
 
 
 def _read_members(reader: Reader, may_have_warrant: bool = True) -> Members:

@@ -1,6 +1,7 @@
 """The relay's receipts, and members' endorsements of them."""
 
 from dataclasses import dataclass
+from warnings import warn
 
 from . import merkle
 from .encoding import VERSION, Head, Reader, require, tagged_hash, u64
@@ -76,5 +77,6 @@ class Receipt:
 
     def verify(self, trust: Trust) -> Statement:
         self.seal.verify(self.statement, "receipt", trust.authority, Role.RELAY)
-        require(self.seal.signer.id not in trust.revoked, "the receipt's node is revoked")
+        if self.seal.signer.id in trust.revoked:
+            warn(f"the key of node {self.seal.signer.subject} has been revoked")
         return self.statement

@@ -114,7 +114,9 @@ class State:
         self.seqs[entry.sender.id] = entry.seq
         merkle.append(self.peaks, head.position, head.hash)
         match action:
-            case Found(seats, commitment, revoked, restore):
+            case Found(seats, commitment, revoked, restore, held, guest):
+                self.charter.held = held
+                self.charter.keeper, self.charter.keeper_is_guest = guest, guest is not None
                 if restore:
                     self.charter.restored = restore.predecessor, restore.last_agreed
                 self._seat(seats, revoked)

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.chainmail.device.roster.RosterHistory;
 import org.chainmail.protocol.Access;
@@ -53,7 +54,15 @@ final class AuditCommand extends Action {
             survey.add(head, entry, disclosure);
           }
         };
-    return switch (check(audit, firstPass)) {
+    Audit.Finding finding = check(audit, firstPass);
+    List<UserId> revoked =
+        audit.revokedNodesIn(finding).stream().map(Certificate::subject).toList();
+    for (UserId node : revoked) {
+      tell(
+          "The key of node %s has been revoked, and a receipt bears no date. If this file was made after that, whoever holds the key may have signed it."
+              .formatted(node));
+    }
+    return switch (finding) {
       case Audit.Invalid(String reason) -> {
         print(
             "INVALID: %s proves nothing, because %s.".formatted(file, reason),
@@ -67,13 +76,14 @@ final class AuditCommand extends Action {
                 .put("finding", "fork")
                 .put("conversation", evidence.conversation())
                 .put("index", evidence.index())
-                .put("nodes", evidence.nodes().stream().map(Certificate::subject).toList()));
+                .put("nodes", evidence.nodes().stream().map(Certificate::subject).toList())
+                .put("revoked_nodes", revoked));
         yield Exit.ALARM;
       }
       case Audit.SoundExtract sound -> {
         ExtractReport report = new ExtractReport(this, sound, survey, messages, files);
         check(audit, report);
-        report.conclude();
+        report.conclude(revoked);
         yield Exit.DONE;
       }
       case Audit.SoundExport(SignedHead signed, ChainState state) -> {
@@ -83,13 +93,13 @@ final class AuditCommand extends Action {
               new AuditedMessages(survey, roster.cutoffs()::disowns, Optional.empty());
           check(audit, (head, entry, disclosure) -> printMessage(head, entry, disclosure, all));
         }
-        report(signed, state.head());
+        report(signed, state.head(), revoked);
         yield Exit.DONE;
       }
     };
   }
 
-  private void report(SignedHead signed, Head head) {
+  private void report(SignedHead signed, Head head, List<UserId> revokedNodes) {
     Receipt receipt = signed.receipt();
     UserId exporter = signed.member().subject();
     print(
@@ -105,7 +115,8 @@ final class AuditCommand extends Action {
             .put("conversation", receipt.conversation())
             .put("index", head.index())
             .put("hash", head.hash())
-            .put("exported_by", exporter));
+            .put("exported_by", exporter)
+            .put("revoked_nodes", revokedNodes));
   }
 
   private void printMessage(Head head, Entry entry, Disclosure disclosure, AuditedMessages all) {

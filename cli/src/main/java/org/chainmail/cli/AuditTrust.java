@@ -81,7 +81,7 @@ final class AuditTrust {
     if (published.directory != null) {
       return of(anchor, published.directory);
     }
-    warn.accept("Without --directory, a key that has been revoked still counts.");
+    warn.accept("Without --directory, this cannot say whether a key has been revoked.");
     return new Audit(anchor.newTrust(Ed25519.portable()), _ -> false);
   }
 

@@ -2,6 +2,7 @@ package org.chainmail.cli;
 
 import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -61,6 +62,9 @@ final class ContinueCommand extends DeviceAction {
   }
 
   private static Set<UserId> members(Conversation conversation) {
-    return conversation.summary().join().members().keySet();
+    Summary summary = conversation.summary().join();
+    // The records keeper is seated anew by the policy.
+    return Sets.filter(
+        summary.members().keySet(), user -> !summary.charter().guest().equals(Optional.of(user)));
   }
 }

@@ -150,7 +150,7 @@ final class ExtractReport implements Audit.Reader {
     }
   }
 
-  void conclude() {
+  void conclude(List<UserId> revokedNodes) {
     Extent extent = sound.extent();
     long last = extent.last().earlier().index();
     UserId exporter = sound.head().member().subject();
@@ -186,6 +186,7 @@ final class ExtractReport implements Audit.Reader {
             .put("index", last)
             .put("hash", extent.last().earlier().hash())
             .put("exported_by", exporter)
+            .put("revoked_nodes", revokedNodes)
             .put("title", extent.title())
             .put("from", Instant.ofEpochMilli(extent.fromMillis()))
             .put("until", Instant.ofEpochMilli(extent.untilMillis()))

@@ -23,6 +23,7 @@ public enum Refusal {
   TOO_MANY_MEMBERS("a conversation has " + Limits.MEMBERS + " members at most"),
   FORKED("the conversation is frozen, because its history was forked"),
   RESTORED("the relay was restored from a backup meanwhile"),
+  CONTINUED("an admin has continued this conversation in another with the same title"),
   NO_SUCH_SHARD("the relay lacks the shard that one of its nodes offered for this conversation"),
   OUTBOX_FULL("too many sends are already waiting in this conversation"),
   OVER_BUDGET("you have lately stored more than one user's share of the relay's disks"),

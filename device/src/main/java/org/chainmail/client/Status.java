@@ -68,7 +68,7 @@ public record Status(
     REVOCATION_LIST("a current list of revoked devices"),
     DISK_SPACE("room on the relay's disks"),
     SUCCESSOR(
-        "the operator to announce a restore, or an admin to continue the conversation in a successor, because the relay says that it may lack saved entries and takes no more");
+        "the operator to announce a restore, or failing that an admin to continue the conversation in a successor, because the relay says that it may lack saved entries and takes no more");
 
     private final String explanation;
 

@@ -349,7 +349,9 @@ public final class ConversationCore {
             successor -> parts.founder().found(successor, send, watcher),
             why -> steps.afterCommit(() -> watcher.onFailed(why)));
     // The witness first: it may show that entries are missing, and the relay then gets its turn.
-    parts.findings.heads().removals(id, 0, removals -> describeSuccessor(removals, found));
+    // Another admin's successor is known only from the relay's list.
+    parts.readiness.whenCaughtUp(
+        () -> parts.findings.heads().removals(id, 0, shown -> describeSuccessor(shown, found)));
   }
 
   private void describeSuccessor(
@@ -358,9 +360,7 @@ public final class ConversationCore {
     active()
         .whenCaughtUp(
             result.after(
-                it ->
-                    ManualSuccessor.describe(
-                        active().state, it.status(), removals, hasWitness, leavers(), result)));
+                _ -> ManualSuccessor.describe(active(), removals, hasWitness, leavers(), result)));
   }
 
   /** Empty if the device has not heard of this conversation. */

@@ -32,8 +32,8 @@ public record Charter(
     }
     return new Charter(
         policy,
-        keeper,
-        held,
+        found.guest().map(user -> new Keeper(user, true)),
+        found.terms() == Control.Predecessor.Terms.SOLE_AND_HELD,
         found
             .predecessor()
             .filter(cited -> cited.notice().isPresent())

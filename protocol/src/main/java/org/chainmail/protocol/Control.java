@@ -48,20 +48,62 @@ public sealed interface Control {
    * @param notice after a restore, what lets any member found the one successor
    */
   record Predecessor(
-      ConversationId conversation, Head lastAgreed, Hash evidence, Optional<RestoreNotice> notice) {
+      ConversationId conversation,
+      Head lastAgreed,
+      Hash evidence,
+      Optional<RestoreNotice> notice,
+      Terms terms) {
+    /** What a founding binds the successor to. */
+    public enum Terms {
+      NONE,
+      /** For an admin's. Its shard takes no other with the same predecessor and admins. */
+      SOLE,
+      /** It also starts under a legal hold. */
+      SOLE_AND_HELD,
+      /** For a restore's. The first seat is the records keeper's, as a guest. */
+      KEEPER_FIRST;
+
+      public boolean isSole() {
+        return this == SOLE || this == SOLE_AND_HELD;
+      }
+    }
+
+    public Predecessor {
+      if (notice.isPresent() ? terms.isSole() : terms == Terms.KEEPER_FIRST) {
+        throw new MalformedException("those terms are for another kind of successor");
+      }
+    }
+
+    public Predecessor(
+        ConversationId conversation,
+        Head lastAgreed,
+        Hash evidence,
+        Optional<RestoreNotice> notice) {
+      this(conversation, lastAgreed, evidence, notice, Terms.NONE);
+    }
+
     public Predecessor(ConversationId conversation, Head lastAgreed, Hash evidence) {
       this(conversation, lastAgreed, evidence, Optional.empty());
     }
 
     public static Encoder write(Optional<Predecessor> cited, Encoder out) {
-      out.u8(cited.map(it -> it.notice.isPresent() ? 2 : 1).orElse(0));
+      out.u8(cited.map(Predecessor::form).orElse(0));
       cited.ifPresent(it -> it.lastAgreed.write(it.conversation.write(out)).hash(it.evidence));
       cited.flatMap(Predecessor::notice).ifPresent(notice -> out.raw(notice.encode()));
       return out;
     }
 
+    private int form() {
+      return switch (terms) {
+        case NONE -> notice.isPresent() ? 2 : 1;
+        case SOLE -> 3;
+        case SOLE_AND_HELD -> 4;
+        case KEEPER_FIRST -> 5;
+      };
+    }
+
     public static Optional<Predecessor> read(Decoder in) {
-      int form = in.choice(List.of(0, 1, 2));
+      int form = in.choice(List.of(0, 1, 2, 3, 4, 5));
       return form == 0
           ? Optional.empty()
           : Optional.of(
@@ -69,7 +111,13 @@ public sealed interface Control {
                   ConversationId.read(in),
                   Head.read(in),
                   in.hash(),
-                  form == 2 ? Optional.of(RestoreNotice.read(in)) : Optional.empty()));
+                  form == 2 || form == 5 ? Optional.of(RestoreNotice.read(in)) : Optional.empty(),
+                  switch (form) {
+                    case 3 -> Terms.SOLE;
+                    case 4 -> Terms.SOLE_AND_HELD;
+                    case 5 -> Terms.KEEPER_FIRST;
+                    default -> Terms.NONE;
+                  }));
     }
   }
 
@@ -96,6 +144,18 @@ public sealed interface Control {
 
     public Optional<RestoreNotice> notice() {
       return predecessor.flatMap(Predecessor::notice);
+    }
+
+    public Predecessor.Terms terms() {
+      return predecessor.map(Predecessor::terms).orElse(Predecessor.Terms.NONE);
+    }
+
+    /** The records keeper, if seated from the start. */
+    public Optional<UserId> guest() {
+      return members.stream()
+          .findFirst()
+          .filter(_ -> terms() == Predecessor.Terms.KEEPER_FIRST)
+          .map(Seat::user);
     }
 
     @Override

@@ -180,8 +180,7 @@ final class Seating {
               && change.removed().stream()
                   .allMatch(
                       user ->
-                          seatedBy(user, stored).flatMap(by -> by.change().warrant()).orElse(null)
-                              instanceof RecordsPolicy);
+                          seatedBy(user, stored).filter(by -> by.seatsAsKeeper(user)).isPresent());
       case Rota rota ->
           added.isEmpty()
               && seatedBy(rota.role(), stored).isPresent()

@@ -50,6 +50,10 @@ public record KnownSuccessor(
   public static void onFounded(ConversationId id, Control.Found found, DeviceStore store) {
     found
         .predecessor()
+        .filter(cited -> cited.notice().isEmpty())
+        .ifPresent(cited -> Continuations.onFounded(id, cited, store));
+    found
+        .predecessor()
         .filter(cited -> cited.notice().isPresent())
         .ifPresent(
             cited -> {

@@ -109,24 +109,6 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
         : SuccessorSeats.of(old).stream().filter(seat -> changed.contains(seat.user())).toList();
   }
 
-  /** Whether a legal hold stood at the restore, and the successor has had none. */
-  public boolean hasLostHold() {
-    boolean wasHeld =
-        old.access().charter().held() || of(old, store).filter(OldChain::hasLostHold).isPresent();
-    // A joiner cannot see whether one was lifted, and by then others have long since written.
-    return wasHeld && successor.origin().oldest() == 0 && !hasHoldEntry();
-  }
-
-  private boolean hasHoldEntry() {
-    for (long from = 0; from <= successor.head().index(); from += SCAN_ENTRIES) {
-      if (store.entries(successor.id(), from, from + SCAN_ENTRIES - 1).stream()
-          .anyMatch(stored -> stored.entry().header().kind() == Kind.HOLD)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** This device's doubts of the old chain's seats, less those that the successor has answered. */
   Cutoffs doubts() {
     Cutoffs own = old.roster().cutoffs();

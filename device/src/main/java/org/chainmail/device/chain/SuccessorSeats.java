@@ -56,10 +56,18 @@ public final class SuccessorSeats {
    * settle what a revoked device did too late, so the founder may doubt any of that. What this
    * device doubts and the founder did not is left to {@link LostRights}.
    */
-  public static boolean bearOut(KnownSuccessor.Claim claim, ConversationState old) {
+  public static boolean bearOut(
+      KnownSuccessor.Claim claim, Control.Predecessor.Terms terms, ConversationState old) {
     long cited = claim.lastAgreed().index();
+    List<Control.Seat> seats = claim.seats();
+    if (terms == Control.Predecessor.Terms.KEEPER_FIRST) {
+      if (seats.isEmpty() || !isGuestsSeat(seats.getFirst(), cited, old)) {
+        return false;
+      }
+      seats = seats.subList(1, seats.size());
+    }
     Hash held = old.hashAt(cited);
-    Map<UserId, Boolean> claimed = rights(claim.seats());
+    Map<UserId, Boolean> claimed = rights(seats);
     Map<UserId, Boolean> listed = listed(old.view().access());
     for (UserId user : changedAfter(cited, old.view())) {
       listed.remove(user);
@@ -75,6 +83,22 @@ public final class SuccessorSeats {
     return (held == null || held.equals(claim.lastAgreed().hash()))
         && covers(claimed, rights(confirmed(listed, strictest)))
         && covers(rights(confirmed(listed, mildest)), claimed);
+  }
+
+  private static boolean isGuestsSeat(Control.Seat seat, long index, ConversationState old) {
+    boolean changed = changedAfter(index, old.view()).contains(seat.user());
+    return !seat.admin()
+        && (changed
+            ? wasGuestAt(index, seat.user(), old) && !wasOutAt(index, seat.user(), old)
+            : old.view().access().charter().guest().equals(Optional.of(seat.user())));
+  }
+
+  private static boolean wasOutAt(long index, UserId user, ConversationState old) {
+    return old.roster().steps().reversed().stream()
+        .filter(step -> step.index() <= index && step.names(user))
+        .findFirst()
+        .filter(step -> !Seats.usersAddedBy(step.control()).contains(user))
+        .isPresent();
   }
 
   private static boolean covers(Map<UserId, Boolean> more, Map<UserId, Boolean> fewer) {
@@ -127,6 +151,9 @@ public final class SuccessorSeats {
       }
     }
     List<StoredEntry> founding = old.roster().isFromFounding() ? old.entries(0, 0) : List.of();
+    if (wasFirstGuest(user, old)) {
+      return Optional.empty();
+    }
     return founding.isEmpty()
         ? otherwise
         : Optional.ofNullable(
@@ -138,9 +165,14 @@ public final class SuccessorSeats {
     return old.roster().steps().reversed().stream()
         .filter(step -> step.index() <= index && step.admitted().contains(user))
         .findFirst()
-        .flatMap(RosterStep::warrant)
-        .filter(RecordsPolicy.class::isInstance)
-        .isPresent();
+        .map(step -> step.warrant().filter(RecordsPolicy.class::isInstance).isPresent())
+        .orElseGet(() -> wasFirstGuest(user, old));
+  }
+
+  private static boolean wasFirstGuest(UserId user, ConversationState old) {
+    return old.entries(0, 0).stream()
+        .map(first -> ((Control.Found) Control.of(first.entry())).guest())
+        .anyMatch(Optional.of(user)::equals);
   }
 
   private static Map<UserId, Boolean> rights(List<Control.Seat> seats) {

@@ -38,6 +38,14 @@ public record Verifier(
     return revocations.isRevoked(certificate);
   }
 
+  /**
+   * Whether an authentic receipt can show that entries are missing. A revoked key must hold up no
+   * live conversation, but what it signed for may well be what a restore has lost.
+   */
+  public boolean canOwe(ConversationState state, Receipt receipt) {
+    return !isRevoked(receipt.node().id()) || state.isRestored();
+  }
+
   /** The first whose entry was not signed for its position. */
   public <T> Optional<T> firstForged(
       List<T> all, Function<T, Entry> entry, Function<T, Head> head) {

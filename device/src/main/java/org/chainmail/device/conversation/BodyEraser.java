@@ -7,7 +7,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Control;
@@ -133,8 +133,7 @@ public record BodyEraser(
     List<ConversationId> line = successors.line(id);
     View newest = conversations.get(line.getLast()).state.view();
     return !line.stream().allMatch(part -> conversations.get(part).gap.isCurrent())
-        || newest.access().charter().held()
-        || OldChain.of(newest, store).filter(OldChain::hasLostHold).isPresent();
+        || LostHolds.binds(newest, store);
   }
 
   private boolean isUpheld(Order order) {

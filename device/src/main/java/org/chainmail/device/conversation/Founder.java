@@ -56,7 +56,15 @@ public record Founder(
   }
 
   private void queue(Founding founding, SendId send, SendWatcher watcher) {
-    OptionalInt shard = nodes.pickShard(steps.chance());
+    // Rival successors must meet in one shard, which then takes only the first.
+    OptionalInt shard =
+        nodes.pickShard(
+            count ->
+                founding
+                    .draft()
+                    .predecessor()
+                    .map(cited -> Math.floorMod(cited.conversation().founding().a(), count))
+                    .orElseGet(() -> steps.chance().nextInt(count)));
     if (shard.isEmpty()) {
       String why = "the relay takes no new conversations until its operator adds shards";
       steps.afterCommit(() -> watcher.onFailed(new ChainmailException(why)));

@@ -233,7 +233,26 @@ public final class HeadFindings implements Chains {
   }
 
   @Override
+  public void renewReceipt(ConversationId conversation) {
+    ActiveConversation active = conversations.get(conversation);
+    long ticket = active.gap.refresh();
+    active.waiters.until(
+        () -> {
+          if (!active.gap.isAnswered(ticket)) {
+            return active.state.view().standing().isForked();
+          }
+          if (!isRevoked(Objects.requireNonNull(active.state.view().receipt()).node().id())) {
+            heads.rounds().announce(conversation);
+          }
+          return true;
+        });
+  }
+
+  @Override
   public void behind(Receipt receipt, long through) {
+    if (!verifier.canOwe(conversations.get(receipt.conversation()).state, receipt)) {
+      return;
+    }
     ActiveConversation conversation = conversations.review(receipt.conversation());
     conversation.intake.owe(receipt, through);
     if (conversation.state.isRestored()) {

@@ -12,7 +12,9 @@ import org.chainmail.client.NewConversation;
 import org.chainmail.client.Status;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.SuccessorSeats;
 import org.chainmail.device.host.Callback;
@@ -20,6 +22,7 @@ import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
@@ -39,22 +42,35 @@ public final class ManualSuccessor {
    * @param removals from any branch, this device's own included; empty if no witness answered
    */
   public static void describe(
-      ConversationState state,
-      Status status,
+      ActiveConversation old,
       Optional<List<RosterChange>> removals,
       boolean hasWitness,
       List<UserId> leavers,
       Callback<NewConversation> result) {
 
+    ConversationState state = old.state;
+    Status status = old.summary().status();
     View view = state.view();
     UserId self = state.user();
     Cutoffs cutoffs = state.roster().cutoffs();
     Set<UserId> removed = removedElsewhere(state, removals.orElse(List.of()));
 
+    Optional<ConversationId> earlier =
+        Continuations.of(view, state.store())
+            .filter(next -> !removed.contains(founderOf(next, state)));
+    boolean restorable = state.isRestored() || (old.gap.isClosed() && !view.standing().isForked());
     if (!view.access().isAdmin(self)
         || cutoffs.isUnconfirmed(self)
         || cutoffs.isUnconfirmedAdmin(self)) {
       result.fail("only an admin can continue a conversation in a successor");
+    } else if (earlier.isPresent()) {
+      result.fail(
+          "%s has continued it already: go on in %s"
+              .formatted(founderOf(earlier.get(), state), earlier.get()));
+    } else if (restorable && !old.hasFalseSuccessor()) {
+      result.fail(
+          "the relay was restored from a backup, and this conversation goes on by itself once the"
+              + " operator has run 'chainmail cluster resume': send in it as before");
     } else if (!status.isStopped() && status.missing().isEmpty()) {
       result.fail("this conversation is in order, so it needs no successor: go on in it");
     } else if (removals.isEmpty() && !view.standing().isForked() && hasWitness) {
@@ -75,13 +91,24 @@ public final class ManualSuccessor {
     }
   }
 
+  private static UserId founderOf(ConversationId successor, ConversationState old) {
+    return old.store().entries(successor, 0, 0).getFirst().entry().sender().subject();
+  }
+
   private static Control.Predecessor citation(ConversationState state) {
     Optional<Alarm.Fork> fork = state.view().standing().fork();
     long index =
         Math.max(0, fork.map(Alarm.Fork::agreedAtMost).orElse(state.view().head().index()));
     Head lastAgreed = new Head(index, Objects.requireNonNullElse(state.hashAt(index), Hash.ZERO));
     Hash evidence = fork.map(alarm -> alarm.evidence().digest()).orElse(Hash.ZERO);
-    return new Control.Predecessor(state.id(), lastAgreed, evidence);
+    return new Control.Predecessor(
+        state.id(),
+        lastAgreed,
+        evidence,
+        Optional.empty(),
+        LostHolds.binds(state.view(), state.store())
+            ? Control.Predecessor.Terms.SOLE_AND_HELD
+            : Control.Predecessor.Terms.SOLE);
   }
 
   private static Set<UserId> removedElsewhere(

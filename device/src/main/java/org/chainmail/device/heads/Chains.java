@@ -38,6 +38,9 @@ public interface Chains {
    */
   void behind(Receipt receipt, long through);
 
+  /** The key that signed the chain's receipt is revoked, so the relay must sign for it again. */
+  default void renewReceipt(ConversationId conversation) {}
+
   /** The evidence is checked. Keep it durably, and freeze its conversation. */
   void forked(Evidence evidence);
 

@@ -28,7 +28,8 @@ import org.chainmail.wire.witness.RosterProof;
 
 /**
  * Checks what the witness or another member shows, and tells the device what it proves. Nothing
- * that is unsigned, or signed by a revoked key, has any effect.
+ * that is unsigned has any effect. The witness takes nothing from a revoked key, so the evidence
+ * and removals that it holds are from before.
  */
 final class Examiner {
   private static final int REMEMBERED_OLD_HEADS = 1024;
@@ -60,8 +61,7 @@ final class Examiner {
     if (chain.isEmpty() || chain.get().evidence().isPresent()) {
       return;
     }
-    if (evidence.conversation().equals(conversation)
-        && evidence.flaw(trust, chains::isRevoked).isEmpty()) {
+    if (evidence.conversation().equals(conversation) && evidence.flaw(trust).isEmpty()) {
       chains.forked(evidence);
     }
   }
@@ -188,7 +188,7 @@ final class Examiner {
     } else if (through > chains.headIndex(receipt.conversation())) {
       // An honest relay refuses an outsider, so only a member is owed the entries.
       boolean owed = admitted || (chain != null && chain.access().isMember(self.subject()));
-      if (owed && isCredible(receipt)) {
+      if (owed && receipt.isAuthentic(trust)) {
         chains.behind(receipt, through);
       }
     }
@@ -222,7 +222,7 @@ final class Examiner {
     // As if withheld: a witness must not be able to block a successor.
     return MalformedException.orEmpty(
         () ->
-            isCredible(Receipt.decode(proof.getReceipt().toByteArray()))
+            Receipt.decode(proof.getReceipt().toByteArray()).isAuthentic(trust)
                 ? Optional.of(RosterChange.provedBy(proof, conversation))
                 : Optional.empty());
   }
@@ -235,7 +235,7 @@ final class Examiner {
     UserId user = self.subject();
     boolean sound =
         change.index() == 0
-            || isCredible(Receipt.decode(dossier.getSeat().getReceipt().toByteArray()));
+            || Receipt.decode(dossier.getSeat().getReceipt().toByteArray()).isAuthentic(trust);
     return Optional.of(change)
         .filter(_ -> sound && (change.added().contains(user) || change.removed().contains(user)));
   }

@@ -355,7 +355,9 @@ final class Reconciler {
       seenLagging.add(conversation);
       return false;
     }
-    if (chain != null && !chains.isRevoked(chain.receipt().node().id())) {
+    if (chain != null && chains.isRevoked(chain.receipt().node().id())) {
+      chains.renewReceipt(conversation);
+    } else if (chain != null) {
       Reports.lacking(chain, held, shouldCountersign(conversation, chain, held), chance.get())
           .ifPresent(draft::report);
       held.getUnresolvedList().stream()

@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.random.RandomGenerator;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.store.DeviceStore;
@@ -89,12 +89,16 @@ public final class RelayNodes {
     return IntStream.range(0, shards()).anyMatch(shard -> !isClosed(shard));
   }
 
-  /** For a new conversation. A closed shard never opens again, so it is never given. */
-  public OptionalInt pickShard(RandomGenerator chance) {
+  /**
+   * For a new conversation. A closed shard never opens again, so it is never given.
+   *
+   * @param choice gives a number below the one that it is given
+   */
+  public OptionalInt pickShard(IntUnaryOperator choice) {
     int[] open = IntStream.range(0, shards()).filter(shard -> !isClosed(shard)).toArray();
     return open.length == 0
         ? OptionalInt.empty()
-        : OptionalInt.of(open[chance.nextInt(open.length)]);
+        : OptionalInt.of(open[choice.applyAsInt(open.length)]);
   }
 
   /** The addresses from enrolment always follow, so no node can strand the device. */

@@ -143,7 +143,7 @@ public final class Intake {
     Receipt receipt = owed.receipt();
     long head = state.view().head().index();
     long untilOverdue = owed.sinceMillis() + OVERDUE_MILLIS - state.steps().wallMillis();
-    if (verifier.isRevoked(receipt.node().id())) {
+    if (!verifier.canOwe(state, receipt)) {
       setDebt(null);
     } else if (head >= owed.through()) {
       setDebt(null);
@@ -207,6 +207,8 @@ public final class Intake {
       }
       if (answersRead && covered < head) {
         state.showReceipt();
+      } else if (covered == head && hasRevokedReceipt()) {
+        state.put(state.view().withChain(state.view().chain(), receipt));
       }
     } else if (delivery.getIndex() <= head + 1) {
       extend(
@@ -221,6 +223,11 @@ public final class Intake {
       }
       owe(receipt, covered);
     }
+  }
+
+  private boolean hasRevokedReceipt() {
+    Receipt held = state.view().receipt();
+    return held != null && verifier.isRevoked(held.node().id());
   }
 
   private void extend(EntryPage page, Receipt receipt, Delivery delivery) throws BrokenChain {

@@ -1,5 +1,6 @@
 package org.chainmail.device.restoring;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -7,9 +8,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.client.NewConversation;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.OldChain;
@@ -140,7 +144,7 @@ public final class Restoration implements ActiveConversation.Restorer {
         Stream.concat(
                 known.sound().stream(),
                 ready.stream()
-                    .filter(claim -> SuccessorSeats.bearOut(claim, old.state))
+                    .filter(claim -> SuccessorSeats.bearOut(claim, termsOf(claim.id()), old.state))
                     .map(KnownSuccessor.Claim::id))
             .distinct()
             .sorted(Comparator.comparingLong(this::announcedAtMillis))
@@ -153,6 +157,14 @@ public final class Restoration implements ActiveConversation.Restorer {
     old.waiters.wake();
     old.outboxInUse().ifPresent(Outbox::wake);
     sound.forEach(next -> conversations.get(next).state.markChanged());
+  }
+
+  private Control.Predecessor.Terms termsOf(ConversationId successor) {
+    Origin origin = conversations.get(successor).state.view().origin();
+    return origin
+        .predecessor()
+        .map(Control.Predecessor::terms)
+        .orElse(Control.Predecessor.Terms.NONE);
   }
 
   private long announcedAtMillis(ConversationId successor) {
@@ -212,9 +224,20 @@ public final class Restoration implements ActiveConversation.Restorer {
     KnownSuccessor known = KnownSuccessor.of(state.id(), store);
     List<Warrant.LostRemoval> lost =
         WitnessedLosses.of(state.id(), store).removalsAfter(view.head().index());
-    List<Control.Seat> seats = SuccessorSeats.of(state);
+    List<Control.Seat> seats = new ArrayList<>(SuccessorSeats.of(state));
+    // A hold must not have to wait until somebody else writes.
+    boolean asGuest = view.access().charter().guest().equals(Optional.of(state.user()));
+    if (asGuest) {
+      seats.addFirst(new Control.Seat(state.user(), false));
+    }
     RestoreNotice notice = successors.noticeFor(view).orElse(null);
     String title = titleOf(view).orElse(null);
+    if (lacksSuccessor(known) && Continuations.of(view, store).isPresent()) {
+      if (OldChainExaminer.hasAllItCanGet(old) && !old.outbox().endThoseThatStay()) {
+        old.outbox().refuseAll(Refusal.CONTINUED);
+      }
+      return;
+    }
     if (notice == null
         || !lacksSuccessor(known)
         || !OldChainExaminer.hasAllItCanGet(old)
@@ -227,7 +250,12 @@ public final class Restoration implements ActiveConversation.Restorer {
       return;
     }
     Control.Predecessor cited =
-        new Control.Predecessor(state.id(), view.head(), Hash.ZERO, Optional.of(notice));
+        new Control.Predecessor(
+            state.id(),
+            view.head(),
+            Hash.ZERO,
+            Optional.of(notice),
+            asGuest ? Control.Predecessor.Terms.KEEPER_FIRST : Control.Predecessor.Terms.NONE);
     Founding founding =
         Founding.of(
             new NewConversation(title, seats, Optional.of(cited)), state.self(), steps.secrets());

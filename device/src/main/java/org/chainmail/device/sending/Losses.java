@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.chain.LostRights;
 import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.Seats;
@@ -26,10 +27,11 @@ record Losses(Revocations revocations, AuthorityClock clock) {
   /** What the old chain or the witness holds, and the founder did not know of. */
   Optional<Supplier<Optional<Control>>> toRepeat(ConversationState state) {
     OldChain old = OldChain.of(state.view(), state.store()).orElse(null);
-    if (old == null) {
-      return Optional.empty();
-    }
     Access access = state.view().access();
+    if (old == null) {
+      // Where an admin has gone on by hand, the rules let only the keeper place one.
+      return access.charter().isKeeper(state.user()) ? holdToRepeat(state) : Optional.empty();
+    }
     boolean admin = access.isAdmin(state.user());
     for (Warrant.LostRemoval lost : old.removals()) {
       Control.Members change = lost.change(access);
@@ -44,8 +46,9 @@ record Losses(Revocations revocations, AuthorityClock clock) {
             () -> Optional.<Control>of(new Control.Members(left, List.of())).filter(_ -> admin));
       }
     }
-    if (old.hasLostHold()) {
-      return Optional.of(() -> Optional.of(new Control.Hold(true)));
+    Optional<Supplier<Optional<Control>>> hold = holdToRepeat(state);
+    if (hold.isPresent()) {
+      return hold;
     }
     List<Control.Seat> seats =
         old.seats().stream()
@@ -59,6 +62,12 @@ record Losses(Revocations revocations, AuthorityClock clock) {
             .filter(seat -> isFromPresentAdmin(seat, old, state))
             .toList();
     return seats.isEmpty() ? Optional.empty() : Optional.of(() -> change(Set.of(), seats, access));
+  }
+
+  private static Optional<Supplier<Optional<Control>>> holdToRepeat(ConversationState state) {
+    return LostHolds.isOwedIn(state.view(), state.store())
+        ? Optional.of(() -> Optional.of(new Control.Hold(true)))
+        : Optional.empty();
   }
 
   /** A relay can lengthen the old chain for ever, with the help of any admin that it once had. */

@@ -14,6 +14,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.OldChain;
@@ -268,7 +269,7 @@ public final class Outbox {
     if (flight != null && state.view().chain().lastSeq(state.device()) >= flight.run.firstSeq()) {
       conclude(flight);
     }
-    if (isShardMissing()) {
+    if (isShardMissing() || hasLostToRival()) {
       return;
     }
     if (flight == null || mustReview || !isStillWanted(flight.run)) {
@@ -320,6 +321,23 @@ public final class Outbox {
     return true;
   }
 
+  /** Two admins may continue a conversation at once. The relay takes the first. */
+  private boolean hasLostToRival() {
+    if (!isFrozen()
+        || pending().isEmpty()
+        || !(pending().getFirst().intent() instanceof Outgoing.Change(Control.Found found))) {
+      return false;
+    }
+    task.in(OTHER_PARTS_MILLIS);
+    boolean lost = Continuations.hasRival(state.id(), found, store);
+    if (lost) {
+      outcomes.refuse(pending().getFirst(), Refusal.CONTINUED);
+      flight = null;
+      window.onEnded(state.id(), steps.nowMillis());
+    }
+    return lost;
+  }
+
   /** Nothing more can land here, so sends only wait, or expire, until they can move on. */
   private void divert(List<Outgoing> sends) {
     flight = null;
@@ -348,6 +366,12 @@ public final class Outbox {
     boolean any = outcomes.endThoseThatStay();
     adopted |= any;
     return any;
+  }
+
+  /** For those of a restored conversation that never left, if it has no successor to take them. */
+  public void refuseAll(Refusal why) {
+    outcomes.refuseAll(why, _ -> true);
+    task.soon();
   }
 
   /** Hands every pending send, in order, to the outbox of this conversation's successor. */

@@ -12,6 +12,7 @@ import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
@@ -84,6 +85,11 @@ final class Sealer {
                 : control);
     if (fault != null) {
       reject(send, refusalFor(fault));
+      return;
+    }
+    if (control.kind() == Kind.ERASE && LostHolds.isOwedIn(state.view(), state.store())) {
+      run.entries.clear();
+      reject(send, Refusal.ON_HOLD);
       return;
     }
     SeatCheck check =

@@ -165,7 +165,10 @@ public record Warrants(
         .filter(
             policy ->
                 policy.keeper().isPresent()
-                    ? policy.coversChats() || charter.policy() > 0 || !isChat(state)
+                    ? policy.coversChats()
+                        || charter.policy() > 0
+                        || charter.keeper().isPresent()
+                        || !isChat(state)
                     : charter.keeper().isPresent())
         // A keeper who is the last member holds the only keys, and stays to hand them to the next.
         .filter(policy -> policy.keeper().isPresent() || !view.chosenMembers().isEmpty())

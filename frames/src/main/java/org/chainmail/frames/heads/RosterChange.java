@@ -1,6 +1,7 @@
 package org.chainmail.frames.heads;
 
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -8,6 +9,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Statement;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.ProvenEntry;
@@ -64,6 +66,12 @@ public record RosterChange(Entry entry, Head previous, Head head, Control.Member
 
   public List<UserId> added() {
     return change.added().stream().map(Control.Seat::user).toList();
+  }
+
+  public boolean seatsAsKeeper(UserId user) {
+    return change.warrant().orElse(null) instanceof RecordsPolicy
+        || (Control.of(entry) instanceof Control.Found found
+            && found.guest().equals(Optional.of(user)));
   }
 
   public boolean makesAdmin(UserId user) {

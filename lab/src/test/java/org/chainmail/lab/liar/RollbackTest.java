@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.client.Device;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
@@ -55,7 +56,9 @@ class RollbackTest extends Story {
     assertThat(successor.title()).isEqualTo("Ward 7");
     assertThat(successor.members()).containsOnlyKeys(alice.user(), bob.user());
     assertThat(successor.predecessor())
-        .contains(new Control.Predecessor(ward, old.head(), Hash.ZERO));
+        .contains(
+            new Control.Predecessor(
+                ward, old.head(), Hash.ZERO, Optional.empty(), Control.Predecessor.Terms.SOLE));
   }
 
   /** Gives an admin who was offline from the backup on. Nobody else is online. */

@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -64,6 +65,20 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
     return check(file, (_, _, _) -> {});
   }
 
+  /**
+   * The nodes behind a finding whose keys have been revoked. No receipt says when it was signed.
+   */
+  public List<Certificate> revokedNodesIn(Finding finding) {
+    Collection<Certificate> nodes =
+        switch (finding) {
+          case ProvenFork fork -> fork.evidence().nodes();
+          case SoundExport sound -> List.of(sound.head().receipt().node());
+          case SoundExtract sound -> List.of(sound.head().receipt().node());
+          case Invalid _ -> List.of();
+        };
+    return nodes.stream().filter(node -> revoked.test(node.id())).toList();
+  }
+
   /** Its memory does not grow with the length of an export. */
   public Finding check(InputStream file, Reader reader) throws IOException {
     try {
@@ -73,7 +88,7 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
       }
       if (Arrays.equals(magic, Evidence.MAGIC)) {
         Evidence evidence = Evidence.decode(Bytes.concat(magic, file.readNBytes(EVIDENCE_BYTES)));
-        Optional<String> flaw = evidence.flaw(trust, revoked);
+        Optional<String> flaw = evidence.flaw(trust);
         return flaw.isPresent() ? new Invalid(flaw.get()) : new ProvenFork(evidence);
       }
       return new Invalid("it is neither evidence nor an export");
@@ -87,10 +102,7 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
     if (!export.head().isAuthentic(trust)) {
       return new Invalid("its head is not signed by a relay node and a device of this authority");
     }
-    Certificate node = export.head().receipt().node();
-    if (revoked.test(node.id())) {
-      return new Invalid("the key of node " + node.subject() + " is revoked");
-    }
+
     Optional<Extent> extent = export.extent();
     ChainState start =
         extent

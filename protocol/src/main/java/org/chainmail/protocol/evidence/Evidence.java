@@ -28,11 +28,23 @@ public record Evidence(Receipt shorter, Receipt longer, List<PrefixProof> proofs
   static final byte[] MAGIC = "CMEV".getBytes(StandardCharsets.US_ASCII);
 
   /**
-   * Why this proves nothing, as a clause, or empty if it proves a fork. Needs no network.
+   * As {@link #flaw(Trust)}, for evidence that may have been made just now. Whoever stole a key can
+   * go on signing with it.
    *
    * @param revoked whether the authority has revoked the certificate with this id
    */
   public Optional<String> flaw(Trust trust, Predicate<Hash> revoked) {
+    return flaw(trust)
+        .or(
+            () ->
+                nodes().stream()
+                    .filter(node -> revoked.test(node.id()))
+                    .findFirst()
+                    .map(node -> "the key of node " + node.subject() + " is revoked"));
+  }
+
+  /** Why this proves nothing, as a clause, or empty if it proves a fork. Needs no network. */
+  public Optional<String> flaw(Trust trust) {
     if (!showsContradiction()) {
       return Optional.of(
           "it does not show that its receipts contradict each other, in order and with no needless"
@@ -43,9 +55,6 @@ public record Evidence(Receipt shorter, Receipt longer, List<PrefixProof> proofs
         return Optional.of(
             "no relay node of this authority signed its receipt for entry "
                 + receipt.head().index());
-      }
-      if (revoked.test(receipt.node().id())) {
-        return Optional.of("the key of node " + receipt.node().subject() + " is revoked");
       }
     }
     return Optional.empty();

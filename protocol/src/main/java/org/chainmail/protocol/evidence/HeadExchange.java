@@ -45,7 +45,11 @@ public record HeadExchange(Receipt own, Prover prover, Trust trust, Predicate<Ha
       return new Comparison.Forked(evidence);
     }
     Receipt theirs = code.head().receipt();
-    if (revoked.test(theirs.node().id()) || revoked.test(own.node().id())) {
+    boolean accusesRevokedKey =
+        code.reply() instanceof HeadCode.Accusation(Evidence evidence)
+            && evidence.conversation().equals(own.conversation())
+            && evidence.flaw(trust).isEmpty();
+    if (accusesRevokedKey || revoked.test(theirs.node().id()) || revoked.test(own.node().id())) {
       return new Comparison.Incomparable(Obstacle.REVOKED_NODE);
     }
     Comparison verdict = compare(theirs);

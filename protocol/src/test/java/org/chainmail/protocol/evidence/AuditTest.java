@@ -38,10 +38,15 @@ class AuditTest {
   }
 
   @Test
-  void evidenceFailsUnderAnotherAuthorityOrARevokedNode() throws IOException {
+  void evidenceFailsUnderAnotherAuthority() throws IOException {
     assertThat(reason(new Audit(new Ward().trust, _ -> false), evidence.encode()))
         .contains("no relay node of this authority");
-    assertThat(reason(new Audit(ward.trust, _ -> true), evidence.encode())).contains("revoked");
+  }
+
+  @Test
+  void evidenceOutlastsTheKeyThatItConvicts() throws IOException {
+    assertThat(new Audit(ward.trust, _ -> true).check(new ByteArrayInputStream(evidence.encode())))
+        .isInstanceOf(Audit.ProvenFork.class);
   }
 
   @Test

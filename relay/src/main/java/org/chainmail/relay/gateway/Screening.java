@@ -142,20 +142,23 @@ final class Screening {
     if (!shown.getLateErasure().isEmpty()) {
       // The shard checks the rest, against the old chain.
       LateErasure order = LateErasure.decode(shown.getLateErasure().toByteArray());
-      requireGoodStanding(order.receipt());
+      requireAuthentic(order.receipt());
+      if (isRevoked.test(order.receipt().node().id())) {
+        throw new MalformedException("the key that signed its receipt has been revoked");
+      }
       return order.part().shard();
     }
     Receipt receipt = Receipt.decode(shown.getReceipt().toByteArray());
-    requireGoodStanding(receipt);
+    requireAuthentic(receipt);
     if (shown.hasLost()) {
       requireCovered(shown.getLost(), Protos.hashes(shown.getPathList()), receipt);
     }
     return receipt.conversation().shard();
   }
 
-  private void requireGoodStanding(Receipt receipt) {
-    if (isRevoked.test(receipt.node().id()) || !receipt.isAuthentic(trust)) {
-      throw new MalformedException("the receipt is not signed by a relay node in good standing");
+  private void requireAuthentic(Receipt receipt) {
+    if (!receipt.isAuthentic(trust)) {
+      throw new MalformedException("the receipt is not signed by a relay node");
     }
   }
 

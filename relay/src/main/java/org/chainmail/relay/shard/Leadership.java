@@ -323,8 +323,14 @@ final class Leadership {
     if (!shown.getLateErasure().isEmpty()) {
       return obey(LateErasure.decode(shown.getLateErasure().toByteArray()));
     }
-    CompletableFuture<RelayFrame> examined =
-        freezeIfLacking(Receipt.decode(shown.getReceipt().toByteArray()));
+    Receipt receipt = Receipt.decode(shown.getReceipt().toByteArray());
+    // A closed shard has nothing left to freeze, and its lost hosts' keys are often revoked.
+    if (services.directory().isRevoked(receipt.node().id())
+        && !services.cluster().mayHaveLostData(shard)) {
+      throw new RequestRefused(
+          Failure.Reason.MALFORMED, "the key that signed the receipt has been revoked");
+    }
+    CompletableFuture<RelayFrame> examined = freezeIfLacking(receipt);
     return shown.hasLost() ? examined.thenCompose(_ -> takeBack(shown.getLost())) : examined;
   }
 

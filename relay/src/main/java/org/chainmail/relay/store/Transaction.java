@@ -231,7 +231,7 @@ public final class Transaction {
     ConversationId conversation = last.conversation();
     boolean founds = chain.length() == 0;
     Changes changes = new Changes();
-    if (founds && !SuccessorClaims.claim(store, run.fits().steps().getFirst().state(), changes)) {
+    if (founds && !SuccessorClaims.claim(store, run.entries().getFirst(), changes)) {
       return 0;
     }
     Access earlier = store.chain(conversation).state().access();

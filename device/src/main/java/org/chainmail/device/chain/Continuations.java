@@ -1,0 +1,95 @@
+package org.chainmail.device.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Encoder;
+
+/** The successors that admins have founded by hand, among this device's conversations. */
+public final class Continuations {
+  private static final String NOTE = "continuations";
+
+  private record Citing(ConversationId old, ConversationId successor) {}
+
+  private Continuations() {}
+
+  /** The one in which a conversation goes on, as far as the device has seen. */
+  public static Optional<ConversationId> of(View old, DeviceStore store) {
+    return all(store).stream()
+        .filter(each -> each.old.equals(old.id()))
+        .map(Citing::successor)
+        .filter(next -> isFoundedByAdmin(next, old, store))
+        .findFirst();
+  }
+
+  /** Anyone can cite a predecessor, and so can an admin who was put out in lost entries. */
+  static boolean isFoundedByAdmin(ConversationId successor, View old, DeviceStore store) {
+    WitnessedLosses lost = WitnessedLosses.of(old.id(), store);
+    long head = old.head().index();
+    return store.entries(successor, 0, 0).stream()
+        .map(StoredEntry::entry)
+        .filter(founding -> !old.access().revoked().contains(founding.header().device()))
+        .map(founding -> founding.sender().subject())
+        .filter(user -> !lost.demotedAfter(head).contains(user))
+        .filter(
+            user -> lost.removalsAfter(head).stream().noneMatch(it -> it.removed().contains(user)))
+        .anyMatch(
+            user -> old.access().isAdmin(user) && !old.roster().cutoffs().isUnconfirmedAdmin(user));
+  }
+
+  /** Whether the shard has taken another founding in the place of this one. */
+  public static boolean hasRival(ConversationId own, Control.Found found, DeviceStore store) {
+    return found.terms().isSole()
+        && all(store).stream()
+            .filter(each -> each.old.equals(found.predecessor().orElseThrow().conversation()))
+            .map(Citing::successor)
+            .filter(other -> !other.equals(own) && other.shard() == own.shard())
+            .flatMap(other -> store.entries(other, 0, 0).stream())
+            .map(first -> (Control.Found) Control.of(first.entry()))
+            .anyMatch(rival -> rival.terms().isSole() && admins(rival).equals(admins(found)));
+  }
+
+  private static Set<Control.Seat> admins(Control.Found found) {
+    return found.members().stream().filter(Control.Seat::admin).collect(Collectors.toSet());
+  }
+
+  static void onFounded(ConversationId id, Control.Predecessor cited, DeviceStore store) {
+    Citing citing = new Citing(cited.conversation(), id);
+    save(Stream.concat(all(store).stream(), Stream.of(citing)).distinct().toList(), store);
+  }
+
+  private static List<Citing> all(DeviceStore store) {
+    return store
+        .note(NOTE, in -> in.list(d -> new Citing(ConversationId.read(d), ConversationId.read(d))))
+        .orElseGet(() -> save(search(store), store));
+  }
+
+  /** Earlier releases kept no list. */
+  private static List<Citing> search(DeviceStore store) {
+    List<Citing> found = new ArrayList<>();
+    for (ConversationId id : store.conversations()) {
+      Optional.ofNullable(store.view(id))
+          .flatMap(view -> view.origin().predecessor())
+          .filter(cited -> cited.notice().isEmpty())
+          .ifPresent(cited -> found.add(new Citing(cited.conversation(), id)));
+    }
+    return found;
+  }
+
+  private static List<Citing> save(List<Citing> all, DeviceStore store) {
+    store.putNote(
+        NOTE,
+        new Encoder()
+            .list(all, (each, out) -> each.successor.write(each.old.write(out)))
+            .toBytes());
+    return all;
+  }
+}

@@ -1,0 +1,105 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.chainmail.client.ChainmailException;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.content.Content;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.junit.jupiter.api.Test;
+
+/** After a restore a ward has one successor, whatever its admins do by hand. */
+class OneSuccessorTest extends DisasterWard {
+  @Test
+  void anAdminCannotContinueByHandWhatTheOperatorWillResume() {
+    loseAllSince(relay.backUp());
+    relay.addShard();
+    post(sister, Content.of("give dose"));
+    List<String> failures = new ArrayList<>();
+
+    sister.run(
+        it ->
+            it.conversation(ward)
+                .continueInSuccessor(
+                    it.newSendId(),
+                    new SendWatcher() {
+                      @Override
+                      public void onFailed(ChainmailException why) {
+                        failures.add(why.getMessage());
+                      }
+                    }));
+    settle();
+
+    assertThat(failures).singleElement().asString().contains("cluster resume");
+  }
+
+  @Test
+  void aWardThatAnEarlierReleaseContinuedByHandGetsNoSecondSuccessor() {
+    loseAllSince(relay.backUp());
+    relay.addShard();
+    settle();
+    foundCitingTheWard(sister);
+    resume();
+
+    post(doctor, Content.of("stop dose"));
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.CONTINUED));
+    assertThat(partsOn(doctor)).containsExactly(ward);
+  }
+
+  @Test
+  void anOutsiderWhoCitesTheWardStopsNothing() {
+    SimulatedDevice outsider = enrol("porter");
+    settle();
+    foundCitingTheWard(outsider);
+    restore(relay.backUp());
+
+    post(doctor, Content.of("stop dose"));
+
+    assertThat(wordsOn(nurse)).containsExactly("stop dose");
+  }
+
+  private void foundCitingTheWard(SimulatedDevice founder) {
+    Head head = sister.view(ward).orElseThrow().head();
+    NewConversation byHand =
+        new NewConversation(
+            "Ward 7",
+            Stream.of(sister, doctor, nurse).map(it -> new Control.Seat(it.user(), true)).toList(),
+            Optional.of(new Control.Predecessor(ward, head, Hash.ZERO)));
+    founder.run(it -> it.found(byHand, it.newSendId(), SendWatcher.NONE));
+    settle();
+  }
+
+  @Test
+  void ofTwoSuccessorsThatAreFoundedAtOnceTheRelayTakesOne() {
+    Control.Predecessor cited =
+        new Control.Predecessor(
+            ward,
+            sister.view(ward).orElseThrow().head(),
+            Hash.ZERO,
+            Optional.empty(),
+            Control.Predecessor.Terms.SOLE);
+    NewConversation byHand =
+        new NewConversation(
+            "Ward 7",
+            Stream.of(sister, doctor, nurse).map(it -> new Control.Seat(it.user(), true)).toList(),
+            Optional.of(cited));
+
+    List.of(sister, doctor)
+        .forEach(admin -> admin.run(it -> it.found(byHand, it.newSendId(), noted())));
+    settle();
+
+    assertThat(outcomes).hasSize(2).containsOnlyOnce(new Outcome.Refused(Refusal.CONTINUED));
+    assertThat(nurse.recorder().heardOf()).hasSize(2);
+  }
+}

@@ -24,7 +24,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A sender who goes offline before the receipt wakes nobody | Inherent while the relay cannot tell what is urgent. Only the sender can ask for the push, and asking sooner wakes people for messages that never land. The sender still sees it as pending |
 | A push can be lost, and the backup can be woken needlessly | Inherent. The browser makers carry pushes, and an authority that has heard no acknowledgement cannot tell that from there being none |
 | A relay can hide a handover, so that the last holder is called | Inherent in effect, since that relay can also withhold the message. No acknowledgement comes, and the call goes on to the backup |
-| A revoked device's honest last entries are disowned if no member was online | Inherent. A signature proves that an entry came after something, and never before. Only a server could date it, and a lying one would then vouch for the thief |
+| A revoked device's honest last entries are disowned if no member was online and the witness cannot date them | Nothing else that is trusted saw them. [That entry](bug-002-honest-messages-disowned.md) has the cases |
 | A member can falsely doubt, or falsely vouch for, a revoked device's entries | Inherent, for the same reason: members are the only witnesses of when it came |
 | A correction in a successor does not mark its original in the old part, on a device that joined the successor at a checkpoint, or after 10,000 entries there | **Fixed** once the device holds the successor. Showing the old part now fetches all of the successor, and reads it (`RestoreTest`). The library and `read` wait for that. The page and a transcript do not, and mark from what is held so far: making them wait is *not done*. Another member's false correction there also no longer hides the author's |
 | A majority that is rolled back beside a replica that lags reuses an index, although a witness knows better | **Fixed**, and the manual had promised otherwise (`RolledBackTest`) |
@@ -48,7 +48,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A second restore can lead to two successors | Inherent. Neither side has heard of the other, and waiting for every offline device would stop the ward |
 | Devices may differ on a restored conversation's old title and disowned entries | *Not done.* Claims cannot be settled on a closed chain, and would have to be posted in the successor |
 | A hold that is handed back after an erasure cannot undo it, and new devices then report a broken link | The loss is inherent, as nothing that could be reached knew of the hold. Sparing new devices the false alarm is *not done*: they would have to judge the order against the chain as the relay had it then |
-| An heir who follows a disowned removal cannot be confirmed | *Not done.* The operator could sign a warrant for one conversation, at the price of learning of it |
+| An heir who follows a thief's removal cannot be confirmed | *Not done.* The operator could sign a warrant for one conversation, at the price of learning of it |
 | The authority's key cannot be replaced | *Not done.* Every verifier would need a list of keys, and a rule for what was signed before a theft |
 
 ## What leaks

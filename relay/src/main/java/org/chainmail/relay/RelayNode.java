@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.consensus.RaftCluster;
 import org.chainmail.consensus.replica.OutsideRecord;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Role;
 import org.chainmail.relay.gateway.Gateway;
+import org.chainmail.relay.lodging.LastHeadsTeller;
 import org.chainmail.relay.lodging.WitnessedPositions;
 import org.chainmail.relay.shard.ShardServices;
 import org.chainmail.relay.shard.Shards;
@@ -25,7 +27,9 @@ import org.chainmail.relay.timing.Timings;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.monitor.Monitor;
+import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
+import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.transport.WebSocketServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,6 +116,8 @@ public final class RelayNode implements AutoCloseable {
     parts.register(cluster::close);
     cluster.start(shards, new Switchboard(gate, shards, failure::complete));
 
+    tellWitnesses(identity, mirror, shards);
+
     InetSocketAddress address = Transport.address(config.listen(), config.devicePort());
     parts.register(
         WebSocketServer.start(identity, config.forBrowsers(), address, handshakes, gate)::close);
@@ -121,6 +127,18 @@ public final class RelayNode implements AutoCloseable {
       parts.register(Monitor.start(metrics, meters, gate::whyNotReady)::close);
     }
     LOG.info("Node {} listens for devices at {}", identity.name(), address);
+  }
+
+  private void tellWitnesses(Identity identity, DirectoryMirror mirror, Shards shards) {
+    EventLoopGroup loop = Transport.newGroup("last-heads", 1);
+    parts.register(() -> Transport.shutDown(loop));
+    WebSocketClient client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
+    new LastHeadsTeller(
+            loop.next(),
+            (address, open) -> client.connect(address, identity.signer(), Route.DIRECT, open),
+            mirror.directory(),
+            shards::headsFor)
+        .start(mirror::witnesses);
   }
 
   private static RaftCluster.Options clusterOptions(

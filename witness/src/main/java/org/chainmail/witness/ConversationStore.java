@@ -67,6 +67,11 @@ final class ConversationStore implements AutoCloseable {
     return files.bookmarks();
   }
 
+  /** What is written here is saved with the next {@link #cut}. */
+  Records facts() {
+    return facts;
+  }
+
   Certificates certificates() {
     return certificates;
   }

@@ -125,8 +125,17 @@ final class DeviceSession implements FrameHandler {
               .setLag(post.getLagsList().contains(ask))
               .setLosses(post.getLossesList().contains(ask))
               .setRemovalsFrom(removalsFrom(post, ask))
+              .addAllRevoked(revokedIn(post, ask))
               .build());
     }
+  }
+
+  private static List<ByteString> revokedIn(Post post, ByteString ask) {
+    return post.getRevokedList().stream()
+        .filter(each -> each.getConversation().equals(ask))
+        .flatMap(each -> each.getDevicesList().stream())
+        .limit(PostLimits.REVOKED_DEVICES)
+        .toList();
   }
 
   private static void requireWithinLimits(Post post) {
@@ -136,6 +145,7 @@ final class DeviceSession implements FrameHandler {
             && post.getEvidenceCount() <= PostLimits.ITEMS
             && post.getAsksCount() <= PostLimits.ITEMS
             && post.getLagsCount() <= post.getAsksCount()
+            && post.getRevokedCount() <= post.getAsksCount()
             && post.getLossesCount() <= post.getAsksCount();
     for (Report report : post.getReportsList()) {
       within &=

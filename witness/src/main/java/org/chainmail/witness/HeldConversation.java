@@ -15,6 +15,7 @@ import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Statement;
@@ -69,6 +70,10 @@ final class HeldConversation {
 
   Seating seating() {
     return seating;
+  }
+
+  List<Head> heads() {
+    return heads.stream().map(held -> held.receipt.head()).toList();
   }
 
   boolean isForked() {

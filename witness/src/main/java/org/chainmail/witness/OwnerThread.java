@@ -7,15 +7,21 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.chainmail.frames.LastHeadsFrames;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.protocol.UserId;
+import org.chainmail.storage.StorageException;
 import org.chainmail.wire.heads.Throttle;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.witness.Errands;
+import org.chainmail.wire.witness.LastHeads;
 
 /**
  * Runs the owner on a thread of its own, which reads the other processes' links itself. It goes on
@@ -24,6 +30,8 @@ import org.chainmail.wire.witness.Errands;
 final class OwnerThread {
   /** While busy. Each batch costs a sync, and a write to every link. */
   private static final Duration BATCHING = Duration.ofMillis(80);
+
+  private static final Duration WATCHING = Duration.ofMillis(100);
 
   /** Then a link is not read until the disk has caught up, which in turn slows its devices. */
   private static final int LINK_BYTES_PER_BATCH = 2 << 20;
@@ -36,6 +44,7 @@ final class OwnerThread {
   private final Throttle batches;
   private final Map<Connection, Integer> bytesInBatch = new LinkedHashMap<>();
   private boolean committing;
+  private boolean unsaved;
   private int links;
 
   /** A failure of the store, or a bug, completes {@code failure}, and then nothing more is done. */
@@ -51,6 +60,53 @@ final class OwnerThread {
     this.disk = disk;
     this.failure = failure;
     this.batches = new Throttle(loop, BATCHING, guarded(this::endBatch));
+  }
+
+  /** So that a revocation is dated at once, even if no device is there. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop.
+  void watchRevocations() {
+    loop.scheduleAtFixedRate(
+        guarded(() -> saveIf(owner.datings.review())),
+        0,
+        WATCHING.toMillis(),
+        TimeUnit.MILLISECONDS);
+  }
+
+  /** On that thread. Serves a relay node, and passes its other frames on. */
+  FrameHandler serveNode(Connection connection, UserId node, FrameHandler others) {
+    return new FrameHandler() {
+      @Override
+      public void onFrame(ByteBuf frame) throws IOException {
+        Optional<LastHeads> heads = LastHeadsFrames.decode(ByteBufUtil.getBytes(frame));
+        if (heads.isPresent()) {
+          takeHeads(connection, node, heads.get());
+        } else {
+          others.onFrame(frame);
+        }
+      }
+
+      @Override
+      public void onClose(Disconnect why) {
+        owner.datings.onClose(connection);
+        others.onClose(why);
+      }
+    };
+  }
+
+  /** A node's nonsense costs it the connection, and must not stop the witness. */
+  private void takeHeads(Connection connection, UserId node, LastHeads heads) {
+    try {
+      saveIf(owner.datings.onHeads(connection, node, heads));
+    } catch (StorageException e) {
+      failure.complete(e);
+    }
+  }
+
+  private void saveIf(boolean written) {
+    if (written) {
+      unsaved = true;
+      batches.request();
+    }
   }
 
   /** On that thread. Serves another witness process, or this one's own devices. */
@@ -93,6 +149,7 @@ final class OwnerThread {
     }
     bytesInBatch.keySet().forEach(link -> link.channel().config().setAutoRead(true));
     bytesInBatch.clear();
+    unsaved = false;
     PartitionOwner.Batch batch = owner.cut();
     committing = true;
     disk.execute(
@@ -110,7 +167,7 @@ final class OwnerThread {
     batch.announcements().forEach(Runnable::run);
     if (owner.owesListing(SubscriberLink::hasRoom)) {
       endBatch();
-    } else if (!bytesInBatch.isEmpty() || owner.owesListing(_ -> true)) {
+    } else if (unsaved || !bytesInBatch.isEmpty() || owner.owesListing(_ -> true)) {
       batches.request();
     }
   }

@@ -66,6 +66,7 @@ final class PartitionOwner {
   private final ConversationStore store;
   private final Trust trust;
   private final DirectoryState directory;
+  final Datings datings;
   private final Subscribers subscribers = new Subscribers();
   private final Counter refused;
   private final Counter forks;
@@ -76,15 +77,21 @@ final class PartitionOwner {
   private final Set<ConversationId> urgent = new HashSet<>();
 
   PartitionOwner(
-      ConversationStore store, Trust trust, DirectoryState directory, MeterRegistry meters) {
+      ConversationStore store,
+      Trust trust,
+      DirectoryState directory,
+      Datings datings,
+      MeterRegistry meters) {
     this.store = store;
     this.trust = trust;
     this.directory = directory;
+    this.datings = datings;
     this.refused = meters.counter("chainmail.witness.refused");
     this.forks = meters.counter("chainmail.witness.forks");
   }
 
   void handle(SubscriberLink link, List<Errand> errands) {
+    var _ = datings.review();
     for (List<Errand> some : Lists.partition(errands, ERRANDS_AT_A_TIME)) {
       store.prefetch(reportedIn(some));
       some.forEach(errand -> handle(link, errand));
@@ -361,6 +368,10 @@ final class PartitionOwner {
     Dossier.Builder dossier = Dossier.newBuilder().setConversation(Protos.bytes(conversation));
     if (seat != null && seat.index() >= 0) {
       store.rosterProof(conversation, seat.index()).ifPresent(dossier::setSeat);
+    }
+    for (ByteString device : seat == null ? List.<ByteString>of() : ask.getRevokedList()) {
+      long readable = seat != null && seat.removed() ? Math.max(0, seat.index()) : Long.MAX_VALUE;
+      dossier.addDatings(datings.of(conversation, Protos.hash(device), readable));
     }
     if (seat != null && ask.getLosses()) {
       store.addRemovalsTo(dossier, conversation, ask.getRemovalsFrom());

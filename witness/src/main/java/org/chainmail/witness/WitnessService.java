@@ -62,7 +62,8 @@ public final class WitnessService implements Gate, AutoCloseable {
     this.directory = directory;
     this.threads = threads;
     store = new ConversationStore(database, folder, random);
-    PartitionOwner owner = new PartitionOwner(store, trust, directory, meters);
+    Datings datings = new Datings(store, directory, config, threads.owner.ticker()::nanoTime);
+    PartitionOwner owner = new PartitionOwner(store, trust, directory, datings, meters);
     partition = new OwnerThread(config, owner, threads.owner, threads.disk, failure);
     lodgements =
         new LodgementStore(
@@ -72,6 +73,7 @@ public final class WitnessService implements Gate, AutoCloseable {
 
   /** On the sockets' thread. Links to every partition's owner, this process included. */
   public void start(List<HostAndPort> owners, Dialler dialler) {
+    partition.watchRevocations();
     rounds.start(owners, dialler);
   }
 
@@ -111,7 +113,8 @@ public final class WitnessService implements Gate, AutoCloseable {
     return switch (peer.role()) {
       case DEVICE -> rounds.admit(connection, peer);
       case WITNESS -> partition.serve(connection);
-      case RELAY -> lodgements.serve(connection, peer);
+      case RELAY ->
+          partition.serveNode(connection, peer.subject(), lodgements.serve(connection, peer));
       case OPERATOR ->
           throw new Disconnect(Disconnect.Reason.WRONG_ROLE, "a witness serves no operators");
     };

@@ -54,15 +54,17 @@ class OwnerThreadTest {
   OwnerThreadTest(@TempDir Path folder) throws IOException {
     database = new RocksDatabase(folder, WitnessTuning.LAYOUT);
     store = new ConversationStore(database, new DiskFolder(folder), new Random(1));
+    WitnessConfig config =
+        new WitnessConfig(
+            folder, new InetSocketAddress(0), Optional.empty(), List.of(), 0, Duration.ZERO, 1);
+    DirectoryState directory = new DirectoryState();
     PartitionOwner owner =
         new PartitionOwner(
             store,
             issuer.anchor().newTrust(Ed25519.portable()),
-            new DirectoryState(),
+            directory,
+            new Datings(store, directory, config, System::nanoTime),
             new SimpleMeterRegistry());
-    WitnessConfig config =
-        new WitnessConfig(
-            folder, new InetSocketAddress(0), Optional.empty(), List.of(), 0, Duration.ZERO, 1);
     Connection.over(
         link, new OwnerThread(config, owner, link.eventLoop(), disk::add, failure)::serve);
   }

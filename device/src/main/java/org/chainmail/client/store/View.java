@@ -75,6 +75,11 @@ public record View(
     return roster.isVerified() && !standing.provisional();
   }
 
+  /** See {@link RosterLog#awaitsDating}. */
+  public boolean awaitsDating() {
+    return roster.awaitsDating(chain);
+  }
+
   /** Whether there is something to fetch or to wait for, even if the relay has nothing new. */
   public boolean isUnfinished() {
     return !standing.isForked()

@@ -129,13 +129,17 @@ public final class Gap {
    * does not matter here, since nothing after it is sealed under a key from before.
    */
   public boolean mayAct() {
-    return isCurrent() && state.view().isTrusted() && state.unexaminedPart().isEmpty();
+    return isCurrent()
+        && !state.view().awaitsDating()
+        && state.view().isTrusted()
+        && state.unexaminedPart().isEmpty();
   }
 
   /** As {@link #mayAct}, but a device that has only changed nodes need not wait for its sync. */
   public boolean maySeal() {
     return listings.isInStep(state.id().shard())
         && isLevel()
+        && !state.view().awaitsDating()
         && !state.view().standing().isForked()
         && state.view().isTrusted()
         && state.unexaminedPart().isEmpty();

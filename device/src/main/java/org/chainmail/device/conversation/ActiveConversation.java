@@ -86,6 +86,7 @@ public final class ActiveConversation
   private @Nullable Fetcher fetcher;
   private @Nullable Backfill backfill;
   private @Nullable RosterCheck rosterCheck;
+  private @Nullable RevocationDating dating;
   private @Nullable Grants grants;
   private @Nullable Task nextPage;
   private boolean receiving;
@@ -139,19 +140,31 @@ public final class ActiveConversation
     }
     considerUpkeep();
     receiving |= state.roster().awaitsRevocationList();
+    receiving |= dateRevocations();
     announcer.recallLocked();
     receiving |= keys.seek();
-    announcer.announce();
+    boolean awaitsDating = state.view().awaitsDating();
+    if (!awaitsDating) {
+      announcer.announce();
+    }
     receiving |= verifyRoster();
+    if (!awaitsDating && state.view().awaitsDating()) {
+      catchUp.soon();
+    }
     receiving |= safekeeping.advance();
     if (keys.owesMending()) {
       outbox().startUpkeep();
     }
-    if (state.isRestored()) {
+    if (state.isRestored() && !awaitsDating) {
       device.features().restorer().review(this);
     }
     catchingUp =
-        gap.isClosing() || keys.isWorthAwaiting() || keys.isAsking() || announcer.isPaused();
+        gap.isClosing()
+            || awaitsDating
+            || (dating != null && dating.isAsking())
+            || keys.isWorthAwaiting()
+            || keys.isAsking()
+            || announcer.isPaused();
     if (farBehind != gap.isWide()) {
       farBehind = !farBehind;
       state.markChanged();
@@ -178,6 +191,14 @@ public final class ActiveConversation
       fetcher.closeGap();
     }
     return loading || gap.isOpen();
+  }
+
+  /** False while there is nothing to ask. */
+  private boolean dateRevocations() {
+    if (dating == null && !state.roster().undated(state.view().chain()).isEmpty()) {
+      dating = new RevocationDating(state, catchUp, gap, device.findings().heads());
+    }
+    return dating != null && dating.advance();
   }
 
   /** False while there is nothing to do. */

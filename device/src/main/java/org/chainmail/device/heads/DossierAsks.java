@@ -13,10 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.wire.witness.Dossier;
 
@@ -33,7 +31,7 @@ final class DossierAsks {
     private final List<Consumer<Dossier>> waiting = new ArrayList<>(0);
     long sentMillis;
 
-    private OptionalInt removalsFrom = OptionalInt.empty();
+    private Question question = Question.HEADS;
 
     void answer(Dossier dossier) {
       waiting.forEach(then -> then.accept(dossier));
@@ -76,10 +74,9 @@ final class DossierAsks {
   /**
    * Gives the answer to an ask that is sent after this call, or an empty dossier if there is none.
    */
-  void await(ConversationId conversation, OptionalInt removalsFrom, Consumer<Dossier> then) {
+  void await(ConversationId conversation, Question question, Consumer<Dossier> then) {
     Ask ask = unsent.computeIfAbsent(conversation, _ -> new Ask());
-    // Whoever shares an ask may be given removals again, but must miss none.
-    ask.removalsFrom = IntStream.concat(ask.removalsFrom.stream(), removalsFrom.stream()).min();
+    ask.question = ask.question.and(question);
     ask.waiting.add(then);
   }
 
@@ -101,7 +98,7 @@ final class DossierAsks {
         draft.ask(
             next.getKey(),
             next.getValue().waiting.isEmpty() && !watched.contains(next.getKey()),
-            next.getValue().removalsFrom);
+            next.getValue().question);
         next.getValue().sentMillis = nowMillis;
         sent.computeIfAbsent(next.getKey(), _ -> new ArrayDeque<>(2)).add(next.getValue());
       } else {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.heads.Compared;
@@ -18,6 +19,7 @@ import org.chainmail.device.host.Host;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Signer;
@@ -25,6 +27,7 @@ import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.evidence.Comparison;
 import org.chainmail.protocol.evidence.HeadCode;
 import org.chainmail.protocol.evidence.PrefixProof;
+import org.chainmail.wire.witness.Dating;
 import org.chainmail.wire.witness.Dossier;
 
 /**
@@ -90,11 +93,7 @@ public final class HeadChecks {
 
   /** Exchanges this conversation's head with the witness now. It ends within five seconds. */
   public void check(ConversationId conversation, Callback<Optional<Confirmation>> result) {
-    dossier(
-        conversation,
-        OptionalInt.empty(),
-        PATIENCE,
-        _ -> result.accept(confirmation(conversation)));
+    dossier(conversation, Question.HEADS, PATIENCE, _ -> result.accept(confirmation(conversation)));
   }
 
   /**
@@ -105,6 +104,15 @@ public final class HeadChecks {
   public void removals(
       ConversationId conversation, long knownThrough, Consumer<Optional<List<RosterChange>>> then) {
     new RemovalPages(conversation, knownThrough, then).ask(0);
+  }
+
+  /** Gives what the witness recorded at some devices' revocations. It leaves out any unanswered. */
+  public void datings(ConversationId conversation, Set<Hash> revoked, Consumer<List<Dating>> then) {
+    dossier(
+        conversation,
+        new Question(OptionalInt.empty(), revoked),
+        PATIENCE,
+        dossier -> then.accept(dossier.getDatingsList()));
   }
 
   private final class RemovalPages {
@@ -124,7 +132,11 @@ public final class HeadChecks {
     }
 
     void ask(int from) {
-      dossier(conversation, OptionalInt.of(from), REMOVALS_PATIENCE, this::take);
+      dossier(
+          conversation,
+          new Question(OptionalInt.of(from), Set.of()),
+          REMOVALS_PATIENCE,
+          this::take);
     }
 
     private void take(Dossier dossier) {
@@ -144,12 +156,9 @@ public final class HeadChecks {
   }
 
   private void dossier(
-      ConversationId conversation,
-      OptionalInt removalsFrom,
-      Duration patience,
-      Consumer<Dossier> then) {
+      ConversationId conversation, Question question, Duration patience, Consumer<Dossier> then) {
     rounds.check(
-        conversation, removalsFrom, steps.within(patience, Dossier.getDefaultInstance(), then));
+        conversation, question, steps.within(patience, Dossier.getDefaultInstance(), then));
   }
 
   /** As {@link #check}, for every conversation in which the witness has said that it is ahead. */

@@ -12,6 +12,7 @@ import org.chainmail.protocol.evidence.Endorsement;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.wire.witness.Post;
 import org.chainmail.wire.witness.Report;
+import org.chainmail.wire.witness.RevokedDevices;
 
 /** One post being put together, within the witness's limits. */
 final class PostDraft {
@@ -49,7 +50,16 @@ final class PostDraft {
     items++;
   }
 
-  void ask(ConversationId conversation, boolean onlyForLag, OptionalInt removalsFrom) {
+  void ask(ConversationId conversation, boolean onlyForLag, Question question) {
+    OptionalInt removalsFrom = question.removalsFrom();
+    if (!question.revoked().isEmpty()) {
+      RevokedDevices.Builder revoked =
+          post.addRevokedBuilder().setConversation(Protos.bytes(conversation));
+      question.revoked().stream()
+          .limit(PostLimits.REVOKED_DEVICES)
+          .forEach(device -> revoked.addDevices(Protos.bytes(device)));
+      bytes += revoked.build().getSerializedSize();
+    }
     if (removalsFrom.isPresent()) {
       post.addLosses(Protos.bytes(conversation)).addRemovalsFrom(removalsFrom.getAsInt());
     }

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.store.StoreFailure;
@@ -142,14 +141,14 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   }
 
   /** Gives an empty dossier if the witness is out of reach. */
-  void check(ConversationId conversation, OptionalInt removalsFrom, Consumer<Dossier> then) {
+  void check(ConversationId conversation, Question question, Consumer<Dossier> then) {
     if (connector.isUnreachable()) {
       then.accept(Dossier.getDefaultInstance());
       return;
     }
     reconciler.promote(conversation);
     hurry();
-    asks.await(conversation, removalsFrom, then);
+    asks.await(conversation, question, then);
   }
 
   void flush(Runnable then) {
@@ -162,7 +161,7 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
 
   private void checkAll(List<ConversationId> conversations, Runnable then) {
     Countdown.forEach(
-        conversations, (each, done) -> check(each, OptionalInt.empty(), _ -> done.run()), then);
+        conversations, (each, done) -> check(each, Question.HEADS, _ -> done.run()), then);
   }
 
   private void hurry() {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
@@ -56,9 +57,18 @@ public final class Cutoffs {
    * {@code own} are this device's claims. It doubts at once, but vouches only through the chain.
    */
   public static Cutoffs of(List<RosterStep> steps, Map<Hash, Control.Cutoff> own) {
+    return of(steps, own, _ -> 0);
+  }
+
+  /**
+   * {@code witnessed} gives the last seq of a device that the witness dates before its revocation.
+   */
+  static Cutoffs of(
+      List<RosterStep> steps, Map<Hash, Control.Cutoff> own, ToLongFunction<Hash> witnessed) {
     Cutoffs cutoffs = new Cutoffs();
     cutoffs.lowerToClaims(steps);
     own.forEach((device, claim) -> cutoffs.lastSeqs.merge(device, claim.stands(), Math::min));
+    cutoffs.lastSeqs.replaceAll((device, seq) -> Math.max(seq, witnessed.applyAsLong(device)));
     for (RosterStep step : steps) {
       if (step.warrant().orElse(null) instanceof Warrant.LostRemoval lost) {
         lost.removed()
@@ -153,6 +163,11 @@ public final class Cutoffs {
 
   long doubtedFrom() {
     return doubtedFrom;
+  }
+
+  /** The devices that have a cut-off. */
+  Set<Hash> devices() {
+    return lastSeqs.keySet();
   }
 
   long lastSeq(Hash device) {

@@ -1,12 +1,16 @@
 package org.chainmail.device.roster;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
@@ -51,6 +55,7 @@ public final class RosterLog {
   private volatile @Nullable Cutoffs cutoffs;
   private volatile @Nullable Cutoffs agreed;
   private volatile @Nullable Set<Hash> recorded;
+  private volatile @Nullable Set<Hash> undated;
   private volatile @Nullable List<RosterStep> renames;
 
   private RosterLog(Head start, TreePVector<RosterStep> steps, Proof proof, Sightings sightings) {
@@ -154,7 +159,8 @@ public final class RosterLog {
   public RosterLog verifiedFrom(
       Head first, List<RosterStep> earlier, long through, Proof newProof) {
     List<RosterStep> later = steps.stream().filter(step -> step.index() > through).toList();
-    return new RosterLog(first, TreePVector.from(earlier).plusAll(later), newProof, sightings);
+    return new RosterLog(
+        first, TreePVector.from(earlier).plusAll(later), newProof, sightings.awaitingAgain());
   }
 
   /** The cut-offs as this device holds them: the chain's claims together with its own. */
@@ -170,7 +176,7 @@ public final class RosterLog {
                   own.put(device, sighting.cutoff());
                 }
               });
-      known = Cutoffs.of(steps, own);
+      known = Cutoffs.of(steps, own, device -> sightings.dated(device).witnessed());
       cutoffs = known;
     }
     return known;
@@ -188,13 +194,97 @@ public final class RosterLog {
     List<Hash> disputed = new ArrayList<>(0);
     for (Map.Entry<Hash, Sighting> each : sightings.byDevice().entrySet()) {
       Hash device = each.getKey();
-      if ((lowers(device, each.getValue())
-              || (raises(device, each.getValue()) && agreed().mayVouch(self.subject())))
-          && claimsOn(device).stream().noneMatch(step -> step.device().equals(self.id()))) {
+      Sighting sighting = each.getValue();
+      if (lowers(device, sighting)
+          ? ownClaimsOn(device, self).findAny().isEmpty()
+          : raises(device, sighting)
+              && agreed().mayVouch(self.subject())
+              && ownClaimsOn(device, self)
+                  .allMatch(claim -> claim.seen() < sighting.cutoff().seen())) {
         disputed.add(device);
       }
     }
     return disputed;
+  }
+
+  private Stream<Control.Cutoff> ownClaimsOn(Hash device, Certificate self) {
+    return claimsOn(device).stream()
+        .filter(step -> step.device().equals(self.id()))
+        .flatMap(step -> ((Control.Revoke) step.control()).cutoff().stream());
+  }
+
+  /**
+   * The revoked devices with entries that are not known to have been in time, and of which the
+   * witness may yet say more. A revoked device's last seq changes only along with this log.
+   */
+  public Set<Hash> undated(ChainState chain) {
+    Set<Hash> known = undated;
+    if (known == null) {
+      Stream<Hash> unseen =
+          sightings.byDevice().entrySet().stream()
+              .filter(
+                  it ->
+                      it.getValue().revoked()
+                          && it.getValue().cutoff().seen() < it.getValue().lastSeq())
+              .map(Map.Entry::getKey);
+      Stream<Hash> disowned =
+          agreed().devices().stream()
+              .filter(device -> agreed().lastSeq(device) < chain.lastSeq(device))
+              .sorted();
+      known =
+          Streams.concat(unseen, disowned, unvouched())
+              .filter(device -> !sightings.dated(device).closed())
+              .filter(device -> sightings.dated(device).witnessed() < chain.lastSeq(device))
+              .collect(ImmutableSet.toImmutableSet());
+      undated = chain.isEmpty() ? null : known; // A joiner has its log before its chain.
+    }
+    return known;
+  }
+
+  /**
+   * Whether nothing may be shown, sent or granted until the witness has had its chance to answer.
+   */
+  public boolean awaitsDating(ChainState chain) {
+    Set<Hash> devices = undated(chain);
+    return !devices.isEmpty()
+        && devices.stream()
+            .anyMatch(device -> sightings.dated(device).awaited() < chain.lastSeq(device));
+  }
+
+  /** Whoever a thief seats can record the revocation first, with a claim that doubts nothing. */
+  private Stream<Hash> unvouched() {
+    if (agreed().devices().isEmpty()) {
+      return Stream.empty();
+    }
+    Cutoffs strictest = Cutoffs.doubting(steps, step -> records(step.device()));
+    return steps.stream().filter(strictest::isLate).map(RosterStep::device);
+  }
+
+  /** An index past which a revoked device has no entry. */
+  public long lastIndexOf(Hash device, ChainState chain) {
+    Sighting known = sightings.byDevice().get(device);
+    return known != null ? known.lastIndex() : recordedAt(device).orElse(chain.head().index());
+  }
+
+  /** Where the chain first records a device's revocation. */
+  public OptionalLong recordedAt(Hash device) {
+    return claimsOn(device).stream().mapToLong(RosterStep::index).findFirst();
+  }
+
+  public RosterLog afterDating(Hash device, InTime inTime, ChainState chain, Certificate self) {
+    long agreedSeq = Math.min(agreed().lastSeq(device), chain.lastSeq(device));
+    boolean disputes =
+        inTime.seq() < agreedSeq
+            ? ownClaimsOn(device, self).findAny().isEmpty()
+            : inTime.seq() > agreedSeq && inTime.exact();
+    return with(
+        sightings.afterDating(
+            device, inTime, chain.lastSeq(device), lastIndexOf(device, chain), disputes));
+  }
+
+  /** {@code closed} if the witness will say no more. */
+  public RosterLog afterAsking(Hash device, long lastSeq, boolean closed) {
+    return with(sightings.afterAsking(device, lastSeq, closed));
   }
 
   private boolean lowers(Hash device, Sighting sighting) {

@@ -22,10 +22,6 @@ record Sighting(
         new Control.Cutoff(seq, firstHand ? seq : 0, index), seq, index, revoked, firstHand);
   }
 
-  boolean isDoubtful() {
-    return cutoff.stands() < lastSeq;
-  }
-
   Sighting withEntry(long seq, long index) {
     return new Sighting(cutoff, seq, index, revoked, firstHand);
   }

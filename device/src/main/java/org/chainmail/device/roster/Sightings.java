@@ -13,14 +13,15 @@ import org.pcollections.TreePMap;
 
 /**
  * Which entries reached this device only after it knew that their device was revoked. No clock can
- * date an entry, so this is the evidence from which members settle {@link Cutoffs}. Each method
+ * date an entry, so from this and the witness's word members settle {@link Cutoffs}. Each method
  * gives this same object if nothing changes.
  *
  * @param following false until the device has first caught up with the conversation
  */
-record Sightings(TreePMap<Hash, Sighting> byDevice, boolean following) {
-  static final Sightings FOLLOWING = new Sightings(TreePMap.empty(), true);
-  static final Sightings ARRIVING = new Sightings(TreePMap.empty(), false);
+record Sightings(
+    TreePMap<Hash, Sighting> byDevice, boolean following, TreePMap<Hash, Dated> dates) {
+  static final Sightings FOLLOWING = new Sightings(TreePMap.empty(), true, TreePMap.empty());
+  static final Sightings ARRIVING = new Sightings(TreePMap.empty(), false, TreePMap.empty());
 
   /** A joiner saw none of the entries before its checkpoint, and takes them as they are. */
   static Sightings joinedAt(ChainState checkpoint, RevocationNews news) {
@@ -38,7 +39,7 @@ record Sightings(TreePMap<Hash, Sighting> byDevice, boolean following) {
   }
 
   Sightings asFollowing() {
-    return byDevice.isEmpty() ? FOLLOWING : new Sightings(byDevice, true);
+    return byDevice.isEmpty() && dates.isEmpty() ? FOLLOWING : new Sightings(byDevice, true, dates);
   }
 
   /** A current list that lacks a device shows that all its earlier entries were in time. */
@@ -66,7 +67,8 @@ record Sightings(TreePMap<Hash, Sighting> byDevice, boolean following) {
     Sighting sighting =
         (known == null ? Sighting.through(header.seq() - 1, index, revoked, following) : known)
             .withEntry(header.seq(), index);
-    // A newcomer cannot tell a founder's old phone from a thief, and must lock nobody out.
+    // Without the witness a newcomer cannot tell a founder's old phone from a thief, and must lock
+    // nobody out.
     boolean foundInPlace =
         !following && (header.kind() == Kind.MEMBERS || header.kind() == Kind.RENAME);
     return with(header.device(), foundInPlace ? sighting.allStanding() : sighting);
@@ -81,11 +83,13 @@ record Sightings(TreePMap<Hash, Sighting> byDevice, boolean following) {
     for (Map.Entry<Hash, Sighting> each : byDevice.entrySet()) {
       Sighting sighting = each.getValue();
       if (sighting.revoked()
-          && sighting.isDoubtful()
+          && Math.max(sighting.cutoff().seen(), dated(each.getKey()).builtOn()) < sighting.lastSeq()
           && sighting.lastIndex() <= base
           && !log.records(each.getKey())
           && isSenderTrusted.getAsBoolean()) {
-        next = next.with(each.getKey(), sighting.allStanding());
+        next =
+            next.with(each.getKey(), sighting.allStanding())
+                .with(each.getKey(), dated(each.getKey()).withBuiltOn(sighting.lastSeq()));
       }
     }
     return next;
@@ -102,6 +106,49 @@ record Sightings(TreePMap<Hash, Sighting> byDevice, boolean following) {
     return known.firstHand() ? with(device, known.asRevoked()) : without(device);
   }
 
+  Dated dated(Hash device) {
+    return dates.getOrDefault(device, Dated.UNKNOWN);
+  }
+
+  /** The device has asked about entries through a seq, and has waited long enough or been told. */
+  Sightings afterAsking(Hash device, long lastSeq, boolean closed) {
+    Dated known = dated(device);
+    Dated next = new Dated(known.witnessed(), known.builtOn(), lastSeq, closed);
+    return next.equals(known) ? this : with(device, next);
+  }
+
+  /** Steps have come to light that the witness's word has not been held against. */
+  Sightings awaitingAgain() {
+    Sightings next = this;
+    for (Hash device : dates.keySet()) {
+      next = next.afterAsking(device, 0, false);
+    }
+    return next;
+  }
+
+  /**
+   * The witness's word replaces a newcomer's presumption, and counts as seen.
+   *
+   * @param disputes whether this device should say so on the chain, even if it saw nothing itself
+   */
+  Sightings afterDating(
+      Hash device, InTime inTime, long lastSeq, long lastIndex, boolean disputes) {
+    Dated before = dated(device);
+    long witnessed = Math.max(before.witnessed(), inTime.exact() ? inTime.seq() : 0);
+    Sightings next =
+        with(device, new Dated(witnessed, before.builtOn(), before.awaited(), before.closed()));
+    Sighting known = byDevice.get(device);
+    if (known == null && !disputes) {
+      return next;
+    }
+    long seen = Math.max(witnessed, known == null ? 0 : known.cutoff().seen());
+    long stands = Math.max(Math.max(seen, inTime.seq()), before.builtOn());
+    long last = known == null ? lastIndex : known.lastIndex();
+    Control.Cutoff cutoff =
+        new Control.Cutoff(stands, seen, (stands < lastSeq ? inTime.index() : last) + 1);
+    return next.with(device, new Sighting(cutoff, lastSeq, last, true, true));
+  }
+
   /** What this device would say of a revoked device on the chain. */
   Control.Cutoff claimOn(Hash device, ChainState chain) {
     Sighting known = byDevice.get(device);
@@ -112,19 +159,28 @@ record Sightings(TreePMap<Hash, Sighting> byDevice, boolean following) {
   }
 
   private Sightings with(Hash device, Sighting sighting) {
-    return new Sightings(byDevice.plus(device, sighting), following);
+    return new Sightings(byDevice.plus(device, sighting), following, dates);
+  }
+
+  private Sightings with(Hash device, Dated dated) {
+    return new Sightings(byDevice, following, dates.plus(device, dated));
   }
 
   Sightings without(Hash device) {
-    return new Sightings(byDevice.minus(device), following);
+    return new Sightings(byDevice.minus(device), following, dates);
   }
 
   void write(Encoder out) {
     out.list(byDevice.entrySet(), (each, o) -> each.getValue().write(o.hash(each.getKey())));
     out.bool(following);
+    out.list(dates.entrySet(), (each, o) -> each.getValue().write(o.hash(each.getKey())));
   }
 
+  /** Releases up to 0.3.0 end before the dates. */
   static Sightings read(Decoder in) {
-    return new Sightings(in.map(Decoder::hash, Sighting::read), in.bool());
+    return new Sightings(
+        in.map(Decoder::hash, Sighting::read),
+        in.bool(),
+        in.hasMore() ? in.map(Decoder::hash, Dated::read) : TreePMap.empty());
   }
 }

@@ -25,5 +25,8 @@ public final class PostLimits {
   /** A device leaves this long between posts. */
   public static final Duration SPACING = Duration.ofMillis(100);
 
+  /** In the question about one conversation. */
+  public static final int REVOKED_DEVICES = 16;
+
   private PostLimits() {}
 }

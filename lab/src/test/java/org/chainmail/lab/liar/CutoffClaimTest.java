@@ -33,13 +33,14 @@ class CutoffClaimTest extends Story {
   }
 
   @Test
-  void aSpitefulClaimIsHeldAlikeByAllAndAnAdminUndoesIt() throws IOException {
+  void aSpitefulClaimThatNoWitnessRefutesIsHeldAlikeByAllAndAnAdminUndoesIt() throws IOException {
     Device carol = hospital.device("carol");
     saved(in(alice).add(carol.user()));
     say(alice, "welcome");
     awaitTexts(carol, "welcome");
     Forger spiteful = new Forger(hospital.credentialsOf(bob));
     bob.suspend();
+    revokeUndated(alice);
     Revocation revocation = revokeAndTell(carol);
     say(carol, "the phone is on record as revoked");
     Device tablet = hospital.device("alice");

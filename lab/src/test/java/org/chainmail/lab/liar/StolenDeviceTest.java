@@ -164,6 +164,7 @@ class StolenDeviceTest extends Story {
     saved(in(alice).add(dave.user()));
     say(alice, "welcome, Dave");
     awaitTexts(carol, "welcome, Dave");
+    revokeUndated(alice);
     revokeAndTell(carol, dave);
     carol.suspend();
     resumeAndTell(bob);

@@ -213,4 +213,12 @@ abstract class Story {
   static <T> T get(CompletableFuture<T> future) {
     return future.copy().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
   }
+
+  /** While the witness is getting a new disk, so that only members can say what came before. */
+  final void revokeUndated(Device device) throws IOException {
+    device.suspend();
+    hospital.stopWitness(0);
+    hospital.authority().revoke(device.user(), device.certificate().id());
+    hospital.startWitness(0, "witness-with-a-new-disk");
+  }
 }

@@ -240,8 +240,4 @@ class LostPhonesTest extends SimulatedWard {
     phone.revoke();
     settle();
   }
-
-  private static void switchOff(SimulatedDevice... devices) {
-    Arrays.stream(devices).forEach(device -> device.machine().kill());
-  }
 }

@@ -93,6 +93,10 @@ class SimulatedWard {
     return Item.messagesIn(items);
   }
 
+  static void switchOff(SimulatedDevice... devices) {
+    List.of(devices).forEach(device -> device.machine().kill());
+  }
+
   final void settle() {
     world.runFor(Duration.ofSeconds(10));
   }

@@ -11,6 +11,11 @@ import java.util.function.Consumer;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.storage.DamageException;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.PeerMessage;
@@ -28,6 +33,7 @@ import org.chainmail.relay.store.WrapPurge;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Failure;
+import org.chainmail.wire.witness.LastHeads;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a shard: applies its log, and serves devices while it leads. */
@@ -115,6 +121,25 @@ final class Shard implements ShardMachine {
           WrapPurge.due(current, services.directory()).run();
           upkeep.step(current);
           discardOldDrafts(current);
+        });
+  }
+
+  /** Adds the heads of the conversations in which a device has written. */
+  void addHeadsFor(Revocation revocation, List<LastHeads.Item> heads) {
+    withStore(
+        current -> {
+          for (ChainStore.Membership each :
+              current.conversationsOf(revocation.subject(), Hash.ZERO, Integer.MAX_VALUE)) {
+            ChainState chain = current.chain(each.conversation()).state();
+            if (chain.lastSeq(revocation.certificate()) > 0) {
+              heads.add(
+                  LastHeads.Item.newBuilder()
+                      .setConversation(Protos.bytes(chain.conversation()))
+                      .setDevice(Protos.bytes(revocation.certificate()))
+                      .setHead(Protos.bytes(chain.head().write(new Encoder()).toBytes()))
+                      .build());
+            }
+          }
         });
   }
 

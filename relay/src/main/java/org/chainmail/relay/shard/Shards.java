@@ -3,6 +3,7 @@ package org.chainmail.relay.shard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Revocation;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.Forwarded;
@@ -18,6 +20,7 @@ import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.peer.Probe;
 import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.witness.LastHeads;
 
 /** The replicas on this node, and what gateways ask of them. Thread-safe. */
 public final class Shards implements ShardMachine.Factory, AutoCloseable {
@@ -112,6 +115,13 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
 
   public long floorBytes() {
     return services.disk().floorBytes();
+  }
+
+  /** The heads of the conversations on this node in which a revoked device has written. Slow. */
+  public List<LastHeads.Item> headsFor(Revocation revocation) {
+    List<LastHeads.Item> heads = new ArrayList<>();
+    shards.values().forEach(shard -> shard.addHeadsFor(revocation, heads));
+    return heads;
   }
 
   public void onPresence(String gateway, Presence presence) {

@@ -8,11 +8,13 @@ import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.Program;
 import org.chainmail.lab.sim.world.SimulatedProcess;
+import org.chainmail.lab.sim.world.SimulatedThread;
 import org.chainmail.lab.sim.world.SimulatedThreads;
 import org.chainmail.protocol.Signer;
 import org.chainmail.relay.Switchboard;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.gateway.Gateway;
+import org.chainmail.relay.lodging.LastHeadsTeller;
 import org.chainmail.relay.shard.Scheduler;
 import org.chainmail.relay.shard.ShardServices;
 import org.chainmail.relay.shard.Shards;
@@ -83,6 +85,13 @@ public final class SimulatedNode implements Program {
             meters);
     mirror.follow(process, gateway::onRevocation);
     cluster.start(shards, new Switchboard(gateway, shards, cluster::fail));
+    SimulatedThread teller = process.newThread();
+    new LastHeadsTeller(
+            teller,
+            (witness, open) -> relay.network().dial(teller, witness, signer.certificate(), open),
+            mirror.directory(),
+            shards::headsFor)
+        .start(relay::witnesses);
     relay.network().listen(process, _ -> loops.next(), gateway);
   }
 

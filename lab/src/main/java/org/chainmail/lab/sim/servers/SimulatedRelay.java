@@ -17,6 +17,7 @@ public final class SimulatedRelay {
 
   private final SimulatedAuthority authority;
   private final Network network;
+  private List<HostAndPort> witnesses = List.of();
   private final List<ShardLog> logs;
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -115,6 +116,15 @@ public final class SimulatedRelay {
 
   SimulatedAuthority authority() {
     return authority;
+  }
+
+  /** A twin is told of none. */
+  void tellOf(List<SimulatedWitness> all) {
+    witnesses = all.stream().map(witness -> Network.addressOf(witness.name())).toList();
+  }
+
+  List<HostAndPort> witnesses() {
+    return witnesses;
   }
 
   Network network() {

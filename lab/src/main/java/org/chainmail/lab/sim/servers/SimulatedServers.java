@@ -23,6 +23,7 @@ public record SimulatedServers(
     SimulatedRelay relay =
         SimulatedRelay.of(authority, network, dice.between(1, 3), dice.between(3, 4), gateways);
     List<SimulatedWitness> witnesses = SimulatedWitness.of(authority, network, dice.between(1, 2));
+    relay.tellOf(witnesses);
     relay.nodes().forEach(SimulatedNode::start);
     witnesses.forEach(SimulatedWitness::start);
     if (!dice.oneIn(4)) {

@@ -1,0 +1,27 @@
+package org.chainmail.frames;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Optional;
+import org.chainmail.wire.witness.LastHeads;
+
+/** Tells a node's {@link LastHeads} from its lodgements, which reach a witness in the same way. */
+public final class LastHeadsFrames {
+  /** So that a frame stays under a lodgement's limit. */
+  public static final int MOST_ITEMS = 512;
+
+  private static final byte MARKER = (byte) 255;
+
+  private LastHeadsFrames() {}
+
+  public static byte[] encode(LastHeads heads) {
+    return Bytes.concat(new byte[] {MARKER}, heads.toByteArray());
+  }
+
+  /** Empty for a frame of another kind. */
+  public static Optional<LastHeads> decode(byte[] frame) throws InvalidProtocolBufferException {
+    return frame.length > 0 && frame[0] == MARKER
+        ? Optional.of(LastHeads.parser().parseFrom(frame, 1, frame.length - 1))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,24 @@
+# Honest messages were disowned
+
+Known bugs 2, 3, 49 and 118 have one cause.
+
+**Found by** the simulation, and more widely by independent checks by models. When two colleagues replaced their phones, orders that both had answered said "do not act on it". So did a message
+that nobody had been online to see. An heir or the records keeper could be shut out the same way. Meanwhile a thief's addition stood if only new devices saw it.
+
+**Cause.** Only members' devices dated a revocation, by what they happened to have seen. We had called that inherent, since a lying server would vouch for the thief.
+That was wrong: a server that must commit to a hash at the time of the revocation cannot later put anything under it.
+
+**Fix.** `Datings`, at the witness, records the heads that it holds when it hears of a revocation, and asks the relay's nodes for theirs (`LastHeadsTeller`). The nodes are needed because
+a phone can be lost within the round in which it would have reported. `RevocationDating` asks before a device shows, sends or grants anything, and its claim on the chain carries the answer to audits.
+A device whose doubt was posted while the witness was down withdraws it.
+
+**Wrong guess.** That a new device need ask only while the revocation is unrecorded. The first test showed the intruder's own device recording it, which by the rules doubts nothing.
+So a device also asks when no earlier member has vouched for a revoked device's changes of members.
+
+**Test.** `RevocationDatingTest`.
+
+**Cost.** New fields between devices, witnesses and nodes, and a second connection from each node to each witness. The witness stores a few heads for each revocation and conversation.
+A device that meets such entries waits for one answer, or up to 5 s for a silent witness. A lying relay can put a revocation off by 8 s, and by the length of a witness's outage, up to an hour.
+
+**Left.** Without the witness's record the old rule applies: for revocations from before this release, after the witness has lost its disk, and where a member's doubt was on the chain before a witness
+that had been down heard of the revocation. An heir who follows a real thief's removal still needs a new conversation.

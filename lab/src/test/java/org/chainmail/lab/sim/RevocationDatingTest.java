@@ -1,0 +1,146 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.client.Message;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.UserId;
+import org.junit.jupiter.api.Test;
+
+/** Whether an entry came before a revocation does not depend on who was online. */
+class RevocationDatingTest extends SimulatedWard {
+  RevocationDatingTest() {
+    super(1);
+  }
+
+  @Test
+  void aMessageThatNobodySawStandsThoughItsPhoneNeverReachedTheWitnessAgain() {
+    switchOff(doctor, nurse);
+    writeAndDie(sister, "stop the heparin");
+    revoke(sister);
+
+    restart(doctor);
+
+    assertStand(doctor, 1);
+  }
+
+  @Test
+  void itStandsIfTheWitnessWasDownAtTheRevocation() {
+    switchOff(doctor, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    writeAndDie(sister, "stop the heparin");
+    revoke(sister);
+    site.witnesses().forEach(SimulatedWitness::start);
+    settle();
+
+    restart(doctor);
+
+    assertStand(doctor, 1);
+  }
+
+  @Test
+  void aDoubtFromWhileTheWitnessWasDownIsWithdrawn() {
+    switchOff(doctor, nurse);
+    writeAndDie(sister, "stop the heparin");
+    revoke(sister);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    restart(doctor);
+    assertThat(messagesOn(doctor)).singleElement().matches(Message::disowned);
+
+    site.witnesses().forEach(SimulatedWitness::start);
+    world.runFor(Duration.ofMinutes(1));
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    restart(nurse);
+
+    assertStand(doctor, 1);
+    assertStand(nurse, 1);
+  }
+
+  @Test
+  void theHistoryStandsWhenEveryPhoneHasBeenReplaced() {
+    send(sister, "give 5 mg");
+    send(doctor, "given");
+    switchOff(sister, doctor, nurse);
+    revoke(sister);
+    revoke(doctor);
+    SimulatedDevice next = enrol("sister");
+    settle();
+    send(next, "new phone");
+
+    assertStand(next, 3);
+  }
+
+  @Test
+  void anHeirCanAddPeopleAfterARemovalThatNobodySaw() {
+    switchOff(nurse);
+    change(sister, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
+    switchOff(doctor);
+    change(sister, new Control.Members(List.of(doctor.user()), List.of()));
+    switchOff(sister);
+    revoke(sister);
+    site.authority().recordDeparture(sister.user());
+    SimulatedDevice porter = enrol("porter");
+    restart(nurse);
+    send(nurse, "welcome");
+
+    change(nurse, seating(porter.user()));
+
+    assertThat(messagesOn(porter)).singleElement().matches(it -> it.content().isPresent());
+  }
+
+  @Test
+  void aNewDeviceDoubtsAnAdditionThatCameLate() {
+    UserId outsider = enrol("outsider").user();
+    switchOff(doctor, nurse);
+    settle();
+    List<Runnable> undoings =
+        site.relay().nodes().stream()
+            .map(node -> site.authority().machine().cutWayTo(node.machine()))
+            .toList();
+    var chain = sister.view(ward).orElseThrow().chain();
+    switchOff(sister);
+    SimulatedDevice fresh = enrol("doctor");
+    switchOff(fresh);
+    revoke(sister);
+    ModifiedDevice thief =
+        new ModifiedDevice(site, sister.signer(), site.relay().addresses().getFirst());
+    settle();
+    thief.post(chain, List.of(seating(outsider)));
+    settle();
+    undoings.forEach(Runnable::run);
+    settle();
+
+    restart(fresh);
+
+    assertThat(fresh.view(ward).orElseThrow().roster().cutoffs().unconfirmed())
+        .containsExactly(outsider);
+  }
+
+  private static Control seating(UserId user) {
+    return new Control.Members(List.of(), List.of(new Control.Seat(user, false)));
+  }
+
+  private void writeAndDie(SimulatedDevice device, String text) {
+    beginSending(device, text);
+    world.runUntil(() -> !outcomes.isEmpty(), Duration.ofMinutes(1));
+    switchOff(device);
+  }
+
+  private void revoke(SimulatedDevice device) {
+    device.revoke();
+    settle();
+  }
+
+  private void restart(SimulatedDevice device) {
+    device.start();
+    settle();
+  }
+
+  private void assertStand(SimulatedDevice device, int messages) {
+    assertThat(messagesOn(device)).hasSize(messages).noneMatch(Message::disowned);
+  }
+}

@@ -1,0 +1,125 @@
+package org.chainmail.relay.lodging;
+
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.chainmail.frames.LastHeadsFrames;
+import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.protocol.Revocation;
+import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.witness.LastHeads;
+import org.chainmail.wire.witness.Lodgements;
+
+/**
+ * Tells each witness, when it asks, how far the conversations had come in which a device that has
+ * just been revoked had written. That shows members that those entries were in time.
+ */
+public final class LastHeadsTeller {
+  private static final long DIAL_MILLIS = 1000;
+
+  /** By then, what was on its way at the revocation has been saved. */
+  private static final long SETTLED_MILLIS = 1000;
+
+  /** Connects to a witness, as {@code WebSocketClient.connect} does. */
+  public interface Dialler {
+    CompletableFuture<Connection> dial(
+        HostAndPort address, Function<Connection, FrameHandler> open);
+  }
+
+  private final EventLoop loop;
+  private final Dialler dialler;
+  private final DirectoryState directory;
+  private final Function<Revocation, List<LastHeads.Item>> headsFor;
+  private final Set<HostAndPort> linked = new HashSet<>();
+
+  /** {@code headsFor} reads the disk, so the loop must serve nothing else. */
+  public LastHeadsTeller(
+      EventLoop loop,
+      Dialler dialler,
+      DirectoryState directory,
+      Function<Revocation, List<LastHeads.Item>> headsFor) {
+    this.loop = loop;
+    this.dialler = dialler;
+    this.directory = directory;
+    this.headsFor = headsFor;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop.
+  public void start(Supplier<List<HostAndPort>> witnesses) {
+    loop.scheduleAtFixedRate(() -> dialNew(witnesses), 0, DIAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void dialNew(Supplier<List<HostAndPort>> witnesses) {
+    try {
+      witnesses.get().stream().filter(linked::add).forEach(this::dial);
+    } catch (IllegalArgumentException _) {
+      // The stored list is damaged, until the authority sends it again.
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void dial(HostAndPort witness) {
+    dialler
+        .dial(witness, connection -> serve(witness, connection))
+        .whenCompleteAsync(
+            (connection, _) -> {
+              if (connection == null) {
+                linked.remove(witness);
+              } else {
+                connection.send(LastHeadsFrames.encode(LastHeads.getDefaultInstance()));
+              }
+            },
+            loop);
+  }
+
+  private FrameHandler serve(HostAndPort witness, Connection connection) {
+    return new FrameHandler() {
+      @Override
+      public void onFrame(ByteBuf frame) throws IOException {
+        for (ByteString asked : Lodgements.parseFrom(frame.nioBuffer()).getRevocationsList()) {
+          answer(connection, Revocation.decode(asked.toByteArray()));
+        }
+      }
+
+      @Override
+      public void onClose(Disconnect why) {
+        linked.remove(witness);
+      }
+    };
+  }
+
+  /**
+   * A node that has not heard of the revocation may take more from the device, so it answers once.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void answer(Connection witness, Revocation revocation) {
+    tell(witness, revocation);
+    loop.schedule(
+        () -> {
+          if (directory.isRevoked(revocation.certificate())) {
+            tell(witness, revocation);
+          }
+        },
+        SETTLED_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private void tell(Connection witness, Revocation revocation) {
+    for (List<LastHeads.Item> some :
+        Lists.partition(headsFor.apply(revocation), LastHeadsFrames.MOST_ITEMS)) {
+      witness.send(LastHeadsFrames.encode(LastHeads.newBuilder().addAllItems(some).build()));
+    }
+  }
+}

@@ -26,6 +26,14 @@ record EntryTable(SqliteConnection db) {
     }
   }
 
+  /** Earlier releases left those of a forgotten view, whose number the next view would take. */
+  void dropOrphans() {
+    String orphans = "FROM entries WHERE view > (SELECT coalesce(max(number), 0) FROM views)";
+    if (db.number("SELECT EXISTS (SELECT 1 " + orphans + ")") > 0) {
+      db.run("DELETE " + orphans);
+    }
+  }
+
   void replace(ConversationId id, StoredEntry stored) {
     db.run(
         "UPDATE entries SET entry = ? WHERE view = (SELECT number FROM views WHERE id = ?) AND position = ?",

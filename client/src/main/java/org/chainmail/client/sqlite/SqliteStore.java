@@ -64,6 +64,7 @@ public final class SqliteStore implements DeviceStore {
     key = new DataKey(dataKey, new KeyHolder(db));
     dataVersion = db.number("PRAGMA data_version");
     entries = new EntryTable(db);
+    entries.dropOrphans();
     views = new ViewTable(db, key, entries);
     fileIdentity = FileIdentity.of(file);
   }

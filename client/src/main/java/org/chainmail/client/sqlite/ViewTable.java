@@ -195,6 +195,7 @@ final class ViewTable {
   }
 
   void forget(ConversationId id) {
+    db.run("DELETE FROM entries WHERE view = (SELECT number FROM views WHERE id = ?)", id.encode());
     db.run("DELETE FROM views WHERE id = ?", id.encode());
     db.run("DELETE FROM parts WHERE id = ?", id.encode());
     cache.remove(id);

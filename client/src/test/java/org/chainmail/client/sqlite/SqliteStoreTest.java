@@ -148,6 +148,29 @@ class SqliteStoreTest {
   }
 
   @Test
+  void entriesThatOutlivedTheirViewBelongToNoLaterOne() throws IOException {
+    Entry entry =
+        Entry.unsigned(
+            ChainState.empty(ward), node.certificate(), 1, Kind.MESSAGE, Hash.ZERO, new byte[1]);
+    List<StoredEntry> entries =
+        List.of(new StoredEntry(7, Hash.ZERO, new Link(Hash.ZERO, List.of()), entry));
+    try (SqliteStore store = open()) {
+      store.put(ward, entries);
+      store.forget(ward);
+      store.put(ward, entries);
+    }
+    try (SqliteConnection asLeftByAnEarlierRelease =
+        new SqliteConnection(folder.resolve("device.db"))) {
+      asLeftByAnEarlierRelease.run("DELETE FROM views");
+    }
+
+    try (SqliteStore store = open()) {
+      store.put(ward, entries);
+      assertThat(store.entries(ward, 0, 10)).hasSize(1);
+    }
+  }
+
+  @Test
   void aWardsStateIsWholeAtEveryIndexThoughItIsNotWrittenEachTime() throws IOException {
     Certificate sender =
         Issuer.generate()

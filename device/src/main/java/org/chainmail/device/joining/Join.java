@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.Origin;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.BrokenChain;
@@ -211,8 +212,8 @@ public final class Join {
       return;
     }
     Set<UserId> signers = signers(start, newer.entries());
-    if (start.lastSeq(state.device()) > 0 && hasInheritedSends.getAsBoolean()) {
-      gap.abandonJoin(); // A restored device must look for its own earlier sends.
+    if (start.lastSeq(state.device()) > 0 && mayHaveSentWhatIsPending()) {
+      gap.abandonJoin(); // Only a read from the start finds the device's own earlier entries.
     } else if (!signers.isEmpty()) {
       checked = new Checked(older, newer, signers, earliestAdmitted(signers, start.access()));
       fetchLineage(checked.traced());
@@ -290,5 +291,11 @@ public final class Join {
             .with(Epochs.afterOlder(keyring, result.older())));
     intake.accept(start.access(), result.newer(), receipt);
     task.soon();
+  }
+
+  /** Sends leave in order, so the first has left if any has. */
+  private boolean mayHaveSentWhatIsPending() {
+    return hasInheritedSends.getAsBoolean()
+        || state.store().pending(state.id(), 1).stream().anyMatch(Outgoing::exposed);
   }
 }

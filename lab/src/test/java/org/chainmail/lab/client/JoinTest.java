@@ -10,13 +10,16 @@ import static org.chainmail.lab.client.Hospital.texts;
 import static org.chainmail.lab.client.Hospital.withoutWitness;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceFolder;
+import org.chainmail.client.NewConversation;
 import org.chainmail.client.Send;
+import org.chainmail.client.SendOptions;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.MemoryStore;
@@ -70,6 +73,39 @@ class JoinTest {
     tablet.close();
     Device reopened = hospital.open(Device.at(home));
     assertThat(messages(reopened, ward)).hasSize(3131).isEqualTo(messages(writer, ward));
+  }
+
+  @Test
+  void aFounderWhoseReceiptWasLostFindsItsSendsFarBackInTheChain() {
+    Cable cable = new Cable(hospital);
+    Device ann = hospital.device("ann", cable);
+    Device ben = hospital.device("ben");
+    get(ann.catchUp());
+    cable.rewrite(
+        frame -> {
+          if (frame.hasAppend()) {
+            cable.deafen();
+          }
+          return frame;
+        });
+    Send founding = get(ann.found(NewConversation.ofAdmins("Ward 7", List.of(ben.user()))));
+    Send dose =
+        founding
+            .conversation()
+            .send("give dose", SendOptions.DEFAULT.withExpiry(Duration.ofHours(1)));
+    Conversation ward = ben.conversation(founding.conversation().id());
+    eventually(() -> get(ben.conversationIds()).contains(ward.id()));
+    ann.suspend();
+    get(ward.catchUp());
+    fill(ward, 2200);
+
+    cable.rewrite(frame -> frame);
+    cable.mend();
+    ann.resume();
+
+    assertThat(saved(founding).index()).isZero();
+    saved(dose);
+    assertThat(texts(ben, ward)).containsOnlyOnce("give dose");
   }
 
   @Test

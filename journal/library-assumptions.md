@@ -71,8 +71,6 @@ were wrong. The fault runs had found none: each needs a narrow moment, a fault t
 
 ## Left as they are
 
-- If compaction removes an entry just as a leader reads it for a follower, `LogManagerImpl.getEntry` reports an
-  error, and the replica restarts in its process. Nothing is lost.
 - The shared `WriteBufferManager` flushes the replica that is writing, not the fullest one.
 
 ## A second reading of the log and of offers

@@ -15,7 +15,7 @@ each other. The shard went on, and the first send in each conversation reused an
 | **Every witness** | Chosen. They are meant to be run apart. The authority names them to the nodes, so there is no setting to forget |
 
 Each leader lodges its term and applied index ten times a second, if they have changed. The node signs that, since a witness must not be able to close a shard. A witness keeps
-one opaque record for each node and merges nothing, so a revoked node's word simply stops counting.
+one opaque record for each node and merges nothing. A revoked node's earlier word still counts, since the keys of lost hosts are revoked just before such a restart.
 
 ## When it is checked
 
@@ -25,7 +25,7 @@ the round of probes, and Raft keeps a committed entry in the best log, so an hon
 At first it looked only if it found *no* other serving. A reader who compared that with the manual's promise found the gap: two disks are rolled back, and the third replica never stopped,
 but had been cut off and lacks the same entries. That is what recovering one of two sites looks like. `RolledBackTest` showed the shard going on.
 
-The witnesses are dialled as the process starts, beside the opening of the store. If none answers in 5 s the shard goes on, because chat must not depend on a witness.
+The witnesses are dialled as the process starts, beside the opening of the store. The shard [waits for every one](bug-026-rollback-without-witness.md).
 
 ## Whose word counts
 
@@ -44,7 +44,7 @@ and the log names the node. Raft itself trusts every node that is in the cluster
 ## What remains
 
 - A snapshot taken within about a fifth of a second of the crash is not behind the lodged position, yet may lack an entry.
-- The witnesses may be down, or rolled back too. A replica that cannot reach them may also be the first to serve, and the others then look no further.
+- The witnesses may have been rolled back or emptied too.
 - A snapshot that includes memory resumes a process that never restarted.
 
 In those cases a member's receipt still freezes the conversation, and a reused index is still exposed as a fork.

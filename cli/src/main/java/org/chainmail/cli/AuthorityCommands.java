@@ -15,6 +15,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.QueuedLog;
 import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.identity.Identity;
@@ -126,6 +127,7 @@ final class AuthorityCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      QueuedLog.install();
       AuthorityMain.run(file, AccountKey.ofThisAccount());
       return Exit.DONE;
     }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.ServiceLoader;
 import org.chainmail.cluster.Toolbox;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.NativeFolder;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
@@ -95,6 +96,12 @@ public final class Main {
       err.println("chainmail: an argument is not UTF-8. Set your terminal to UTF-8 and try again.");
       err.flush();
       System.exit(Exit.USAGE);
+    }
+    try {
+      NativeFolder.prepare();
+    } catch (IOException e) {
+      err.println("chainmail: " + e.getMessage()); // Some commands need no such library.
+      err.flush();
     }
     System.exit(run(terminal(FileDescriptor.out), err, args));
   }

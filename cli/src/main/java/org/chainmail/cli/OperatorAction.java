@@ -99,18 +99,20 @@ abstract class OperatorAction extends Action {
   static ClusterStatus statusWhen(Session session, Duration limit, Predicate<ClusterStatus> done)
       throws InterruptedException {
     long startNanos = System.nanoTime();
-    ClusterStatus status = session.status();
-    while (!done.test(status) && System.nanoTime() - startNanos < limit.toNanos()) {
-      Thread.sleep(POLL_INTERVAL);
+    while (true) {
+      boolean isLast = System.nanoTime() - startNanos >= limit.toNanos();
       try {
-        status = session.status();
+        ClusterStatus status = session.status();
+        if (isLast || done.test(status)) {
+          return status;
+        }
       } catch (ClusterException e) {
         // The cluster carries on with its orders once its nodes are back.
-        if (System.nanoTime() - startNanos >= limit.toNanos()) {
+        if (isLast) {
           throw e;
         }
       }
+      Thread.sleep(POLL_INTERVAL);
     }
-    return status;
   }
 }

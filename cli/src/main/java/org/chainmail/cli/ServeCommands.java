@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.chainmail.relay.RelayMain;
+import org.chainmail.wire.QueuedLog;
 import org.chainmail.witness.WitnessMain;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -21,6 +22,7 @@ final class ServeCommands {
 
     @Override
     public final Integer call() throws Exception {
+      QueuedLog.install();
       serve();
       return Exit.ERROR;
     }

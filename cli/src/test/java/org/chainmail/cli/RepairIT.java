@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
+import org.chainmail.wire.Ports;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +56,43 @@ class RepairIT {
                       .out()
                       .contains("chainmail cluster abandon n4"));
       assertThat(ward.onCluster("cluster", "abandon", "n4").succeeds().out()).startsWith("Serving");
+    }
+  }
+
+  @Test
+  void statusIsNotTakenFromANodeThatIsCutOff(@TempDir Path folder) throws IOException {
+    try (Ward ward = new Ward(folder)) {
+      ward.up();
+      ward.kill("n1");
+      Server first = LocalCluster.open(ward.dir()).server("n1");
+      // It listens where nobody dials, and dials where nobody listens.
+      Files.writeString(
+          first.config(),
+          Files.readString(first.config())
+              .replaceAll("peer_port = \\d+", "peer_port = " + Ports.free()));
+      String nowhere = "127.0.0.1:" + Ports.free();
+      first.overridePeers(Map.of("n2", nowhere, "n3", nowhere));
+      first.start();
+      first.awaitListening(Typed.PATIENCE);
+
+      await()
+          .atMost(Typed.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(ward.onCluster("cluster", "status").succeeds().out())
+                      .doesNotContain("UNAVAILABLE")
+                      .containsPattern("n1 +UNREACHABLE"));
+    }
+  }
+
+  @Test
+  void aCommandThatWatchesTheClusterOutlastsAPowerCut(@TempDir Path folder) throws IOException {
+    try (Ward ward = new Ward(folder)) {
+      ward.up();
+      ward.kill("n1", "n2", "n3");
+      Typed watching = ward.onCluster("cluster", "status", "--settled=170");
+      ward.onCluster("up", "--detach", "--no-demo").succeeds();
+      watching.succeeds();
     }
   }
 }

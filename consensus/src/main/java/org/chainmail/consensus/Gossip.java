@@ -37,6 +37,7 @@ final class Gossip {
   private final NodeReports reports;
   private final Cluster.Listener listener;
   private final Map<Integer, Hint> hints = new ConcurrentHashMap<>();
+  private final long startedNanos = System.nanoTime();
   private final SlowNodes slowNodes = new SlowNodes();
   private final Set<Integer> lostShards = new HashSet<>();
   private final Set<String> strangers = new HashSet<>();
@@ -83,6 +84,7 @@ final class Gossip {
             .setMapVersion(map.getVersion())
             .putAllReplicas(replicas)
             .setFull(full)
+            .setWarmingUp(System.nanoTime() - startedNanos < SlowNodes.WARM_UP_NANOS)
             .setCutOff(listener.whyCutOff().orElse(""))
             .setDelayMillis(Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(links.delayNanos())))
             .addAllSlow(

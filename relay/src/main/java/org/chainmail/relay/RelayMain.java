@@ -2,6 +2,7 @@ package org.chainmail.relay;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.chainmail.wire.QueuedLog;
 import org.chainmail.wire.ServerMain;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,7 @@ public final class RelayMain {
     RelayNode node = RelayNode.start(NodeConfig.load(settings));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     LOG.error("Stopping, because this node can no longer keep data safe", node.failure().join());
+    QueuedLog.beforeExit();
     // An orderly stop would write to the disk. The other replicas take over as after a crash.
     Runtime.getRuntime().halt(1);
   }
@@ -31,5 +33,6 @@ public final class RelayMain {
     } catch (IOException e) {
       LOG.warn("The node did not stop cleanly; it recovers from its log when it next starts", e);
     }
+    QueuedLog.beforeExit();
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.chainmail.wire.NativeFolder;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -27,6 +29,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -87,8 +90,20 @@ public final class RocksDatabase implements Database {
       rocks = RocksDB.open(layout.options, folder.toString(), layout.families, families);
       writing = new WriteOptions().setDisableWAL(!layout.logged);
     } catch (RocksDBException e) {
-      throw new IOException("cannot open " + folder + ": " + e.getMessage(), e);
+      throw new IOException(
+          "cannot open " + folder + ": " + e.getMessage(), new StorageException(e));
     }
+  }
+
+  /** Before any other use of RocksDB. */
+  public static void loadLibrary() {
+    try {
+      NativeLibraryLoader.getInstance()
+          .loadLibrary(NativeFolder.ofThisProcess().map(Path::toString).orElse(null));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot unpack RocksDB's native library", e);
+    }
+    RocksDB.loadLibrary();
   }
 
   private RocksDatabase(Layout layout, RocksDB rocks, List<ColumnFamilyHandle> families) {

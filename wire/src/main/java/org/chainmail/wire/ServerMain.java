@@ -19,6 +19,8 @@ public final class ServerMain {
       System.exit(2);
     }
     try {
+      NativeFolder.prepare();
+      QueuedLog.install();
       server.run(Path.of(arguments[0]));
     } catch (IOException e) {
       System.err.println(e.getMessage());

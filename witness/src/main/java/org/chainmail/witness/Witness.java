@@ -18,7 +18,6 @@ import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Trust;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.DiskFolder;
-import org.chainmail.storage.RocksDatabase;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Route;
@@ -33,7 +32,10 @@ import org.chainmail.wire.transport.WebSocketServer;
 public final class Witness implements AutoCloseable {
   private static final int HANDSHAKE_THREADS = 2;
 
+  private record Opened(Database database, WitnessService service) {}
+
   private final Database database;
+  private final CompletableFuture<RuntimeException> failure;
   private final AtomicBoolean busy = new AtomicBoolean();
   private final EventLoopGroup sockets =
       Transport.newGroup("witness-sockets", 1, () -> new SleepWhenBusy(busy::get));
@@ -52,20 +54,27 @@ public final class Witness implements AutoCloseable {
       throw new IOException("the identity is " + identity.certificate() + ", not a witness's");
     }
     Path heads = config.data().resolve("heads");
-    database = new RocksDatabase(heads, WitnessTuning.LAYOUT);
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
     WitnessService.Threads threads =
         new WitnessService.Threads(sockets.next(), owner.next(), disk, busy);
-    service =
-        new WitnessService(
-            config,
-            receipts,
-            directory,
-            database,
-            new DiskFolder(heads),
-            threads,
-            new SecureRandom(),
-            meters);
+    Opened opened =
+        DamagedHeads.openOrSetAside(
+            heads,
+            store ->
+                new Opened(
+                    store,
+                    new WitnessService(
+                        config,
+                        receipts,
+                        directory,
+                        store,
+                        new DiskFolder(heads),
+                        threads,
+                        new SecureRandom(),
+                        meters)));
+    database = opened.database;
+    service = opened.service;
+    failure = service.failure().thenApply(cause -> DamagedHeads.note(heads, cause));
     try {
       server =
           WebSocketServer.start(
@@ -91,7 +100,7 @@ public final class Witness implements AutoCloseable {
 
   /** Completes if the store fails. The witness must then be stopped. */
   public CompletableFuture<RuntimeException> failure() {
-    return service.failure();
+    return failure.copy();
   }
 
   @Override

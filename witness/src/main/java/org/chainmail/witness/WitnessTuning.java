@@ -30,7 +30,7 @@ final class WitnessTuning {
   private WitnessTuning() {}
 
   private static RocksDatabase.Layout layout() {
-    RocksDB.loadLibrary();
+    RocksDatabase.loadLibrary();
     DBOptions database =
         new DBOptions()
             .setCreateIfMissing(true)

@@ -22,6 +22,9 @@ public final class SlowNodes {
   /** Less would not be noticed beside a device's own round trip. */
   public static final int LEAST_DELAY_MILLIS = 15;
 
+  /** A node that has just started loads its stores and compiles its code, however well it is. */
+  public static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private static final int SLOWER_BY = 4;
 
   /** A node that has given up its work may look well only for that reason. */
@@ -64,7 +67,7 @@ public final class SlowNodes {
 
   private void watch(NodeSpec.Job job, List<NodeSpec> alike, NodeReports reports, long nowNanos) {
     Outlier before = outliers.remove(job);
-    String node = outlier(alike, reports).orElse(null);
+    String node = outlier(alike, reports).filter(it -> !reports.of(it).getWarmingUp()).orElse(null);
     if (node == null) {
       return;
     }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class SlowNodesTest {
   private final SlowNodes rule = new SlowNodes();
+  private boolean warmingUp;
 
   @Test
   void aNodeIsSlowOnlyBesideQuickerOnes() {
@@ -36,6 +37,14 @@ class SlowNodesTest {
     assertThat(review(8, 0, 50, 0, 0)).containsExactly("n0");
     assertThat(review(17, 0, 0, 0, 0)).containsExactly("n0");
     assertThat(review(19, 0, 0, 0, 0)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatHasOnlyJustStartedIsNotJudged() {
+    warmingUp = true;
+    assertThat(review(0, 0, 1, 400, 2)).isEmpty();
+    warmingUp = false;
+    assertThat(review(20, 0, 1, 400, 2)).containsExactly("n1");
   }
 
   @Test
@@ -71,7 +80,9 @@ class SlowNodesTest {
           .getSpecBuilder()
           .setName("n" + i)
           .setJob(i < stores ? NodeSpec.Job.STORE : NodeSpec.Job.GATEWAY);
-      reports.put("n" + i, NodeReport.newBuilder().setDelayMillis(delayMillis[i]).build());
+      reports.put(
+          "n" + i,
+          NodeReport.newBuilder().setWarmingUp(warmingUp).setDelayMillis(delayMillis[i]).build());
     }
     return rule.review(map.build(), reports, TimeUnit.SECONDS.toNanos(second));
   }

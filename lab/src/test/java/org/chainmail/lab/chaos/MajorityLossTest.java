@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.chainmail.cluster.ClusterException;
 import org.chainmail.cluster.Server;
 import org.chainmail.consensus.admin.ShardStatus;
 import org.chainmail.lab.chaos.faults.Disks;
@@ -65,7 +66,8 @@ class MajorityLossTest {
   }
 
   @Test
-  void withNoWitnessItStartsAndStopsWhenShownAReceiptThatItLacks() throws IOException {
+  void withAWitnessThatLostItsDiskTooItStartsAndStopsWhenShownAReceiptThatItLacks()
+      throws IOException {
     try (Scene scene = new Scene(folder, Rig.LIGHT)) {
       Rig rig = scene.rig;
       Map<Server, Path> images = imagesOf(scene);
@@ -73,6 +75,13 @@ class MajorityLossTest {
       rig.kill(rig.cluster().witnesses());
 
       rollBack(rig, images);
+      await()
+          .atMost(Ward.PATIENCE)
+          .ignoreException(ClusterException.class)
+          .until(() -> rig.cluster().status().getWaitsFor().contains("witness"));
+      assertThat(rig.cluster().status().getReady()).isFalse();
+      rig.cluster().witnesses().forEach(Server::wipe);
+      rig.cluster().witnesses().forEach(rig::start);
 
       assertThat(rig.cluster().awaitReady().getShardsList())
           .noneMatch(ShardStatus::getMayHaveLostData);

@@ -4,13 +4,11 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Role;
@@ -43,8 +41,11 @@ record Lodgement(UserId node, ByteString cluster, Map<Integer, Position> positio
         .toBytes();
   }
 
-  /** Empty unless a relay node in good standing signed it. */
-  static Optional<Lodgement> verify(byte[] bytes, Trust trust, Predicate<Hash> isRevoked) {
+  /**
+   * Empty unless a relay node signed it. One that has since been revoked counts too, as after the
+   * loss of its host: a witness takes no word from it afterwards.
+   */
+  static Optional<Lodgement> verify(byte[] bytes, Trust trust) {
     return MalformedException.orEmpty(
         () ->
             Decoder.whole(
@@ -55,12 +56,11 @@ record Lodgement(UserId node, ByteString cluster, Map<Integer, Position> positio
                   Certificate node = Certificate.decode(in.blob());
                   byte[] claims = in.blob();
                   return trust.signed(
-                              node,
-                              Role.RELAY,
-                              Purpose.LODGED_POSITIONS,
-                              Purpose.LODGED_POSITIONS.hash(claims),
-                              in.blob())
-                          && !isRevoked.test(node.id())
+                          node,
+                          Role.RELAY,
+                          Purpose.LODGED_POSITIONS,
+                          Purpose.LODGED_POSITIONS.hash(claims),
+                          in.blob())
                       ? Optional.of(
                           Decoder.whole(claims, "lodgement", d -> read(node.subject(), d)))
                       : Optional.<Lodgement>empty();

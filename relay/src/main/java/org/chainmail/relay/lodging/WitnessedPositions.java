@@ -22,7 +22,6 @@ import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.protocol.MalformedException;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Connection;
@@ -99,7 +98,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   }
 
   private synchronized void tick() {
-    List<HostAndPort> witnesses = witnesses();
+    List<HostAndPort> witnesses = mirror.witnesses();
     if (waiting || ++ticks % TICKS_BETWEEN_LATER_DIALS == 0) {
       witnesses.stream().filter(address -> !links.containsKey(address)).forEach(this::dial);
     }
@@ -117,23 +116,14 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
 
   /** No wait is long enough: the witness that is silent may be the only one that knows. */
   private void endWaitIfAllAnswered() {
-    List<HostAndPort> witnesses = witnesses();
-    if (witnesses.isEmpty() && mirror.whyNotFollowing().isPresent()) {
+    if (!mirror.knowsWitnesses()) {
       awaited = "the authority's list of witnesses";
       return;
     }
-    List<HostAndPort> silent = witnesses.stream().filter(it -> !answered.contains(it)).toList();
+    List<HostAndPort> silent =
+        mirror.witnesses().stream().filter(it -> !answered.contains(it)).toList();
     waiting &= !silent.isEmpty();
     awaited = "the witness at " + Joiner.on(" and ").join(silent);
-  }
-
-  /** None while the stored list is damaged. */
-  private List<HostAndPort> witnesses() {
-    try {
-      return mirror.witnesses();
-    } catch (MalformedException _) {
-      return List.of();
-    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -206,11 +196,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
       onHeard(
           this,
           Lodgements.parseFrom(frame.nioBuffer()).getLodgementsList().stream()
-              .flatMap(
-                  bytes ->
-                      Lodgement.verify(
-                          bytes.toByteArray(), identity.trust(), mirror.directory()::isRevoked)
-                          .stream())
+              .flatMap(bytes -> Lodgement.verify(bytes.toByteArray(), identity.trust()).stream())
               .toList());
     }
 

@@ -79,7 +79,7 @@ public final class Tuning {
   }
 
   private static RocksDatabase.Layout layout(long memoryBytes) {
-    RocksDB.loadLibrary();
+    RocksDatabase.loadLibrary();
     Cache cache = new LRUCache(memoryBytes);
     // Compaction can wait for a free core, and a delivery cannot.
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);

@@ -74,7 +74,7 @@ class WitnessedPositionsTest {
   }
 
   @Test
-  void onlyTheWordOfThisClustersNodesInGoodStandingCounts() throws IOException {
+  void onlyTheWordOfThisClustersNodesCountsThoughOneWasSinceRevoked() throws IOException {
     Identity other = authority.newIdentity(Role.RELAY, "n2");
     Identity revoked = authority.newIdentity(Role.RELAY, "n3");
     authority.revoke(revoked.certificate().subject(), revoked.certificate().id());
@@ -93,7 +93,7 @@ class WitnessedPositionsTest {
     WitnessedPositions node = startNode();
 
     await().atMost(PATIENCE).until(() -> !node.lodged(CLUSTER, 0).orElse(Map.of()).isEmpty());
-    assertThat(node.lodged(CLUSTER, 0)).contains(Map.of("n2", FAR));
+    assertThat(node.lodged(CLUSTER, 0)).contains(Map.of("n2", FAR, "n3", FAR));
     assertThat(node.lodged(CLUSTER, 1)).contains(Map.of());
   }
 
@@ -165,7 +165,7 @@ class WitnessedPositionsTest {
   }
 
   private Map<Integer, Position> positionsIn(byte[] lodgement) {
-    return Lodgement.verify(lodgement, self.trust(), _ -> false).orElseThrow().positions();
+    return Lodgement.verify(lodgement, self.trust()).orElseThrow().positions();
   }
 
   private static ByteString word(Identity node, ByteString cluster, Position ofShardZero) {

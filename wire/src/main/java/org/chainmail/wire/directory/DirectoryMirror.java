@@ -85,6 +85,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
 
   private volatile Consumer<Certificate> onCertified = _ -> {};
   private volatile List<String> witnesses = List.of();
+  private volatile boolean knowsWitnesses;
   private volatile @Nullable String trouble = "it has not been reached yet";
 
   private DirectoryMirror(
@@ -159,6 +160,11 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   /** As the authority last listed them. */
   public List<HostAndPort> witnesses() {
     return witnesses.stream().map(Addresses::parse).toList();
+  }
+
+  /** False until the authority's list has been stored, since an empty one would mean none. */
+  public boolean knowsWitnesses() {
+    return knowsWitnesses;
   }
 
   @Override
@@ -343,13 +349,14 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   }
 
   private void keepWitnesses(List<String> listed) throws IOException {
-    if (!listed.equals(witnesses)) {
+    if (!knowsWitnesses || !listed.equals(witnesses)) {
       Encoder out =
           new Encoder()
               .version()
               .list(listed, (address, o) -> o.blob(address.getBytes(StandardCharsets.UTF_8)));
       PrivateFiles.write(folder.resolve(WITNESSES_FILE), out.toBytes());
       witnesses = listed;
+      knowsWitnesses = true;
     }
   }
 
@@ -361,8 +368,13 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
             PrivateFiles.read(
                 file,
                 "list of witnesses",
-                in -> in.list(d -> new String(d.blob(), StandardCharsets.UTF_8)));
-      } catch (IOException e) {
+                in ->
+                    in.list(
+                        d ->
+                            Addresses.parse(new String(d.blob(), StandardCharsets.UTF_8))
+                                .toString()));
+        knowsWitnesses = true;
+      } catch (IOException | MalformedException e) {
         LOG.warn("Waiting for the authority, because {}", e.getMessage());
       }
     }

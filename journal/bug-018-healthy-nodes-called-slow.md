@@ -1,0 +1,13 @@
+# A node that had just started was called slow
+
+**Found by** benchmarks. Its shards were then handed over and its devices sent away. It also failed `RepairIT` on a busy machine.
+
+**Cause.** A node loads its stores and compiles its code as it starts, and answers late meanwhile.
+
+**Fix.** No node is named in its first 20 s.
+
+**Test.** `SlowNodesTest.aNodeThatHasOnlyJustStartedIsNotJudged`.
+
+**Still open.** A node that is busy with an operator's bulk load can still be named, for 10 s at a time.
+
+**Cost.** A node that is really slow from its start is named up to 20 s later.

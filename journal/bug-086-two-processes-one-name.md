@@ -1,0 +1,13 @@
+# A hung node voted beside the one that had replaced it
+
+**Found by** an independent check by a model, on real processes. n2 hung and was started elsewhere with an empty disk. When the old host woke on the other side of a partition, two messages were saved at one index.
+
+**Cause.** Links knew a peer by its name alone, and the old process still took itself for confirmed.
+
+**Fix.** `Runs` numbers each start, and links carry every number that their ends know. A node deals with no run below the highest that it has heard of, and stores that before it answers a probe. A replica votes only once the others have answered it, so by then its predecessor can join no majority. The number starts from the clock, but a peer that knows a higher one corrects it, so safety rests on no clock.
+
+**Test.** `ReplacedNodeTest.aHungNodeThatWasReplacedNeverVotesAgain`, which failed before the fix.
+
+**Not taken:** keeping the last process heard, with no order. Two that start together could each win one peer. Nor does the replaced process exit, since its service manager would start it again and the two would take turns.
+
+**Cost.** A small file, `runs`, and a longer greeting, which 0.3.0 ignores. A node cannot go back to 0.3.0 beside nodes that have heard its new run. A shard of one replica has no peer to fence it.

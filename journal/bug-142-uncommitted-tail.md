@@ -1,0 +1,13 @@
+# A closed shard served an entry that had never been committed
+
+**Found by** an independent check by a model, on real processes. A leader was cut off with "give dose" in its log. The other site saved "stop dose" at that index, and was later lost. The survivor's log refilled the shard, and an honest node was proved to have forked.
+
+**Cause.** The best surviving log was taken whole, though only the lost majority could have said whether its end was committed.
+
+**Fix.** As a shard closes, `Closing` cuts each log after its last known commit if there is reason for doubt: the replica lost the lead in that term, or (with five replicas) lost its leader, or the witnesses know of a later term. A backup holds only committed entries.
+
+**Test.** `ClosedShardTest.whatACutOffLeaderCouldNotCommitIsNeverServed`.
+
+**Not taken:** always cutting. After a power cut the survivor's record of commits is a quarter of a second old, so saved messages would go for no reason.
+
+**Cost.** One more sync when a leader steps down. A cut can drop up to half a second of entries that were committed, which devices then hand back. A leader that crashed with such a tail, and whose witnesses never heard of the later term, still keeps it.

@@ -9,6 +9,7 @@ next message.
 
 **Fix.** Before an admin changes or renames a chat, her device asks the directory whether such a partner is back. If so it first
 seats them again with the rights that they have, and carries the departure, which spends it. Readers are shown nothing.
+A founding that was queued offline, and so lacks such a departure, is followed by the same entry in its run.
 
 **Test.** `ReturnerTest`, and three cases in `RuleCases`.
 

@@ -73,7 +73,9 @@ final class Desk {
     }
     requireInGoodStanding(request, peer);
     if (DeviceDesk.serves(request, peer)) {
-      return devices.answer(request, peer);
+      return request.hasPushSubscription()
+          ? change(request, peer, () -> devices.answer(request, peer))
+          : devices.answer(request, peer);
     }
     if (request.hasRedeem() && peer.role() == Role.DEVICE) {
       return change(

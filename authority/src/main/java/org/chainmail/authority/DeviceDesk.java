@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.chainmail.authority.push.Waker;
 import org.chainmail.frames.Protos;
@@ -15,15 +16,22 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
+import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Enrolled;
 import org.chainmail.wire.authority.KeepHeads;
+import org.chainmail.wire.authority.PushSubscription;
 import org.chainmail.wire.authority.SharedPcSignIn;
 import org.chainmail.wire.authority.SignedIn;
 import org.chainmail.wire.authority.SiteSettings;
+import org.chainmail.wire.directory.Staff;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers devices, and guests that are about to be one. Its calls block. */
 final class DeviceDesk implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DeviceDesk.class);
+
   private final Authority authority;
   private final AuthorityConfig config;
   private final Supplier<List<HostAndPort>> advertised;
@@ -48,6 +56,33 @@ final class DeviceDesk implements AutoCloseable {
             authority.issuer().secretFor("push"),
             authority.directory(),
             authority.folder());
+    resumeSubscriptions();
+  }
+
+  /** For a folder that was a standby's, or was restored. */
+  private void resumeSubscriptions() throws IOException {
+    for (Staff.Member member : authority.directory().staff().after("")) {
+      for (Certificate device : authority.directory().devices(member.user())) {
+        Optional<PushSubscription> kept = authority.ledger().subscriptions.of(device.id());
+        try {
+          if (kept.isPresent()) {
+            waker.subscribe(device, kept.get());
+          }
+        } catch (AuthorityRefusal e) {
+          LOG.warn("{} cannot be woken: {}", device, e.getMessage());
+        }
+      }
+    }
+  }
+
+  /** The caller holds the ledger's lock. */
+  private void subscribe(Certificate device, PushSubscription subscription) throws IOException {
+    waker.subscribe(device, subscription);
+    Optional<DirectoryChange.Builder> change =
+        authority.ledger().subscriptions.keeping(device.id(), subscription);
+    if (change.isPresent()) {
+      authority.ledger().commit(List.of(change.get()));
+    }
   }
 
   /** Whether this desk answers a request from a certified peer. */
@@ -82,7 +117,7 @@ final class DeviceDesk implements AutoCloseable {
         return AuthorityReply.newBuilder().setSignedIn(signIn(request.getSharedPc(), device));
       }
       case WAKE -> waker.wake(device.subject(), request.getWake());
-      case PUSH_SUBSCRIPTION -> waker.subscribe(device, request.getPushSubscription());
+      case PUSH_SUBSCRIPTION -> subscribe(device, request.getPushSubscription());
       case KEEP_HEADS -> keep(request.getKeepHeads(), device);
       default -> throw new IllegalArgumentException(request.getKindCase() + " is for another desk");
     }

@@ -28,6 +28,7 @@ final class Ledger implements AutoCloseable {
   final StaffNumbers numbers = new StaffNumbers();
   final Invitations invitations;
   final DeviceRecords devices;
+  final KeptSubscriptions subscriptions;
 
   private final Issuer issuer;
   private final InstantSource clock;
@@ -41,6 +42,7 @@ final class Ledger implements AutoCloseable {
     this.clock = clock;
     invitations = new Invitations(issuer);
     devices = new DeviceRecords(folder);
+    subscriptions = new KeptSubscriptions(issuer);
     log =
         DirectoryLog.open(
             folder,
@@ -68,6 +70,7 @@ final class Ledger implements AutoCloseable {
       invitations.apply(change, after.offset());
       devices.apply(change);
       numbers.apply(change);
+      subscriptions.apply(change);
     }
   }
 

@@ -30,6 +30,13 @@ record Returns(Access access, List<Revocation> putOff) {
             : List.of());
   }
 
+  /** A founding that was made on an old list lacks departures from before it lands. */
+  static Returns missedBy(Control.Found found, Access founded, Revocations revocations) {
+    // A successor must still drop those whom its predecessor would have.
+    return new Returns(
+        founded, found.predecessor().isEmpty() ? revocations.departuresIn(founded) : List.of());
+  }
+
   Optional<Control> settle(Predicate<UserId> isBack) {
     List<Revocation> over = putOff.stream().filter(it -> isBack.test(it.subject())).toList();
     List<UserId> back = over.stream().map(Revocation::subject).distinct().toList();

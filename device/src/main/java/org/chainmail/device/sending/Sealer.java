@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.crypto.EpochKey;
@@ -115,8 +116,12 @@ final class Sealer {
     run.sends.add(send);
     if (control instanceof Control.Found found) {
       EpochKey key = Objects.requireNonNull(state.view().keyring().keys().get(found.commitment()));
+      Optional<Control> returned =
+          Returns.missedBy(found, run.access(), services.revocations()).settle(isBack(devices));
       if (!rekeyer.wrapFounding(run, key, devices)) {
         run.entries.clear();
+      } else if (returned.isPresent()) {
+        run.add(returned.get());
       } else if (services.revocations().ofNewcomers(found.members(), before).stream()
           .allMatch(
               each ->
@@ -142,13 +147,15 @@ final class Sealer {
     if (devices == null) {
       return false;
     }
-    Optional<Control> settling =
-        returns.settle(
-            user ->
-                services.directory().isAwaited(user)
-                    || devices.stream().anyMatch(it -> it.subject().equals(user)));
+    Optional<Control> settling = returns.settle(isBack(devices));
     settling.ifPresent(run::add);
     return settling.isEmpty();
+  }
+
+  private Predicate<UserId> isBack(List<Certificate> devices) {
+    return user ->
+        services.directory().isAwaited(user)
+            || devices.stream().anyMatch(it -> it.subject().equals(user));
   }
 
   /** A send that has left passed this check then, and may land whatever is decided now. */

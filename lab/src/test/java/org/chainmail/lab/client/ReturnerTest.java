@@ -10,8 +10,11 @@ import static org.chainmail.lab.client.Hospital.texts;
 import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Send;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,5 +49,30 @@ class ReturnerTest {
     assertThat(summary(ada, withBen).members()).containsKey(ben);
     assertThat(summary(ada, withGone).members()).doesNotContainKey(gone);
     eventually(() -> texts(back, withBen).contains("stop dose"));
+  }
+
+  @Test
+  void aWardThatWasQueuedOfflineKeepsSomeoneWhoHadLeftAndReturnedMeanwhile() {
+    Device ada = hospital.device("ada");
+    UserId ben = hospital.device("ben").user();
+    saved(get(ada.create("Notes", List.of())).send("connected once"));
+    ada.suspend();
+    hospital.order(
+        authority -> {
+          authority.revokeLeaver(ben);
+          Order returning = Order.newBuilder().setUser(ben.name()).setReturning(true).build();
+          authority.draft(List.of(returning)).apply();
+        });
+    Device back = hospital.device("ben");
+    Conversation ward =
+        get(ada.found(NewConversation.ofAdmins("Bed 4", List.of(ben)))).conversation();
+    Send first = ward.send("give dose");
+
+    ada.resume();
+    saved(first);
+    saved(ward.send("stop dose"));
+
+    assertThat(summary(ada, ward).members()).containsKey(ben);
+    eventually(() -> texts(back, ward).equals(List.of("give dose", "stop dose")));
   }
 }

@@ -1,0 +1,67 @@
+package org.chainmail.authority;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.chainmail.authority.provider.SessionSeal;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.Hash;
+import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.KeptSubscription;
+import org.chainmail.wire.authority.PushSubscription;
+import org.chainmail.wire.identity.Issuer;
+
+/**
+ * The directory's sealed copy of where each device is woken. Without it, a closed phone would sleep
+ * through urgent messages after a takeover or a restore.
+ */
+final class KeptSubscriptions {
+  /** Every server keeps each for ever. */
+  private static final int CHANGES_PER_DEVICE = 100;
+
+  private static final int MOST_BYTES = 4096;
+
+  private final SessionSeal seal;
+  private final Map<Hash, String> sealed = new HashMap<>();
+  private final Multiset<Hash> changes = HashMultiset.create();
+
+  KeptSubscriptions(Issuer issuer) {
+    seal = new SessionSeal(issuer.secretFor("push-subscription"));
+  }
+
+  void apply(DirectoryChange change) {
+    if (change.hasSubscription()) {
+      Hash device = Protos.hash(change.getSubscription().getDevice());
+      sealed.put(device, change.getSubscription().getSealed());
+      changes.add(device);
+    }
+  }
+
+  /** Its endpoint is empty if the device has asked to be woken no more. */
+  Optional<PushSubscription> of(Hash device) throws IOException {
+    String kept = sealed.getOrDefault(device, "");
+    return kept.isEmpty()
+        ? Optional.empty()
+        : Optional.of(PushSubscription.parseFrom(Base64.getDecoder().decode(seal.open(kept))));
+  }
+
+  /** Empty if the directory has nothing to change. */
+  Optional<DirectoryChange.Builder> keeping(Hash device, PushSubscription given)
+      throws IOException {
+    Optional<PushSubscription> held = of(device);
+    boolean fits =
+        changes.count(device) < CHANGES_PER_DEVICE && given.getSerializedSize() <= MOST_BYTES;
+    if (held.equals(Optional.of(given)) || (held.isEmpty() && !fits)) {
+      return Optional.empty();
+    }
+    KeptSubscription.Builder kept = KeptSubscription.newBuilder().setDevice(Protos.bytes(device));
+    if (fits) {
+      kept.setSealed(seal.seal(Base64.getEncoder().encodeToString(given.toByteArray())));
+    }
+    return Optional.of(DirectoryChange.newBuilder().setSubscription(kept));
+  }
+}

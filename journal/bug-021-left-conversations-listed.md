@@ -8,6 +8,6 @@
 
 **Fix.** The lists leave out a conversation that the user is not in and that the device has no key to, unless it has an alarm. Its id still opens it.
 
-**Test.** `OutboxIT.aNewDeviceNeitherListsWhatItsUserLeftNorDatesWhatItCannotRead`.
+**Test.** `OutboxIT.aNewDeviceNeitherListsWhatItsUserLeftNorDatesWhatItCannotRead`, and `ConversationRoutesTest.aNewDeviceHasNoLineForAWardThatItsUserHasLeft`.
 
 **Cost.** None.

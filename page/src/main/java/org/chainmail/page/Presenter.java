@@ -1,8 +1,10 @@
 package org.chainmail.page;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
@@ -35,6 +37,7 @@ final class Presenter {
   private final MarkTraffic marks;
   private final Outboxes outboxes;
   private final MemberLists memberLists;
+  private final Set<ConversationId> withLines = new HashSet<>();
 
   /** In a race of hundreds every message crosses hundreds, and a page is often asked for again. */
   private final Map<Hash, List<Long>> crossings = new Recent<>(CROSSINGS_KEPT);
@@ -63,7 +66,18 @@ final class Presenter {
         .summary()
         // A title without a chain is this device's own founding, which may yet lose to another's.
         .filter(summary -> summary.head().index() >= 0 || summary.title().isEmpty())
+        .filter(summary -> hasLine(conversation, summary))
         .map(summary -> summary(conversation, summary));
+  }
+
+  /** A line that a page has drawn must be kept current. */
+  private boolean hasLine(ConversationCore conversation, Summary summary) {
+    if (!withLines.contains(summary.id())
+        && (summary.isWorthListing(session.user(), !conversation.history().keys().isEmpty())
+            || !outboxes.of(conversation).isEmpty())) {
+      withLines.add(summary.id());
+    }
+    return withLines.contains(summary.id());
   }
 
   private Shown.Summary summary(ConversationCore conversation, Summary summary) {

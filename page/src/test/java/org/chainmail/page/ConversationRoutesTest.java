@@ -2,7 +2,12 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Map;
+import org.chainmail.device.PageWard.User;
+import org.chainmail.device.host.Callback;
+import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 
 class ConversationRoutesTest extends WritingTest {
@@ -13,5 +18,42 @@ class ConversationRoutesTest extends WritingTest {
 
     assertThat(doctor.post(other, Map.of("title", "ward 7"))).startsWith("428");
     assertThat(doctor.post(other, Map.of("title", "ward 7", "again", true))).isEqualTo("true");
+  }
+
+  @Test
+  void aNewDeviceHasNoLineForAWardThatItsUserHasLeft() {
+    ConversationId kept = hospital.found(doctor, nurse);
+    doctor.post(at + "remove", Map.of("user", "nurse"));
+    User phone = hospital.enrol("nurse");
+    phone.inStep((device, _) -> device.conversation(ward).catchUp(Callback.of(_ -> {}, _ -> {})));
+    hospital.pass(Duration.ofSeconds(5));
+    phone.inStep((device, _) -> assertThat(device.conversation(ward).summary()).isPresent());
+
+    assertThat(updatesOf(phone)).contains(kept.toString()).doesNotContain(ward.toString());
+    assertThat(updatesOf(nurse)).contains(ward.toString());
+  }
+
+  private String updatesOf(User user) {
+    StringBuilder lines = new StringBuilder();
+    Reply stream =
+        new Reply() {
+          @Override
+          public void part(byte[] bytes, Runnable onTaken) {
+            lines.append(new String(bytes, StandardCharsets.UTF_8));
+            onTaken.run();
+          }
+
+          @Override
+          public void last(int status, String type, byte[] bytes) {}
+
+          @Override
+          public void abort() {}
+
+          @Override
+          public void onGone(Runnable action) {}
+        };
+    user.inStep((_, page) -> page.handle(new Request("GET", "updates", new byte[0]), stream));
+    hospital.pass(Duration.ofSeconds(5));
+    return lines.toString();
   }
 }

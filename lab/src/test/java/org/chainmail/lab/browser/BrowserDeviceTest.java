@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,6 +26,7 @@ import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
@@ -309,6 +311,25 @@ class BrowserDeviceTest extends BrowserTest {
     oscar.say(ward, "Anyone there?");
     assertThat(front.saved("Anyone there?")).isVisible();
     assertThat(behind.page().workers()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "whether the tab in front has taken over")
+  void aTabThatIsSuspendedWithoutNoticeLeavesTheDeviceToo() throws IOException {
+    Tab behind = phone();
+    Tab front = behind.another(site.address()).open("Triage");
+
+    // Its worker stands still and keeps its lock, as that of a suspended tab does.
+    behind.page().workers().getFirst().evaluate("void setTimeout(() => { for (;;); })");
+
+    front.page().bringToFront();
+    long end = System.nanoTime() + Duration.ofSeconds(20).toNanos();
+    front
+        .page()
+        .waitForCondition(() -> !front.page().workers().isEmpty() || System.nanoTime() > end);
+    assertThat(front.page().workers()).as("whether the tab in front has taken over").isNotEmpty();
+    oscar.say(ward, "Anyone there?");
+    assertThat(front.saved("Anyone there?")).isVisible();
   }
 
   @Test

@@ -1,0 +1,28 @@
+package org.chainmail.lab.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.chainmail.lab.client.Hospital.get;
+
+import org.chainmail.client.Device;
+import org.chainmail.client.people.OwnDevice;
+import org.chainmail.lab.known.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class ThiefsRevocationTest {
+  @RegisterExtension final Hospital hospital = new Hospital();
+
+  @Test
+  @KnownIssue(failsAt = "the owner's devices")
+  void holdingOneDeviceIsNotEnoughToRevokeItsOwnersOthers() {
+    Device stolen = hospital.device("ann");
+    Device laptop = hospital.device("ann");
+
+    get(stolen.revoke(laptop.certificate().id()).exceptionally(_ -> null));
+
+    assertThat(get(stolen.ownDevices()))
+        .map(OwnDevice::id)
+        .as("the owner's devices")
+        .contains(laptop.certificate().id());
+  }
+}

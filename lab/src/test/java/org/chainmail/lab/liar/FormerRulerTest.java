@@ -1,0 +1,80 @@
+package org.chainmail.lab.liar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.chainmail.client.Device;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.Send;
+import org.chainmail.client.Status;
+import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Eve was an admin until the restore, and has been put out since. The relay is on her side. */
+class FormerRulerTest extends RestoreStory {
+  private Forger eve;
+  private ConversationId next;
+
+  @BeforeEach
+  void putEveOutOfTheSuccessor() throws IOException {
+    eve = new Forger(hospital.enrol("eve", "eve"));
+    saved(in(alice).changeMembers(List.of(), List.of(new Control.Seat(eve.user(), true))));
+    announceRestore(alice, bob);
+    say(alice, "we go on");
+    next = inSuccessor(alice).id();
+    saved(alice.conversation(next).remove(eve.user()));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the members of the successor")
+  void sheCannotHaveSomeoneRemoved() {
+    Branch old = eve.post(relay.trunk(ward), new Control.Members(List.of(bob.user()), List.of()));
+    relay.show(old);
+    eventually().until(() -> summary(alice).head().index() == old.head());
+
+    Send send = alice.conversation(next).send("is Bob there?");
+    eventually().until(() -> send.settled().isDone() || waitsForAnAdmin(alice));
+
+    assertThat(relay.trunk(next).state().access().members())
+        .as("the members of the successor")
+        .containsKey(bob.user());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what a new device shows with no alarm")
+  void sheCannotHaveTheOldPartErased() throws IOException {
+    Branch ordered = eve.post(relay.trunk(ward), new Control.Erase(2));
+    relay.show(
+        Branch.empty(ward)
+            .forcing(
+                LongStream.rangeClosed(0, ordered.head())
+                    .mapToObj(
+                        i -> i == 1 ? ordered.entryAt(i).withBodyErased() : ordered.entryAt(i))
+                    .toList()));
+
+    Device tablet = hospital.device("bob");
+    eventually()
+        .until(() -> summary(tablet).shown() == ordered.head() || status(tablet).state().accuses());
+    say(tablet, "from my new tablet");
+
+    if (status(tablet).alarms().isEmpty()) {
+      assertThat(Item.messagesIn(get(in(tablet).from(0, 9))))
+          .map(Message::legibility)
+          .as("what a new device shows with no alarm")
+          .doesNotContain(Message.Legibility.ERASED);
+    }
+  }
+
+  private boolean waitsForAnAdmin(Device device) {
+    return get(device.conversation(next).summary())
+        .status()
+        .waitingFor()
+        .contains(Status.Wait.REMOVAL);
+  }
+}

@@ -1,0 +1,96 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.client.Outcome;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
+import org.chainmail.protocol.Control;
+import org.junit.jupiter.api.Test;
+
+/** What members are shown of the time before a restore. Nobody lies. */
+class ReadingAfterRestoreTest extends DisasterWard {
+  @Test
+  @KnownIssue(failsAt = "the title on both devices")
+  void devicesAgreeOnTheTitleThatARevokedDeviceGaveTheOldPart() {
+    suspend(nurse);
+    doctor.run(it -> it.conversation(ward).rename("Ward 8", it.newSendId(), SendWatcher.NONE));
+    settle();
+    assertThat(summaryOn(sister, ward).title()).isEqualTo("Ward 8");
+
+    revokeTheDoctorAndRestoreBeforeTheNurseIsBack();
+
+    assertThat(summaryOn(nurse, ward).title())
+        .as("the title on both devices")
+        .isEqualTo(summaryOn(sister, ward).title());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the mark on both devices")
+  void devicesAgreeOnWhetherARevokedDevicesLastMessageStands() {
+    suspend(nurse);
+    send(doctor, "stop dose");
+
+    revokeTheDoctorAndRestoreBeforeTheNurseIsBack();
+
+    assertThat(held(nurse, "stop dose").disowned())
+        .as("the mark on both devices")
+        .isEqualTo(held(sister, "stop dose").disowned());
+  }
+
+  @Test
+  @KnownIssue(failsAt = "a read that gave no warning")
+  void aReadThatCatchesUpHasWhatWasSavedOrSaysThatItMayNot() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    send(doctor, "stop dose");
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    doctor.machine().kill();
+    restore(backup);
+    site.witnesses().forEach(SimulatedWitness::start);
+    wake(sister, nurse);
+    send(sister, "we go on");
+
+    if (summaryOn(nurse, ward).status().missing().isEmpty()) {
+      assertThat(wordsOn(nurse)).as("a read that gave no warning").contains("stop dose");
+    }
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what the newcomer reads")
+  void aNewcomerReadsWhatCameBeforeTheRestore() {
+    send(doctor, "allergic to penicillin");
+    restore(relay.backUp());
+    SimulatedDevice agency = enrol("agency");
+    Control.Seat seat = new Control.Seat(agency.user(), false);
+    assertThat(outcomeOf(sister, new Control.Members(List.of(), List.of(seat))))
+        .isInstanceOf(Outcome.Saved.class);
+    send(sister, "welcome");
+    assertThat(messagesOn(agency, newestOn(sister))).map(RestorableWard::words).contains("welcome");
+
+    assertThat(messagesOn(agency))
+        .map(RestorableWard::words)
+        .as("what the newcomer reads")
+        .contains("allergic to penicillin");
+  }
+
+  /** The witness loses its disk too, so only members can say what came before the revocation. */
+  private void revokeTheDoctorAndRestoreBeforeTheNurseIsBack() {
+    doctor.machine().kill();
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    site.witnesses().forEach(witness -> witness.machine().disk().wipe());
+    doctor.revoke();
+    restore(relay.backUp());
+    site.witnesses().forEach(SimulatedWitness::start);
+    wake(nurse);
+    send(sister, "we go on");
+    send(nurse, "so do I");
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(outcomes).hasOnlyElementsOfType(Outcome.Saved.class);
+  }
+}

@@ -1,0 +1,157 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
+import org.chainmail.protocol.Control;
+import org.junit.jupiter.api.Test;
+
+/** Whether sends come to an end after a restore, and soon. Nobody lies. */
+class SendingAfterRestoreTest extends DisasterWard {
+  /** Far longer than any wait for lost entries, and shorter than a send lives. */
+  private static final Duration SOON = Duration.ofSeconds(90);
+
+  @Test
+  @KnownIssue(failsAt = "the fate of the send")
+  void aSendThatWasOnItsWayIsSavedOrRefused() {
+    List<Long> backup = relay.backUp();
+    List<Runnable> cuts =
+        relay.nodes().stream().map(node -> doctor.machine().cutWayTo(node.machine())).toList();
+    SendId id = queue(doctor, "stop dose");
+    loseAllSince(backup);
+    cuts.forEach(Runnable::run);
+    resume();
+    send(sister, "we go on");
+    world.runFor(Duration.ofMinutes(10));
+
+    assertThat(fateOf(doctor, id))
+        .as("the fate of the send")
+        .isInstanceOfAny(Outcome.Saved.class, Outcome.Refused.class);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what the copy says of it")
+  void aCopyOfAFolderKnowsThatItsSendLandedThoughItHasBeenErased() {
+    suspend(doctor);
+    SendId id = queue(doctor, "stop dose");
+    settle();
+    doctor.backUp();
+    wake(doctor);
+    long index = ((Outcome.Saved) fateOf(doctor, id)).index();
+    doctor.machine().kill();
+    assertThat(outcomeOf(sister, new Control.Erase(index + 1))).isInstanceOf(Outcome.Saved.class);
+
+    doctor.restoreAtNextStart();
+    doctor.start();
+    world.runFor(SOON);
+
+    assertThat(fateOf(doctor, id)).as("what the copy says of it").isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "her send has ended")
+  void aMemberWhoIsLeftOutOfTheSuccessorIsToldSo() {
+    SimulatedDevice agency = enrol("agency");
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(agency.user(), false))));
+    agency.machine().kill();
+    doctor.machine().kill();
+    doctor.revoke();
+    goOnFrom(backup);
+    agency.start();
+    settle();
+
+    assertThat(soonAfterSending(agency))
+        .as("her send has ended")
+        .isInstanceOfAny(Outcome.Saved.class, Outcome.Refused.class);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "her send is refused")
+  void aSenderWhoseRemovalTheRestoreTookIsToldSo() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    send(doctor, "lost for good, so that nothing after it can be handed back");
+    change(doctor, new Control.Members(List.of(nurse.user()), List.of()));
+    doctor.machine().kill();
+    restore(backup);
+    wake(nurse);
+
+    assertThat(soonAfterSending(nurse))
+        .as("her send is refused")
+        .isEqualTo(new Outcome.Refused(Refusal.NOT_A_MEMBER));
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the send of the one who doubts")
+  void aMemberWhoAloneDoubtsASeatCanStillSend() {
+    SimulatedDevice agency = enrol("agency");
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
+    suspend(sister, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(agency.user(), false))));
+    doctor.machine().kill();
+    doctor.revoke();
+    restore(relay.backUp());
+    world.runFor(Duration.ofHours(2)); // Too long for the witness to say what came in time.
+    enrol("porter").revoke(); // Only then does this authority sign a new head.
+    site.witnesses().forEach(SimulatedWitness::start);
+    SimulatedDevice tablet = enrol("sister");
+    wake(nurse);
+    send(tablet, "we go on");
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    tablet.machine().kill();
+
+    assertThat(soonAfterSending(nurse))
+        .as("the send of the one who doubts")
+        .isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "a send while the witness is down")
+  void aWardThatHasLongGoneOnNeedsNoWitness() {
+    goOnFrom(relay.backUp());
+    world.runFor(Duration.ofMinutes(10));
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+    assertThat(wordsOn(tablet)).containsExactly("we go on");
+
+    assertThat(soonAfterSending(tablet))
+        .as("a send while the witness is down")
+        .isInstanceOf(Outcome.Saved.class);
+  }
+
+  private void goOnFrom(List<Long> backup) {
+    restore(backup);
+    wake(sister);
+    SendId id = queue(sister, "we go on");
+    world.runFor(SOON);
+    assertThat(fateOf(sister, id)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private Outcome soonAfterSending(SimulatedDevice device) {
+    SendId id = queue(device, "is anyone there?");
+    world.runFor(SOON);
+    return fateOf(device, id);
+  }
+
+  private SendId queue(SimulatedDevice device, String text) {
+    return now(
+        device, it -> it.conversation(ward).send(Payload.ofText(text), PATIENT, SendWatcher.NONE));
+  }
+
+  private Outcome fateOf(SimulatedDevice device, SendId id) {
+    return now(device, it -> it.outcome(id)).orElseThrow();
+  }
+}

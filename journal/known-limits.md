@@ -16,12 +16,10 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | Limit | Verdict |
 |---|---|
 | A message that is handed back after the ward has gone on takes an earlier place, with no mark | **Fixed.** It carries a warning in the page, `read`, transcripts and JSON. The successor's founding says how much was known, so every member marks the same messages (`RestoreTest`). That it comes back at all is inherent: it has a receipt |
-| Someone who joins a rota cannot read an open call until its sender's device is online | *Not done.* The rota's warrant could also seat, if the chain's state held the last rota's serial. That changes the chain's rules, so a device that is not upgraded would see a broken link. Meanwhile the call goes on to the backup |
 | Below about 1 Mbit/s a file's chunk looks like a dead connection | [**Fixed**](bug-012-file-on-a-slow-link.md) (`SlowLinkTest`) |
 | A message lands although it was cancelled or had expired | Inherent. Once it has left, no device can know that it did not land. Its author and every reader are told |
 | A disk that is rolled back sends a cancelled message | Inherent. That disk is, bit for bit, one that lost power just before the cancellation, and that one must send. The send was never called refused, and it expires after two minutes |
 | The same, for a founding or in a restored conversation, where it was refused at once | *Not done.* There is no chain for a void, so it would have to stay pending until it expires |
-| A sender who goes offline before the receipt wakes nobody | Inherent while the relay cannot tell what is urgent. Only the sender can ask for the push, and asking sooner wakes people for messages that never land. The sender still sees it as pending |
 | A push can be lost, and the backup can be woken needlessly | Inherent. The browser makers carry pushes, and an authority that has heard no acknowledgement cannot tell that from there being none |
 | A relay can hide a handover, so that the last holder is called | Inherent in effect, since that relay can also withhold the message. No acknowledgement comes, and the call goes on to the backup |
 | A revoked device's honest last entries are disowned if no member was online and the witness cannot date them | Nothing else that is trusted saw them. [That entry](bug-002-honest-messages-disowned.md) has the cases |

@@ -39,7 +39,9 @@ def _called_for(warrant: Warrant, state: State) -> list[tuple[list[str], list[Se
             roles = sorted(user for user in members if user[0] == "@")
             staying = {*roles, *listed, charter.keeper}
             removed = sorted(u for u in members if u not in staying and not members[u].admin)
-            return [(removed, [])] if roles[:1] == [role] and removed else []
+            seats = [(user, False) for user in listed if user not in members]
+            either: list[tuple[list[str], list[Seat]]] = [(removed, []), ([], seats)]
+            return [each for each in either if any(each)] if roles[:1] == [role] else []
         case LostRemoval(conversation, previous, entry, change):
             signer = entry.sender.subject
             founders = {user for user, member in members.items() if member.admitted_at == 0}

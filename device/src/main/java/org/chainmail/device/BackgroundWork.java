@@ -20,7 +20,9 @@ import org.chainmail.device.restoring.HandBack;
 import org.chainmail.device.restoring.Restoration;
 import org.chainmail.device.sending.Called;
 import org.chainmail.device.sending.Wakes;
+import org.chainmail.device.sending.Warrants;
 import org.chainmail.device.wards.Escalations;
+import org.chainmail.device.wards.RotaSweep;
 import org.chainmail.device.wards.WarrantSweep;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties {
   private final DeviceParts parts;
   private final Sweep warrantSweep;
+  private final Sweep rotaSweep;
   private @Nullable Wakes wakes;
   private @Nullable HandBack handBack;
   private @Nullable Sweep handBackSweep;
@@ -46,9 +49,22 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   private @Nullable Restoration restoration;
   private @Nullable ErasureCourier courier;
 
-  BackgroundWork(DeviceParts parts, WarrantSweep warrants) {
+  BackgroundWork(DeviceParts parts, Warrants warrants) {
     this.parts = parts;
-    warrantSweep = new Sweep("swept/warrants", parts.steps, parts.store, 1, warrants);
+    warrantSweep =
+        new Sweep(
+            "swept/warrants",
+            parts.steps,
+            parts.store,
+            1,
+            new WarrantSweep(warrants, parts.conversations, parts.steps));
+    rotaSweep =
+        new Sweep(
+            "swept/rotas",
+            parts.steps,
+            parts.store,
+            RotaSweep.AT_ONCE,
+            new RotaSweep(warrants, parts.conversations, parts.steps));
   }
 
   /** Takes up what the store shows to be unfinished. */
@@ -132,6 +148,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     }
     if (parts.readiness.hasCaughtUp() && parts.revocations.isCurrent(parts.clock.nowMillis())) {
       warrantSweep.review();
+      rotaSweep.review();
       parts.spareKeys.sweep();
       if (BodyEraser.isNeeded(parts.store) && parts.readiness.isListening()) {
         erasureSweep().review();

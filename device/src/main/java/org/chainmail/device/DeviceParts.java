@@ -44,7 +44,6 @@ import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.device.step.Listeners;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.syncing.ShardSync;
-import org.chainmail.device.wards.WarrantSweep;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
@@ -112,7 +111,7 @@ final class DeviceParts {
         Suppliers.memoize(() -> new LostRevocations(steps, decrees, this::askAuthority));
     successors = new Successors(decrees, store);
     Warrants warrants = new Warrants(revocations, decrees, clock, nodes, directory);
-    background = new BackgroundWork(this, new WarrantSweep(warrants, conversations, steps));
+    background = new BackgroundWork(this, warrants);
     revocations.onLearned(background::sweep);
     revocations.onLost(lost -> lostRevocations.get().onLost(lost));
     revocationWatch =
@@ -142,7 +141,7 @@ final class DeviceParts {
             revocations,
             revocationWatch,
             clock,
-            new KeyWrapper(steps, revocations, clock),
+            new KeyWrapper(steps, revocations, clock, decrees),
             background,
             warrants);
     spareKeys =

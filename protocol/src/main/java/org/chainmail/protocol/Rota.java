@@ -5,7 +5,7 @@ import java.util.Optional;
 
 /**
  * The authority's word on who may hold an on-call role. As a warrant it drops those who have come
- * off it from a conversation with the role.
+ * off it from a conversation with the role, or seats those who have joined it.
  *
  * @param role stands for the role in the roster of each conversation with it
  * @param people empty once the role has been ended
@@ -65,16 +65,26 @@ public record Rota(
         .toList();
   }
 
-  /** It seats nobody, since the chain's rules cannot tell that a rota has been replaced. */
   public Control.Members change(Access access) {
     return new Control.Members(unlistedIn(access), List.of()).under(this);
+  }
+
+  /** The chain's rules cannot tell that a rota has been replaced. Devices can, and give no key. */
+  public Control.Members seating(Access access) {
+    List<Control.Seat> seats =
+        people.stream()
+            .filter(user -> !access.isMember(user))
+            .map(user -> new Control.Seat(user, false))
+            .toList();
+    return new Control.Members(List.of(), seats).under(this);
   }
 
   @Override
   public boolean allows(Control.Members change, Access access) {
     return access.role().equals(Optional.of(role))
-        && !change.removed().isEmpty()
-        && change.isLike(change(access));
+        && (change.removed().isEmpty()
+            ? !change.added().isEmpty() && change.isLike(seating(access))
+            : change.isLike(change(access)));
   }
 
   @Override

@@ -527,8 +527,30 @@ final class RuleCases {
                 BOB,
                 new Control.Members(List.of(Cast.user(ALICE), Cast.user(CAROL)), List.of())
                     .under(rota)));
+    valid(
+        "a member seats whoever has joined the rota",
+        thread.get(),
+        c -> c.control(BOB, rota.seating(before)));
     broken(
-        "a rota that seats someone",
+        "a rota that seats an admin",
+        Fault.UNWARRANTED,
+        thread.get(),
+        c ->
+            c.control(
+                BOB,
+                new Control.Members(List.of(), List.of(new Control.Seat(Cast.user(DAVE), true)))
+                    .under(rota)));
+    broken(
+        "a rota that seats someone whom it does not list",
+        Fault.UNWARRANTED,
+        thread.get(),
+        c ->
+            c.control(
+                BOB,
+                new Control.Members(List.of(), List.of(new Control.Seat(new UserId("eve"), false)))
+                    .under(rota)));
+    broken(
+        "a rota that both drops and seats",
         Fault.UNWARRANTED,
         thread.get(),
         c ->

@@ -182,7 +182,12 @@ final class Seating {
                       user ->
                           seatedBy(user, stored).filter(by -> by.seatsAsKeeper(user)).isPresent());
       case Rota rota ->
-          added.isEmpty()
+          change.added().stream()
+                  .allMatch(
+                      seat ->
+                          !seat.admin()
+                              && rota.people().contains(seat.user())
+                              && !isAdmin(seat.user(), stored))
               && seatedBy(rota.role(), stored).isPresent()
               && change.removed().stream()
                   .noneMatch(user -> rota.people().contains(user) || isAdmin(user, stored));

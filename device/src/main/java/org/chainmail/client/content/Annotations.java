@@ -3,10 +3,13 @@ package org.chainmail.client.content;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -214,9 +217,21 @@ public final class Annotations {
         message.index() > oldThrough);
   }
 
-  /** Whether it has gone on from a role's holder to the backup. */
+  /**
+   * Whether it has gone on from a role's holder to the backup, or corrects an unanswered call that
+   * had.
+   */
   public synchronized boolean isEscalated(Message message) {
-    return callsRole(message) && remarks.containsKey(Citation.of(Citation.Kind.ESCALATED, message));
+    for (Message version = message; version != null && callsRole(version); ) {
+      if (remarks.containsKey(Citation.of(Citation.Kind.ESCALATED, version))) {
+        return true;
+      }
+      version =
+          predecessorOf(version)
+              .filter(it -> !remarks.containsKey(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, it)))
+              .orElse(null);
+    }
+    return false;
   }
 
   /** Whether it is an urgent message to a role that stands, and that only the holder has had. */
@@ -230,7 +245,22 @@ public final class Annotations {
   /** Those who wrote to a role are the admins there. What the others write calls them instead. */
   private boolean callsRole(Message message) {
     Access.Member author = members.get(message.author());
-    return duty.isPresent() && isUrgent(message) && (author == null || author.admin());
+    return duty.isPresent()
+        && isUrgent(message)
+        && (author == null ? !wasOnRota(message) : author.admin());
+  }
+
+  /** For an author who is gone: the rota dropped them, or the role's caller is still here. */
+  private boolean wasOnRota(Message message) {
+    Collection<MembershipChange> since = changes.tailMap(message.index()).values();
+    Set<UserId> seatedSince = new HashSet<>();
+    since.forEach(change -> change.added().forEach(seat -> seatedSince.add(seat.user())));
+    return since.stream()
+            .filter(change -> change.removed().contains(message.author()))
+            .limit(1)
+            .anyMatch(change -> change.cause() == MembershipChange.Cause.ROTA)
+        || Maps.filterKeys(members, user -> !seatedSince.contains(user)).values().stream()
+            .anyMatch(member -> member.admin() && member.admittedAt() == 0);
   }
 
   private List<UserId> called(Message message, Duty role) {

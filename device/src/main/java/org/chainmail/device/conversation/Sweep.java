@@ -22,6 +22,11 @@ public final class Sweep {
     /** Changes with the news. Zero while there has been none. */
     long version();
 
+    /** Those that the news may concern, in the order in which to see to them. */
+    default List<ConversationId> conversationsIn(DeviceStore store) {
+      return List.copyOf(store.conversations());
+    }
+
     /** Runs {@code then} once the conversation has been seen to, at once or in a later step. */
     void visit(ConversationId id, Runnable then);
   }
@@ -48,7 +53,7 @@ public final class Sweep {
     if (job.version() != sweeping) {
       sweeping = job.version();
       if (!Arrays.equals(store.note(note), Longs.toByteArray(sweeping))) {
-        left = List.copyOf(store.conversations()).iterator();
+        left = job.conversationsIn(store).iterator();
         task.in(0);
       }
     }

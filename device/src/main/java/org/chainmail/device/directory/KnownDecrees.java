@@ -110,6 +110,11 @@ public final class KnownDecrees {
     return Optional.ofNullable(duties.get(role));
   }
 
+  /** Every role that this device has had to do with, as last heard. */
+  public List<Duty> duties() {
+    return List.copyOf(duties.values());
+  }
+
   /** Empty also if the rota that this device holds has been replaced. */
   public Optional<Rota> rota(UserId role) {
     return duty(role).map(Duty::rota).filter(rota -> !revocations.isRevoked(rota.id()));

@@ -9,6 +9,7 @@ import org.chainmail.client.crypto.WrappingKey;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostRights;
 import org.chainmail.device.directory.AuthorityClock;
+import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.step.Steps;
@@ -19,7 +20,8 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Wrap;
 
 /** The one place where a key is wrapped, so that its conditions hold for every wrap. */
-public record KeyWrapper(Steps steps, Revocations revocations, AuthorityClock clock) {
+public record KeyWrapper(
+    Steps steps, Revocations revocations, AuthorityClock clock, KnownDecrees decrees) {
   /**
    * Whether the revocation list is fresh enough to wrap keys against. If too old, the clock is
    * checked.
@@ -71,7 +73,9 @@ public record KeyWrapper(Steps steps, Revocations revocations, AuthorityClock cl
     Set<Hash> revokedHere = state.view().access().revoked();
     Cutoffs cutoffs = state.roster().cutoffs();
     Set<UserId> intruders = LostRights.in(state.view(), state.store()).intruders();
+    Set<UserId> lapsed = RotaSeats.lapsedIn(state.view(), revocations, decrees);
     return devices.stream()
+        .filter(device -> !lapsed.contains(device.subject()))
         .filter(
             device -> isMember.test(device.subject()) && !cutoffs.isUnconfirmed(device.subject()))
         .filter(device -> !revokedHere.contains(device.id()) && !revocations.isRevoked(device.id()))

@@ -2,10 +2,12 @@ package org.chainmail.device.sending;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostRights;
@@ -193,14 +195,14 @@ public record Warrants(
   private Optional<Control> rota(ConversationState state) {
     Access access = state.view().access();
     Cutoffs cutoffs = state.roster().cutoffs();
-    Rota rota = cutoffs.roleIn(access).flatMap(decrees::rota).orElse(null);
+    Rota rota = cutoffs.roleIn(access).flatMap(role -> newestRota(role, state)).orElse(null);
     if (rota == null || !revocations.isCurrent(clock.nowMillis())) {
       return Optional.empty();
     }
     if (!rota.unlistedIn(access).isEmpty()) {
       return Optional.of(rota.change(access));
     }
-    if (!access.isAdmin(state.user()) || cutoffs.isUnconfirmedAdmin(state.user())) {
+    if (cutoffs.isUnconfirmedAdmin(state.user())) {
       return Optional.empty();
     }
     // The warrant spares admins, even those whom only a revoked device promoted.
@@ -209,14 +211,26 @@ public record Warrants(
             .filter(user -> access.isAdmin(user) && cutoffs.isUnconfirmedAdmin(user))
             .filter(user -> !rota.people().contains(user) && !access.charter().isKeeper(user))
             .toList();
-    List<Control.Seat> added =
-        rota.people().stream()
-            .filter(user -> !access.isMember(user))
-            .map(user -> new Control.Seat(user, false))
-            .toList();
-    return removed.isEmpty() && added.isEmpty()
-        ? Optional.empty()
-        : Optional.of(carrying(new Control.Members(removed, added), access));
+    if (!removed.isEmpty() && access.isAdmin(state.user())) {
+      return Optional.of(new Control.Members(removed, List.of()));
+    }
+    return Optional.of(rota.seating(access))
+        .filter(change -> !change.added().isEmpty())
+        .filter(change -> access.members().size() + change.added().size() <= Limits.MEMBERS)
+        .map(change -> carrying(change, access));
+  }
+
+  /** A colleague may have acted on a later one than this device has been told of. */
+  private Optional<Rota> newestRota(UserId role, ConversationState state) {
+    Stream<Rota> applied =
+        state.roster().steps().stream()
+            .flatMap(step -> step.warrant().stream())
+            .flatMap(warrant -> warrant instanceof Rota rota ? Stream.of(rota) : Stream.empty())
+            .filter(rota -> rota.role().equals(role));
+    return Stream.concat(decrees.rota(role).stream(), applied)
+        .max(Comparator.comparingLong(Rota::serial))
+        .filter(rota -> !revocations.isRevoked(rota.id()))
+        .or(() -> decrees.rota(role));
   }
 
   private Control carrying(Control.Members change, Access access) {

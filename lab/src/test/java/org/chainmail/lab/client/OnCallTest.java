@@ -224,6 +224,62 @@ class OnCallTest {
     assertThat(annotations(backup, first).owedBy(backup.user())).hasSize(1);
   }
 
+  @Test
+  void anyoneOnTheRotaLetsANewcomerInThoughNobodyOpensTheCall() {
+    Conversation thread = get(nurse.onCall().writeTo(role));
+    saved(thread.send("Bed 4: chest pain"));
+    assertThat(texts(holder, thread)).hasSize(1);
+    Stream.of(nurse, backup, offDuty).forEach(Device::suspend);
+
+    assertIsLetIn(hospital.device("locum"), thread);
+  }
+
+  @Test
+  void anIdleSenderLetsANewcomerIn() {
+    Conversation thread = get(nurse.onCall().writeTo(role));
+    Stream.of(holder, backup, offDuty).forEach(Device::suspend);
+    saved(thread.send("Bed 4: chest pain"));
+
+    assertIsLetIn(hospital.device("locum"), thread);
+  }
+
+  private void assertIsLetIn(Device locum, Conversation thread) {
+    list(holder, backup, offDuty, locum);
+    eventually(() -> get(locum.conversationIds()).contains(thread.id()));
+    eventually(() -> texts(locum, thread).contains("Bed 4: chest pain"));
+  }
+
+  @Test
+  void anUrgentReplyStillCallsTheSenderOnceItsAuthorIsOffTheRota() {
+    Conversation thread = get(nurse.onCall().writeTo(role));
+    summary(holder, thread);
+    Content stop = Content.of("STOP the digoxin").asUrgent();
+    saved(stop.sendTo(holder.conversation(thread.id()), SendOptions.DEFAULT));
+
+    list(backup, offDuty);
+    eventually(() -> !summary(nurse, thread).members().containsKey(holder.user()));
+
+    Message reply = messages(nurse, thread).getFirst();
+    assertThat(annotations(nurse, thread).acknowledgementsOf(reply).outstanding())
+        .containsExactly(nurse.user());
+  }
+
+  @Test
+  void aCorrectionOfACallThatHasGoneOnStillCallsTheBackup() {
+    Conversation thread = get(nurse.onCall().writeTo(role));
+    saved(Content.of("Bed 4").asUrgent().sendTo(thread, SendOptions.DEFAULT));
+    Message call = messages(nurse, thread).getFirst();
+    eventually(() -> annotations(nurse, thread).isEscalated(call));
+    list(300, holder, backup, offDuty);
+    Stream.of(holder, backup, offDuty).forEach(Device::suspend);
+
+    saved(Content.of("Bed 9").correcting(call).sendTo(thread, SendOptions.DEFAULT));
+
+    Message correction = messages(nurse, thread).getLast();
+    assertThat(annotations(nurse, thread).acknowledgementsOf(correction).outstanding())
+        .containsExactly(backup.user(), holder.user());
+  }
+
   private void list(Device... people) {
     list(1, people);
   }

@@ -48,6 +48,28 @@ class WithheldDecreeTest extends Story {
     assertNothingIsSentUntilItComes(rota.id());
   }
 
+  @Test
+  void aSeatUnderAReplacedRotaEarnsNoKey() throws IOException {
+    Forger member = new Forger(hospital.enrol("mal", "mal"));
+    Rota old = Rota.decode(listRole("kim", "mal").getRotas(0).toByteArray());
+    listRole("mal");
+    eventually().until(() -> get(alice.audit()).revoked().test(old.id()));
+    ward = get(alice.onCall().writeTo(old.role())).id();
+    long index = say(alice, "bed 4").index();
+    Branch trunk = relay.trunk(ward);
+    List<Hash> epoch = List.of(trunk.entryAt(index).header().epoch());
+
+    relay.hold(_ -> true); // So that kim stays seated.
+    relay.show(member.post(trunk, old.seating(trunk.state().access())));
+    eventually().until(() -> summary(alice).members().containsKey(kim.user()));
+    Forger tablet = new Forger(hospital.enrol("alice", "tablet"));
+    relay.send(alice.user(), kim.wishFor(ward, epoch));
+    relay.send(alice.user(), tablet.wishFor(ward, epoch));
+
+    eventually().until(() -> tablet.keyOf(relay, ward, epoch.getFirst()).isPresent());
+    assertThat(kim.keyOf(relay, ward, epoch.getFirst())).isEmpty();
+  }
+
   private void assertNothingIsSentUntilItComes(Hash replaced) {
     eventually().until(() -> get(alice.audit()).revoked().test(replaced));
     Send send = in(alice).send("the patient's name is");

@@ -35,9 +35,9 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
 
   Send send(DeviceAction action, Conversation conversation)
       throws InterruptedException, ExecutionException {
-    if (!added.isEmpty() || !nonMembers(DeviceAction.stored(conversation)).isEmpty()) {
-      boolean _ = action.catchesUp(conversation);
-    }
+    boolean current =
+        (!added.isEmpty() || !nonMembers(DeviceAction.stored(conversation)).isEmpty())
+            && action.catchesUp(conversation);
     Optional<Summary> known = DeviceAction.stored(conversation);
     // The chain allows removing a stranger, and a mistyped name must not pass for a removal.
     if (!nonMembers(known).isEmpty()) {
@@ -46,8 +46,14 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
           "This device knows of no member '%s' there, so nothing was changed. 'chainmail status CONV' lists the members."
               .formatted(Joiner.on("' or '").join(nonMembers(known))));
     }
+    // A seat that changes nothing would cost the removal beside it, if a rival removed its holder.
+    boolean sparing = current && !removed.isEmpty();
     return conversation.changeMembers(
-        removed, added.stream().map(user -> seat(user, known)).toList());
+        removed,
+        added.stream()
+            .map(user -> seat(user, known))
+            .filter(seat -> !(sparing && isHeld(seat, known)))
+            .toList());
   }
 
   static boolean namedAStranger(Outcome outcome) {
@@ -70,6 +76,16 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
     return removed.stream()
         .filter(user -> known.filter(it -> it.members().containsKey(user)).isEmpty())
         .toList();
+  }
+
+  private static boolean isHeld(Control.Seat seat, Optional<Summary> known) {
+    return known
+        .filter(
+            it ->
+                it.members().containsKey(seat.user())
+                    && !it.unconfirmed().contains(seat.user())
+                    && it.isAdmin(seat.user()) == seat.admin())
+        .isPresent();
   }
 
   /** Confirming someone does not confirm the rights that a revoked device gave them. */

@@ -142,9 +142,33 @@ class PipeIT {
             "[urgent] A1 Bed 9: K 6.4", "A1 Bed 9: K 4.1", "B1 Bed 2: Na 140", "A1 Bed 9: K 4.0");
   }
 
+  @Test
+  void aRemovalIsSavedWhetherOrNotARivalFirstRemovesWhomItAdds() {
+    chat =
+        ward.as("alice", "new", "Rivals", "--with=lab,feed,clerk", "--all-admins")
+            .succeeds()
+            .out()
+            .strip();
+    Typed rival = ward.as("alice", "pipe");
+    Typed pipe = ward.as("lab", "pipe");
+    for (int round = 0; round < 10; round++) {
+      pipe.input(List.of(request("members", "a" + round, "'add':['feed','clerk'],'admin':true")));
+      answerTo(pipe, "a" + round);
+      rival.input(List.of(request("members", "b" + round, "'remove':['feed']")));
+      pipe.input(List.of(request("members", "c" + round, "'remove':['clerk'],'add':['feed']")));
+
+      assertThat(answerTo(pipe, "c" + round).path("outcome").asText()).isEqualTo("saved");
+      answerTo(rival, "b" + round);
+    }
+  }
+
   private JsonNode ask(Typed pipe, String fields) {
     String ref = "r" + pipe.lines().size();
     pipe.input(List.of(request("send", ref, fields)));
+    return answerTo(pipe, ref);
+  }
+
+  private static JsonNode answerTo(Typed pipe, String ref) {
     return await()
         .atMost(Typed.PATIENCE)
         .until(

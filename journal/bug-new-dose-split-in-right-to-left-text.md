@@ -6,7 +6,7 @@
 
 **Cause.** `Doses` knew only the full stop and the comma inside a number, so its left-to-right mark went into the middle.
 
-**Fix.** It also knows the Arabic separators, the middle dot, apostrophes and dashes between digits, and a space before exactly three digits.
+**Fix.** It also knows the Arabic separators, the middle dot, apostrophes and dashes between digits, and a space before exactly three digits. The page had also taken the Arabic separators for right-to-left writing, which the first fix missed.
 
 **Test.** `LegibleTest.aNumberLeavesTheWordBeforeItOnlyForItsUnit`.
 

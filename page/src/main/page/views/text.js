@@ -4,8 +4,8 @@
 
 import { html } from "../lit.js";
 
-/** The blocks that Unicode keeps for right-to-left scripts. */
-const RTL = String.raw`[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]`;
+/** The blocks that Unicode keeps for right-to-left scripts, less the separators inside a number. */
+const RTL = String.raw`[\u0590-\u066a\u066d-\u08ff\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]`;
 const RTL_MARK = String.raw`\u200f`;
 /** With the left-to-right mark, which is how a phone number keeps its order among Arabic words. */
 const LTR = String.raw`[[\p{L}\u200e]--${RTL}]`;

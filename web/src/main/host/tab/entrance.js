@@ -34,6 +34,7 @@ let invitation = takeInvitation();
 export const isAboutToJoin = () => invitation !== "" && !mustInstallFirst();
 addEventListener("hashchange", () => {
   invitation = takeInvitation() || invitation;
+  if (device && !stay) opened(device, state.me.user);
   redraw();
 });
 

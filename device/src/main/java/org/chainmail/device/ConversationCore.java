@@ -1,6 +1,7 @@
 package org.chainmail.device;
 
 import com.google.common.collect.Iterables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -108,6 +109,10 @@ public final class ConversationCore {
         Content.draftIn(given)
             .map(draft -> written(draft, this::reading, List.of()).toPayload())
             .orElse(given);
+    if (Content.citationIn(payload).isPresent()
+        && options.id().map(parts.store::outgoing).isEmpty()) {
+      Content.in(payload).ifPresent(new Correcting(this, parts, this::reading)::requireKeptFile);
+    }
     ActiveConversation conversation =
         options.id().map(parts.store::outgoing).isPresent() || options.seen().isPresent()
             ? options.id().map(this::holding).orElseGet(this::active)
@@ -139,23 +144,15 @@ public final class ConversationCore {
       Content draft,
       Function<ConversationId, ConversationReading> readings,
       List<Content> alsoUnsent) {
-    Citation cited = draft.corrects().orElseThrow();
-    List<ConversationId> all = history().parts();
-    ConversationId holder =
-        all.stream()
-            .filter(
-                part ->
-                    parts.store.entries(part, cited.index(), cited.index()).stream()
-                        .anyMatch(stored -> stored.hash().equals(cited.hash())))
-            .findAny()
-            .orElse(all.getFirst());
-    Stream<Content> queued =
-        unsent().stream()
-            .filter(send -> send.outcome().equals(Outcome.PENDING) && !send.stopping())
-            .flatMap(send -> Content.in(send.payload()).stream());
-    return readings
-        .apply(holder)
-        .written(draft, Stream.concat(queued, alsoUnsent.stream()).toList());
+    return new Correcting(this, parts, readings).written(draft, alsoUnsent);
+  }
+
+  /** For a send that has just been queued, though its author wrote it some time ago. */
+  public void backdate(SendId id, Duration age) {
+    Outgoing send = parts.store.outgoing(id);
+    if (send != null && send.isPending() && !send.exposed()) {
+      parts.store.put(send.writtenEarlierBy(age));
+    }
   }
 
   private ConversationReading reading(ConversationId part) {
@@ -276,6 +273,7 @@ public final class ConversationCore {
     if (stored != null && hasFailed(stored)) {
       parts.store.put(stored.dismissed());
       Notices.dismiss(parts.store, Changes.noticeOf(stored));
+      parts.conversations.get(stored.conversation()).outbox().endWarningIfAllAreKnown();
       active().state.markChanged();
     } else if (stored != null && stored.isOverruled()) {
       parts.store.put(stored.stoppedFor(null));

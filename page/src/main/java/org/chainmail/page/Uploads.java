@@ -232,7 +232,7 @@ final class Uploads implements DeviceListener {
       long seen = options.seen().orElseThrow();
       List<Item> since = conversation.history().tryBetween(seen + 1, summary.shown()).orElse(null);
       long overtaken = since == null ? summary.shown() : lastOvertaking(since, wait);
-      if (overtaken > seen && !options.strict()) {
+      if (overtaken > seen) {
         options =
             options
                 .withSeen(overtaken)
@@ -243,6 +243,8 @@ final class Uploads implements DeviceListener {
       }
       Content content = message.content().with(Objects.requireNonNull(saved));
       conversation.send(content.toPayload(), options, SendWatcher.NONE);
+      long ageMillis = session.device().time().hospitalMillis() - wait.sinceMillis;
+      conversation.backdate(message.id(), Duration.ofMillis(Math.max(0, ageMillis)));
       waits.remove(message.id());
       unfinished.remove(message);
       startNext(message.conversation());

@@ -75,6 +75,11 @@ public final class PageWard {
       settle();
     }
 
+    /** Another server of the page, on the same store. */
+    public User secondApp() {
+      return new User(device);
+    }
+
     /** As after a reload: only the store is kept. */
     public void restart() {
       device.open();

@@ -49,6 +49,7 @@ class CarryOverTest extends WritingTest {
         .startsWith("refused: stop dose. This computer locked");
     sendAgain(id(1), Map.of());
     sendAgain(id(1), Map.of());
+    hospital.pass(WITHOUT_AUTHORITY);
 
     assertThat(doctor.texts()).containsExactly("[urgent] stop dose");
     assertThat(left.worthKeeping()).isFalse();

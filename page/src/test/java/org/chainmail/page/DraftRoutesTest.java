@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.chainmail.device.PageWard.User;
 import org.chainmail.protocol.Limits;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,19 @@ class DraftRoutesTest extends WritingTest {
 
     assertThat(doctor.texts()).containsExactly("stop dose");
     assertThat(drafts()).containsExactly("bed 4 needs a");
+  }
+
+  @Test
+  void aSecondAppOnTheSameFolderErasesNoneOfTheFirstsDrafts() {
+    User second = nurse.secondApp();
+    keepDraft("first", 1, "bed 4 needs", List.of());
+
+    second.post(
+        at + "draft",
+        Map.of("draft", "second", "id", id(2), "contents", "bed 5", "files", List.of()));
+
+    nurse.restart();
+    assertThat(drafts()).containsExactly("bed 4 needs", "bed 5");
   }
 
   @Test

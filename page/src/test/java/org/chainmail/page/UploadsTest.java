@@ -39,6 +39,7 @@ class UploadsTest extends WritingTest {
 
     sendAgain(id(1), Map.of("file", chart));
     givePiece(chart, 0, 3);
+    hospital.pass(WITHOUT_AUTHORITY);
 
     assertThat(doctor.texts()).containsExactly("[urgent] [file chart, 3 bytes] for bed 4");
   }
@@ -89,6 +90,7 @@ class UploadsTest extends WritingTest {
     assertThat(objects(rows.getLast().getObject("crossed"), "latest"))
         .extracting(it -> it.getString("text"))
         .containsExactly("ignore that");
+    assertThat(rows.getLast().getLong("at")).isLessThan(rows.getFirst().getLong("at"));
   }
 
   @Test
@@ -99,6 +101,7 @@ class UploadsTest extends WritingTest {
     assertThat(outbox()).hasSize(2).allMatch(send -> send.startsWith("refused"));
 
     sendAgain(id(1), Map.of("dropsFile", true));
+    hospital.pass(WITHOUT_AUTHORITY);
     assertThat(doctor.texts()).containsExactly("[urgent] for bed 4");
   }
 

@@ -1,6 +1,7 @@
 package org.chainmail.page;
 
 import com.grack.nanojson.JsonObject;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import org.chainmail.protocol.ConversationId;
 
 /** Gives each test a ward of two, and verbs for what the nurse's page asks of her device. */
 abstract class WritingTest {
+  /** An urgent message first tries to reach the authority, and this ward has none. */
+  static final Duration WITHOUT_AUTHORITY = Duration.ofSeconds(5);
+
   final PageWard hospital = new PageWard();
   final User doctor = hospital.enrol("doctor");
   User nurse = hospital.enrol("nurse");

@@ -22,6 +22,7 @@ import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
@@ -201,6 +202,11 @@ public final class Outbox {
       adopt();
       mustReview = true;
     }
+  }
+
+  /** For when its author has dealt with a send of unknown fate. */
+  public void endWarningIfAllAreKnown() {
+    outcomes.endWarningIfAllAreKnown();
   }
 
   public void repeat() {
@@ -539,7 +545,7 @@ public final class Outbox {
       if (send.intent() instanceof Outgoing.Post post
           && post.strict()
           && (state.view().head().index() > post.seen()
-              || !post.skipped().isEmpty()
+              || Crossings.holdsAnother(post.skipped(), state.user(), state)
               || post.missedBeforeRestore())) {
         outcomes.refuse(
             send, Objects.requireNonNullElse(send.stopReason(), Refusal.POSITION_TAKEN));

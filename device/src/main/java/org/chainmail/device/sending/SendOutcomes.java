@@ -230,9 +230,7 @@ final class SendOutcomes {
             : null;
     if (unknown != null) {
       onSaved(unknown, stored, receipt);
-      if (store.setbacks(state.id()).stream().noneMatch(Outgoing::isUnknown)) {
-        Notices.dismiss(store, unknownNotice());
-      }
+      endWarningIfAllAreKnown();
       return;
     }
     Outgoing first = store.pending(state.id(), 1).stream().findFirst().orElse(null);
@@ -527,6 +525,12 @@ final class SendOutcomes {
                 state.steps().wallMillis()));
     store.put(send.settled(Outcome.UNKNOWN));
     report(send.settled(Outcome.UNKNOWN));
+  }
+
+  void endWarningIfAllAreKnown() {
+    if (store.setbacks(state.id()).stream().noneMatch(Outgoing::isUnknown)) {
+      Notices.dismiss(store, unknownNotice());
+    }
   }
 
   private String unknownNotice() {

@@ -113,6 +113,11 @@ public record Invitation(Terms terms, Hash secret) {
         : Optional.empty();
   }
 
+  /** Whether a text is what a link would hold if it were cut off, or ran on. */
+  public static boolean isMiscopiedCode(String text) {
+    return !text.startsWith(PREFIX) && secretOf(text).isEmpty() && CODE.matchesAllOf(text);
+  }
+
   /** Names the invitation without giving it away. */
   public Hash id() {
     return Hash.digest(secret.bytes());

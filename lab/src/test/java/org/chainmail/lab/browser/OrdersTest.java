@@ -139,6 +139,23 @@ class OrdersTest extends WardTest {
   }
 
   @Test
+  void readByNamesSomeoneWhoWasRemovedAndGoesOnToNameOthers() throws IOException {
+    Clinician pia = colleague("Pia Novak");
+    ConversationId team = nadia.found("Crash team", oscar, pia);
+    nadia.say(team, "Arrest in bay 2");
+    browse(oscar).open("Crash team");
+    assertThat(tab.open("Crash team").saved("Arrest"))
+        .containsText(Pattern.compile("Read by .Oscar"));
+
+    nadia.device().conversation(team).remove(oscar.device().user()).settled().join();
+    browse(pia).open("Crash team");
+    assertThat(tab.saved("Arrest")).containsText("Read by 2");
+    tab.page().navigate("about:blank");
+    nadia.restart(it -> it);
+    assertThat(browse(nadia).open("Crash team").saved("Arrest")).containsText("Read by 2");
+  }
+
+  @Test
   void anUrgentMessageWaitsForEveryoneAndNamesWhoIsLeft() throws IOException {
     ConversationId team = nadia.found("Crash team", oscar, colleague("Pia Novak"));
     long call = nadia.say(team, Content.of("Arrest in bay 2").asUrgent());

@@ -6,16 +6,35 @@ import static org.chainmail.lab.client.Hospital.found;
 import static org.chainmail.lab.client.Hospital.saved;
 import static org.chainmail.lab.client.Hospital.texts;
 
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Credentials;
 import org.chainmail.client.Device;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Send;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Attachment;
+import org.chainmail.client.content.Content;
 import org.chainmail.client.store.MemoryStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class ErasureTest {
   @RegisterExtension final Hospital hospital = new Hospital();
+
+  @Test
+  void theRelaySavesNoMessageThatCitesAFileWhichItHasErased() {
+    Conversation ward = found(hospital.device("ann"));
+    Attachment plan = Hospital.get(Attachment.upload(ward, "plan", "text/plain", new byte[1]));
+    Content post = Content.of("care plan").with(plan);
+    saved(ward.eraseBefore(saved(post.sendTo(ward, SendOptions.DEFAULT)).index() + 1));
+    eventually(() -> Hospital.get(plan.download(ward).handle((_, failure) -> failure != null)));
+
+    Send again = post.sendTo(ward, SendOptions.DEFAULT.withExpiry(Duration.ofSeconds(5)));
+
+    assertThat(Hospital.get(again.settled())).isInstanceOf(Outcome.Refused.class);
+  }
 
   @Test
   void devicesThatWereAwayReadPastBodiesThatAnAdminHadErased() {

@@ -156,6 +156,9 @@ class FoundBySimulationTest extends SimulatedWard {
     assertThat(notices).singleElement().matches(it -> it.text().endsWith("give dose"));
     assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
     assertThat(messagesOn(nurse)).hasSize(2);
+    doctor.run(it -> it.conversation(ward).dismiss(id));
+    List<Notice> afterDismissal = ask(doctor, DeviceCore::notices);
+    assertThat(afterDismissal).isEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.chainmail.lab.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Spans;
 import org.chainmail.client.content.Annotations;
@@ -20,7 +22,9 @@ import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.content.Sight;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.evidence.Audit;
 import org.chainmail.protocol.evidence.Extent;
@@ -64,6 +68,25 @@ class VersionsTest extends RestorableWard {
     assertThat(from(first, nurse).owedBy(nurse.user()))
         .map(it -> words(it))
         .containsExactly("2 mg");
+  }
+
+  @Test
+  void aCorrectionThatWouldKeepAnErasedFileIsRefused() {
+    post(doctor, Content.of("care plna").with(file("plan")));
+    Message first = held(doctor, "care plna");
+    change(sister, new Control.Erase(first.index() + 1));
+
+    Payload correction = Content.of("care plan").correcting(first).toPayload();
+    Throwable refusal =
+        now(
+            doctor,
+            it ->
+                catchThrowable(
+                    () -> it.conversation(ward).send(correction, PATIENT, SendWatcher.NONE)));
+
+    assertThat(refusal).hasMessageContaining("attach the file again");
+    post(doctor, Content.of("care plan").with(file("plan")).correcting(first));
+    assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
   }
 
   @Test

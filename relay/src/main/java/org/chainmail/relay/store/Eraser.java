@@ -95,7 +95,7 @@ final class Eraser {
           return true;
         });
     citations.forEach(key -> changes.delete(Table.CITED_CHUNK, key));
-    expired.forEach(d -> changes.delete(Table.CHUNK, StoredChunks.chunkKey(order.conversation, d)));
+    expired.forEach(digest -> StoredChunks.delete(order.conversation, digest, changes));
     if (!expired.isEmpty()) {
       Garbage.PAYLOADS.mark(changes);
     }

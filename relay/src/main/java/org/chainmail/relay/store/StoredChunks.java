@@ -134,12 +134,17 @@ public final class StoredChunks {
       Hash digest = Protos.hash(draft.getDigest());
       changes.delete(Table.UPLOAD, key(draft.getUser(), conversation, digest));
       if (!draft.getCited()) {
-        changes.delete(Table.CHUNK, chunkKey(conversation, digest));
-        changes.put(Table.DISCARDED_CHUNK, discardedKey(conversation, digest), Changes.NOTHING);
+        delete(conversation, digest, changes);
         total += draft.getBytes();
       }
     }
     changes.put(Table.DISCARDED_BYTES, DISCARDED_BYTES, ChainStore.number(total));
+  }
+
+  /** It leaves a record, so that no message is saved that cites what is gone. */
+  static void delete(ConversationId conversation, Hash digest, Changes changes) {
+    changes.delete(Table.CHUNK, chunkKey(conversation, digest));
+    changes.put(Table.DISCARDED_CHUNK, discardedKey(conversation, digest), Changes.NOTHING);
   }
 
   /** Since the files were last rewritten. */

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.directory.Invitation;
 import org.chainmail.page.Call;
 import org.chainmail.page.Fields;
 import org.chainmail.page.PageService;
@@ -121,10 +122,19 @@ final class Entrance {
             own.signIn().map(SignIn::expiresAtMillis).orElse(null));
   }
 
+  /** The authority cannot tell a link that is cut off from any other text. */
+  private static void requireWhole(String invitation) {
+    if (Invitation.isMiscopiedCode(invitation)) {
+      throw new Problem(
+          400, "That invitation is cut off or mistyped. Open or copy all of it again.");
+    }
+  }
+
   private void join(Request request, Reply reply) {
     Fields asked = request.json();
     String invitation = asked.text("invitation");
     String label = asked.text("label");
+    requireWhole(invitation);
     beginJoining();
     Callback<Account> outcome =
         Callback.of(

@@ -1,0 +1,72 @@
+package org.chainmail.device;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.chainmail.client.Item;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Latest;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.MalformedException;
+
+/** Relates a correction that is being sent to the versions in a conversation and in its outbox. */
+record Correcting(
+    ConversationCore conversation,
+    DeviceParts parts,
+    Function<ConversationId, ConversationReading> readings) {
+
+  Content written(Content draft, List<Content> alsoUnsent) {
+    return readings
+        .apply(holderOf(draft.corrects().orElseThrow()))
+        .written(draft, Stream.concat(queued().stream(), alsoUnsent.stream()).toList());
+  }
+
+  /**
+   * The relay erases a file with the last message that cites it, though devices still show that.
+   */
+  void requireKeptFile(Content content) {
+    if (content.file().isEmpty() || content.version().filter(it -> !it.choosesFile()).isEmpty()) {
+      return;
+    }
+    Citation cited = content.corrects().orElseThrow();
+    ConversationId holder = holderOf(cited);
+    boolean isGone =
+        isErased(holder, cited.index())
+            && new ConversationHistory(holder, parts)
+                .tryBetween(cited.index(), cited.index()).stream()
+                    .flatMap(items -> Item.messagesIn(items).stream())
+                    .map(version -> readings.apply(holder).latest(version, queued()))
+                    .filter(latest -> latest.unsent().isEmpty())
+                    .map(Latest::standing)
+                    .anyMatch(last -> isErased(last.conversation(), last.index()));
+    if (isGone) {
+      throw new MalformedException(
+          "an admin has had that message erased, and its file with it: attach the file again");
+    }
+  }
+
+  private boolean isErased(ConversationId part, long index) {
+    return index < parts.conversations.get(part).state.erasedBefore();
+  }
+
+  private ConversationId holderOf(Citation cited) {
+    List<ConversationId> all = conversation.history().parts();
+    return all.stream()
+        .filter(
+            part ->
+                parts.store.entries(part, cited.index(), cited.index()).stream()
+                    .anyMatch(stored -> stored.hash().equals(cited.hash())))
+        .findAny()
+        .orElse(all.getFirst());
+  }
+
+  private List<Content> queued() {
+    return conversation.unsent().stream()
+        .filter(send -> send.outcome().equals(Outcome.PENDING) && !send.stopping())
+        .flatMap(send -> Content.in(send.payload()).stream())
+        .toList();
+  }
+}

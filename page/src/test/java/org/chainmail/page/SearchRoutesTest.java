@@ -1,0 +1,39 @@
+package org.chainmail.page;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.grack.nanojson.JsonObject;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SearchRoutesTest extends WritingTest {
+  @Test
+  void anExcerptOfWritingWithoutSpacesHoldsTheMatch() {
+    send(1, "患者夜间情况稳定".repeat(60) + "对青霉素过敏" + "继续观察".repeat(60), Map.of());
+
+    JsonObject hit = objects(search("青霉素"), "hits").findFirst().orElseThrow();
+
+    JsonObject mark = objects(hit, "marks").findFirst().orElseThrow();
+    String excerpt = hit.getObject("excerpt").getString("text");
+    assertThat(excerpt.substring(mark.getInt("start"), mark.getInt("end"))).isEqualTo("青霉素");
+  }
+
+  @Test
+  void whatWaitsForItsKeyCountsAsNotSearched() {
+    send(1, "allergic to penicillin", Map.of());
+    nurse.cutOff();
+    doctor.cutOff();
+    nurse = hospital.enrol("nurse");
+
+    JsonObject found = search("penicillin");
+
+    assertThat(found.getArray("hits")).isEmpty();
+    assertThat(found.getBoolean("complete")).isFalse();
+  }
+
+  private JsonObject search(String text) {
+    return nurse.get("search?seconds=1&text=" + URLEncoder.encode(text, StandardCharsets.UTF_8));
+  }
+}

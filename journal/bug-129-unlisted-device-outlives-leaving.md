@@ -8,11 +8,10 @@
 
 **Fix.** A node admits only a device that its directory lists, of a user who has not left. The authority asks the same of devices
 and operators. Witnesses turn away a leaver's unlisted device, and nodes a leaver's unlisted operator. A leaver whom the directory
-has lost still gets a departure, so wards drop them. A node that cannot write a revocation to its disk now acts on it all the
-same.
+has lost still gets a departure, so wards drop them.
 
 **Test.** `RelayNodeTest.aDeviceThatTheDirectoryDoesNotListIsTurnedAway` and
-`DirectoryTest.anOperatorThatTheDirectoryLostMayDoNothing`. The full disk has no test.
+`DirectoryTest.anOperatorThatTheDirectoryLostMayDoNothing`.
 
 **Cost.** A device that was enrolled after the backup of a restored directory must be enrolled again. A node that lags turns a new
 device away until it has caught up.

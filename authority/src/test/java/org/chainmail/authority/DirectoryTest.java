@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -395,6 +396,22 @@ class DirectoryTest {
       assertThatThrownBy(() -> client.invite(ALICE, "", Duration.ofDays(1)))
           .hasMessageContaining("not in the directory");
     }
+  }
+
+  @Test
+  void aNodeThatCannotStoreARevocationActsOnItAndServesNoMoreDevices() throws Exception {
+    Certificate phone = hospital.enrol("alice");
+    DirectoryMirror mirror = followingMirror();
+    // Closing its file fails every write, as a full disk does.
+    Field log = DirectoryMirror.class.getDeclaredField("log");
+    log.setAccessible(true);
+    ((DirectoryLog) log.get(mirror)).close();
+
+    hospital.operator().revoke(ALICE, phone.id());
+
+    until(() -> !heard.isEmpty());
+    assertThat(mirror.directory().isRevoked(phone.id())).isTrue();
+    assertThat(mirror.whyNotReady()).get().asString().contains("cannot be stored");
   }
 
   private void listNode() throws IOException {

@@ -63,6 +63,7 @@ public final class Gateway implements Gate {
   private volatile List<Integer> closedShards = List.of();
   private volatile boolean serving;
   private volatile boolean draining;
+  private volatile boolean hasDirectory;
 
   public Gateway(
       Cluster cluster,
@@ -192,6 +193,11 @@ public final class Gateway implements Gate {
       onMapChange();
     }
     shedding.onTick(cluster.isSlow());
+    boolean hadDirectory = hasDirectory;
+    hasDirectory = mirror.whyNotReady().isEmpty();
+    if (hadDirectory && !hasDirectory) {
+      dismissDevices();
+    }
     // An election ends soon, and another node would wait for it too. Being cut off does not.
     if (following) {
       serving = true;

@@ -24,6 +24,6 @@ public interface DirectoryCopy {
     return Optional.empty();
   }
 
-  /** Present until a whole copy is here. Before then, nobody can tell who is revoked. */
+  /** Present while it cannot tell who is revoked: until a whole copy is here, or on a full disk. */
   Optional<String> whyNotReady();
 }

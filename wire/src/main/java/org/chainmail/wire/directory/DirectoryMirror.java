@@ -84,6 +84,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private DirectoryState filling = directory;
 
   private volatile Consumer<Certificate> onCertified = _ -> {};
+  private volatile boolean lacksRevocations;
   private volatile List<String> witnesses = List.of();
   private volatile boolean knowsWitnesses;
   private volatile @Nullable String trouble = "it has not been reached yet";
@@ -150,6 +151,9 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
 
   @Override
   public Optional<String> whyNotReady() {
+    if (lacksRevocations) {
+      return Optional.of("the authority's newest revocations cannot be stored: " + trouble);
+    }
     return directory.head().isPresent()
         ? Optional.empty()
         : Optional.of(
@@ -286,6 +290,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
       if (!feed.getRevocationHead().isEmpty()) {
         byte[] head = feed.getRevocationHead().toByteArray();
         adopt(head);
+        lacksRevocations = false;
         if (!filling.equals(directory)) {
           directory.become(filling);
           filling = directory;
@@ -310,6 +315,10 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
         log.append(feed.getChangesList().stream().map(ByteString::toByteArray).toList());
       }
     } catch (IOException e) {
+      // Without a head, the feed stops short of what may be revoked further on.
+      lacksRevocations =
+          feed.getRevocationHead().isEmpty()
+              || records.stream().anyMatch(record -> record.getRevocationsCount() > 0);
       ChangeParts steps = new ChangeParts();
       records.stream()
           .flatMap(record -> steps.add(record).stream())

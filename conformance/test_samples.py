@@ -81,6 +81,14 @@ class MessageKeysTest(unittest.TestCase):
         self.assertEqual([], texts(history))
 
 
+class DisownedTest(unittest.TestCase):
+    def test_what_lies_past_a_cut_off_is_marked(self) -> None:
+        trust = Trust(parse((SAMPLES / "disowned.anchor").read_bytes(), read_anchor))
+        history = export.verify((SAMPLES / "disowned.export").read_bytes(), trust)
+        self.assertEqual(["give 50 mg", "hello"], texts(history))
+        self.assertEqual({1}, history.disowned)
+
+
 class LetterTest(unittest.TestCase):
     def test_skipped_spans_must_be_apart_and_seen(self) -> None:
         def letter(*edges: int) -> bytes:

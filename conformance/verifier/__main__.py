@@ -24,6 +24,8 @@ def _report(file: bytes, trust: Trust) -> int:
         if (text := messages.text_of(index, history)) is not None:
             hearsay = history.disclosures[index].kind == export.Disclosed.PLAINTEXT
             note = " (on the exporter's word)" if hearsay else ""
+            if history.first + index in history.disowned:
+                note += " (DISOWNED: from a revoked device, or someone whom only that admitted)"
             print(history.first + index, entry.sender.subject + note, json.dumps(text))
     return 0
 

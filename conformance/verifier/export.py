@@ -5,12 +5,13 @@ from enum import IntEnum
 
 from . import merkle
 from .chain import Chain, Fault
+from .cutoffs import Cutoffs, Step
 from .encoding import Head, Invalid, Reader, parse, require, sha256, tagged_hash
-from .entry import Entry
+from .entry import Entry, Kind, Members, Revoke
 from .identity import Role
 from .receipts import BatchSignature, Receipt, Statement, Trust
 from .signatures import is_signed
-from .state import CHECKPOINT_INTERVAL, MAX_BASE_LAG, State
+from .state import CHECKPOINT_INTERVAL, MAX_BASE_LAG, Member, State
 
 MAGIC = b"CMEX"
 
@@ -40,6 +41,7 @@ class History:
     author: str
     entries: list[Entry]
     disclosures: list[Disclosure]
+    disowned: frozenset[int]
     first: int = 0
 
 
@@ -54,11 +56,14 @@ class Extent:
     first: int
     last: Head
     path: list[bytes]
+    disowned: list[int]
 
     @staticmethod
     def read(reader: Reader, version: int) -> "Extent":
-        extent = Extent(reader.blob(), reader.u64(), reader.head(), reader.many(Reader.hash))
-        _exporters_word = reader.blob(), reader.u64(), reader.u64(), reader.many(Reader.u64)
+        snapshot, first, last = reader.blob(), reader.u64(), reader.head()
+        path = reader.many(Reader.hash)
+        _title_and_dates = reader.blob(), reader.u64(), reader.u64()
+        extent = Extent(snapshot, first, last, path, disowned=reader.many(Reader.u64))
         if version > 3:
             _corrected_later = reader.many(lambda r: _read_correction(r, has_part=version > 4))
         if version > 4:
@@ -97,7 +102,7 @@ def verify(file: bytes, trust: Trust) -> History:
         require(signed, "it was changed after its exporter signed it")
     require(reader.at_end(), "something follows the last entry")
 
-    _replay(state, entries, trust)
+    steps = _replay(state, entries, trust)
     author = endorsement.signer.subject
     if extent:
         last, size = extent.last, statement.head.position + 1
@@ -105,13 +110,18 @@ def verify(file: bytes, trust: Trust) -> History:
         covered = roots == (statement.root, merkle.root_of(state.peaks))
         require(covered, "the receipt is for another history")
         lead_in = extent.first - start
-        return History(statement, author, entries[lead_in:], disclosures[lead_in:], extent.first)
+        # A later claim may raise a cut-off, so an extract's own entries cannot settle it.
+        listed_disowned = frozenset(extent.disowned)
+        entries, disclosures = entries[lead_in:], disclosures[lead_in:]
+        return History(statement, author, entries, disclosures, listed_disowned, extent.first)
     for index in range(state.erased_before, len(entries)):
         require(entries[index].body is not None, f"entry {index}: MISSING_BODY")
     root, checkpoint = merkle.root_of(state.peaks), state.checkpoint_at(state.head.position)
     replayed = Statement(state.conversation, state.head, root, checkpoint)
     require(replayed == statement, "the receipt is for another history")
-    return History(statement, author, entries, disclosures)
+    cutoffs = Cutoffs(steps)
+    disowned = frozenset(at for at, entry in enumerate(entries) if cutoffs.disowns(entry, at))
+    return History(statement, author, entries, disclosures, disowned)
 
 
 def _read_preamble(
@@ -128,9 +138,11 @@ def _read_preamble(
     return receipt, endorsement, listed, None
 
 
-def _replay(state: State, entries: list[Entry], trust: Trust) -> None:
+def _replay(state: State, entries: list[Entry], trust: Trust) -> list[Step]:
     chain, start = Chain(trust.authority, state), state.head.position
+    steps = []
     for index, entry in enumerate(entries, start + 1):
+        before = dict(state.members) if entry.kind == Kind.MEMBERS else {}
         try:
             if entry.base.position < start:
                 chain.assume(entry.base)
@@ -138,3 +150,16 @@ def _replay(state: State, entries: list[Entry], trust: Trust) -> None:
             chain.extend(entry, erased_before=index + 1)
         except Fault as fault:
             raise Invalid(f"entry {index}: {fault}") from None
+        if isinstance(action := entry.action(), Members | Revoke):
+            steps.append(_step(index, entry, action, before, state))
+    return steps
+
+
+def _step(
+    index: int, entry: Entry, action: Members | Revoke, before: dict[str, Member], after: State
+) -> Step:
+    seats = action.added if isinstance(action, Members) else []
+    seated = {user: after.members[user] for user, _ in seats}
+    admitted = [user for user, seat in seated.items() if seat.admitted_at == index]
+    promoted = [u for u in seated if u not in admitted and seated[u].admin and not before[u].admin]
+    return Step(index, entry, action, admitted, promoted)

@@ -361,6 +361,8 @@ interface SpareKey {
   waiting: number;
   /** How many exposed spare keys were revoked for it. */
   replaced: number;
+  /** How many stay, since they may open more than it does. */
+  kept: number;
 }
 
 interface OwnDevices {

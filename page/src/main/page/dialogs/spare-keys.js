@@ -150,9 +150,10 @@ const writeDown = (phrase, confirm) => html`
 `;
 
 /** @param {SpareKey} added @param {string} what */
-const outcome = ({ waiting, replaced }, what) => html`
+const outcome = ({ waiting, replaced, kept }, what) => html`
   <p>Your ${what} is now a spare key.</p>
   ${replaced > 0 ? html`<p>Your earlier ${replaced > 1 ? "spare keys no longer work" : "spare key no longer works"}.</p>` : nothing}
+  ${kept > 0 ? html`<p>Keep your earlier spare key, which may open more than this device can. Use it here once, and it is then replaced.</p>` : nothing}
   ${waiting > 0 ? html`<p class="hint">It does not cover ${waiting} of your conversations yet. This device adds them as soon as it can.</p>` : nothing}
   <div class="buttons end"><button class="button primary" @click=${closeDialog}>Done</button></div>
 `;

@@ -13,7 +13,9 @@ import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.Extracted;
+import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
+import org.chainmail.device.wards.RecordSearch;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +51,11 @@ final class RecordsCommands {
     @Override
     int run(Device device) throws Exception {
       boolean caughtUp = finishes(device.catchUp(), patience);
+      RecordSearch.Findings findings =
+          device.searchRecords(words, Optional.ofNullable(person)).get();
+      boolean isSure = caughtUp && findings.undecided().isEmpty();
       List<Summary> found =
-          device.findRecords(words, Optional.ofNullable(person)).get().stream()
-              .sorted(Comparator.comparing(Summary::title))
-              .toList();
+          findings.matches().stream().sorted(Comparator.comparing(Summary::title)).toList();
       TextTable table = new TextTable("ID", "HEAD", "MEMBERS", "HOLD", "TITLE");
       for (Summary each : found) {
         table.add(
@@ -67,13 +70,22 @@ final class RecordsCommands {
           out().println(StatusCommand.json(each));
         }
       }
-      if (!json) {
+      if (!json && (isSure || !found.isEmpty())) {
         out().println(found.isEmpty() ? "No conversation on this device matches." : table);
+      }
+      if (!findings.undecided().isEmpty()) {
+        tell(
+            "These may match too, but this device lacks the key to a title of theirs, or their earlier members: "
+                + Joiner.on(", ")
+                    .join(
+                        findings.undecided().stream()
+                            .map(it -> Wording.shortId(it.id()))
+                            .iterator()));
       }
       if (!caughtUp) {
         tell(noAnswer() + " There may be more than this device has yet fetched.");
       }
-      return caughtUp ? Exit.DONE : Exit.PENDING;
+      return isSure ? Exit.DONE : Exit.PENDING;
     }
   }
 
@@ -167,7 +179,13 @@ final class RecordsCommands {
               summary.successor().stream())
           .forEach(
               other -> tell("Part of this conversation lies in " + other + ". Extract that too."));
-      return concludeShowing(conversation, Exit.DONE);
+      boolean mayOpen =
+          got.unreadable() > 0 && summary.status().waitingFor().contains(Status.Wait.KEY);
+      if (mayOpen) {
+        tell(
+            "This device lacks a key. If a member's device has it and comes online, a new extract may hold more.");
+      }
+      return concludeShowing(conversation, mayOpen ? Exit.PENDING : Exit.DONE);
     }
 
     private static Instant startOf(LocalDate day) {

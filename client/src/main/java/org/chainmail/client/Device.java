@@ -21,6 +21,7 @@ import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.spare.SpareKeys;
+import org.chainmail.device.wards.RecordSearch;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -232,9 +233,16 @@ public final class Device implements AutoCloseable {
 
   /**
    * For the records keeper: the conversations that have had a title with all these words and, if
-   * one is given, this person as a member. It goes through all that the device has.
+   * one is given, this person as a member. It goes through all that the device has, and includes
+   * those that it cannot rule out.
    */
   public CompletableFuture<List<Summary>> findRecords(String titleWords, Optional<UserId> person) {
+    return searchRecords(titleWords, person).thenApply(RecordSearch.Findings::all);
+  }
+
+  /** As {@link #findRecords}, with the sure matches apart from the others. */
+  public CompletableFuture<RecordSearch.Findings> searchRecords(
+      String titleWords, Optional<UserId> person) {
     return thread.ask((core, result) -> core.findRecords(titleWords, person, result));
   }
 

@@ -12,11 +12,12 @@ import org.chainmail.protocol.UserId;
 
 /**
  * The founding of a conversation (index 0), or a later change of its members, its title or its
- * legal hold.
+ * legal hold, or an order to erase.
  *
  * @param staying those of {@code added} who were members already, so that only their rights change
  * @param absent those of {@code removed} whom an earlier change had removed already
- * @param detail the new title if this device can read it, or the new keeper's login, or nothing
+ * @param detail the new title if this device can read it, or the new keeper's login, or the index
+ *     before which to erase, or nothing
  */
 public record MembershipChange(
     ConversationId conversation,
@@ -42,7 +43,11 @@ public record MembershipChange(
     RESTORE,
     RENAMED,
     HELD,
-    RELEASED
+    RELEASED,
+    /** An admin's order to erase the messages before an index. */
+    ERASURE,
+    /** The same, for a part from before a restore. */
+    EARLIER_ERASURE
   }
 
   public MembershipChange(
@@ -109,6 +114,10 @@ public record MembershipChange(
                   : "changed the title to “%s”".formatted(Legible.line(detail));
           case HELD -> "placed a legal hold: nothing here can be erased";
           case RELEASED -> "lifted the legal hold";
+          case ERASURE -> "ordered the messages before #%s erased".formatted(detail);
+          case EARLIER_ERASURE ->
+              "ordered the messages before #%s of a part from before the restore erased"
+                  .formatted(detail);
         });
   }
 }

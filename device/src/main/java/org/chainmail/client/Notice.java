@@ -14,6 +14,8 @@ public record Notice(String id, Kind kind, String text, long atMillis) {
     /** The device has stopped trying a send, and cannot tell whether it was saved. */
     UNSENT,
     /** A browser's storage was nearly full, and older entries were dropped from it. */
-    MADE_ROOM
+    MADE_ROOM,
+    /** For the records keeper: an admin has ordered messages erased, which a hold would stop. */
+    ERASURE
   }
 }

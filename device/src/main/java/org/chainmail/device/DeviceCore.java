@@ -309,9 +309,9 @@ public final class DeviceCore {
         parts::askAuthority);
   }
 
-  /** For the records keeper. Each conversation that matches, in no order. */
+  /** For the records keeper. Each conversation that matches, or may. */
   public void findRecords(
-      String titleWords, Optional<UserId> person, Callback<List<Summary>> result) {
+      String titleWords, Optional<UserId> person, Callback<RecordSearch.Findings> result) {
     new RecordSearch(parts.conversations, parts.steps, titleWords, person, result).advance();
   }
 

@@ -29,12 +29,12 @@ record RecordRoutes(Session session, People people, Titles titles) {
                 found ->
                     call.answer(
                         new Shown.Findings(
-                            found.stream()
+                            found.all().stream()
                                 .sorted(Comparator.comparing(Summary::title))
                                 .limit(MOST_FOUND)
                                 .map(this::view)
                                 .toList(),
-                            Math.max(0, found.size() - MOST_FOUND)))));
+                            Math.max(0, found.all().size() - MOST_FOUND)))));
   }
 
   private Shown.Kept view(Summary summary) {

@@ -195,7 +195,7 @@ final class Shown {
       boolean spareKey,
       boolean exposed) {}
 
-  record SpareKey(int waiting, int replaced) {}
+  record SpareKey(int waiting, int replaced, int kept) {}
 
   record Recovery(int opened, int locked) {}
 

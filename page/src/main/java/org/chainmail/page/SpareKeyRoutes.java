@@ -44,7 +44,9 @@ public final class SpareKeyRoutes {
             asked.optionalText("secret").isPresent() ? "Passkey" : "Recovery phrase",
             asked.text("invitation"),
             call.patiently(
-                added -> call.answer(new Shown.SpareKey(added.waiting(), added.replaced()))));
+                added ->
+                    call.answer(
+                        new Shown.SpareKey(added.waiting(), added.replaced(), added.kept()))));
   }
 
   private void recover(Call call) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -120,7 +121,12 @@ class SqliteStoreTest {
       store.put(view);
     }
     try (SqliteStore store = open()) {
-      assertThat(store.view(ward)).usingRecursiveComparison().isEqualTo(view);
+      assertThat(store.view(ward))
+          .usingRecursiveComparison()
+          // A log also holds what it has worked out, and this one is shared with other tests.
+          .withEqualsForType(
+              (one, other) -> Arrays.equals(one.encode(), other.encode()), RosterLog.class)
+          .isEqualTo(view);
     }
   }
 

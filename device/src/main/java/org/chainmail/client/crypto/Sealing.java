@@ -26,6 +26,9 @@ public final class Sealing {
   private static final byte[] MARK = tag("mark");
   private static final byte[] TITLE = tag("title");
 
+  /** A nonce, a version, no title, no keys and a tag. Version 2 adds its maker. */
+  private static final int UNTITLED_BYTES = 12 + 1 + 4 + 4 + 16;
+
   /**
    * What the entry that opens an epoch tells the holders of its key.
    *
@@ -44,6 +47,11 @@ public final class Sealing {
     plain.blob(secrets.title().getBytes(StandardCharsets.UTF_8));
     plain.list(secrets.earlierKeys(), EpochKey::write);
     return Aead.seal(key.secret(), EPOCH, plain.toBytes(), random);
+  }
+
+  /** Whether a founding record's box holds a title, which its length shows without the key. */
+  public static boolean holdsTitle(byte[] sealed) {
+    return sealed.length > UNTITLED_BYTES && sealed.length != UNTITLED_BYTES + Hash.BYTES;
   }
 
   public static Optional<EpochSecrets> openEpoch(EpochKey key, byte[] sealed) {

@@ -123,11 +123,12 @@ public final class ExportParts implements Parts {
       file = file == null ? new ExportWriter(through.receipt(), signer, written) : file;
       for (Iterator<StoredEntry> each = page.iterator(); each.hasNext() && !isWhole(); next++) {
         Entry entry = each.next().entry();
-        if (entry.isErased()
-            && next >= through.access().erasedBefore()
-            && next < conversation.get().state.erasedBefore()) {
+        if (entry.isErased() && next >= through.access().erasedBefore()) {
           part.fail(
-              "a later part ordered messages here erased, which an export cannot show: make an extract");
+              next < conversation.get().state.erasedBefore()
+                  ? "a later part ordered messages here erased, which an export cannot show: make an extract"
+                  : "the relay gives message %d without its body, and any order to erase it lies after all that you may read, so an export would not pass an audit: ask a present member for one, or make a transcript"
+                      .formatted(next));
           return;
         }
         file.add(entry, disclosure(entry, through));

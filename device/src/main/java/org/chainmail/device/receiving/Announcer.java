@@ -10,6 +10,7 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.keys.KeyFinder;
 import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,8 @@ public final class Announcer {
     for (StoredEntry stored : entries) {
       if (LockedMessages.isLocked(stored.entry(), state.view().keyring())) {
         keys.onUsedBy(stored.entry().sender().subject());
+      } else if (stored.entry().header().kind() == Kind.ERASE) {
+        ErasureNotices.onOrder(stored, state);
       }
     }
   }

@@ -100,12 +100,9 @@ public final class MembershipChanges {
           };
       case Control.Rename _ -> Cause.RENAMED;
       case Control.Hold(boolean held) -> held ? Cause.HELD : Cause.RELEASED;
-      case Control.Epoch _,
-          Control.Revoke _,
-          Control.Voided _,
-          Control.Erase _,
-          Control.EraseEarlier _ ->
-          null;
+      case Control.Erase _ -> Cause.ERASURE;
+      case Control.EraseEarlier _ -> Cause.EARLIER_ERASURE;
+      case Control.Epoch _, Control.Revoke _, Control.Voided _ -> null;
     };
   }
 
@@ -114,8 +111,11 @@ public final class MembershipChanges {
         && change.warrant().orElse(null) instanceof RecordsPolicy policy) {
       return policy.keeper().map(UserId::name);
     }
-    return control instanceof Control.Rename rename
-        ? Sealing.openTitle(keys, rename)
-        : Optional.empty();
+    return switch (control) {
+      case Control.Rename rename -> Sealing.openTitle(keys, rename);
+      case Control.Erase order -> Optional.of(Long.toString(order.before()));
+      case Control.EraseEarlier order -> Optional.of(Long.toString(order.before()));
+      default -> Optional.empty();
+    };
   }
 }

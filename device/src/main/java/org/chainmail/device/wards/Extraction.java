@@ -14,7 +14,6 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
-import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Content;
@@ -77,6 +76,8 @@ public final class Extraction implements Parts {
   private final Consumer<Callback<Summary>> catchUp;
   private long first = -1;
   private long last = -1;
+  private long lastLocked = -1;
+  private boolean anyRead;
   private long messages;
   private long unreadable;
   private long files;
@@ -127,16 +128,7 @@ public final class Extraction implements Parts {
   }
 
   private void start() {
-    catchUp.accept(
-        result.after(
-            summary -> {
-              if (summary.status().waitingFor().contains(Status.Wait.KEY)) {
-                result.fail(
-                    "this device has yet to be given the conversation's key: a member's device must come online");
-              } else {
-                later(() -> findRange(0, summary.shown()));
-              }
-            }));
+    catchUp.accept(result.after(summary -> later(() -> findRange(0, summary.shown()))));
   }
 
   private void findRange(long from, long through) {
@@ -153,6 +145,10 @@ public final class Extraction implements Parts {
                     } else {
                       range.addUndated(message.index());
                     }
+                    if (message.legibility() == Message.Legibility.AWAITING_KEY) {
+                      lastLocked = message.index();
+                    }
+                    anyRead |= message.letter().isPresent();
                     if (message.disowned()) {
                       disowned.add(message.index());
                     }
@@ -172,7 +168,18 @@ public final class Extraction implements Parts {
   private void onRangeFound(Spans.Span span) {
     first = span.from();
     last = span.through();
-    later(this::annotate);
+    // One in the range is counted, and the file shows it as undisclosed. One after it would be
+    // left out, and may be a correction.
+    if (lastLocked >= 0 && !anyRead) {
+      result.fail(
+          "this device has yet to be given the conversation's key: a member's device must come online");
+    } else if (lastLocked > last) {
+      result.fail(
+          "this device lacks the key to message %d, which may correct one of those dates: a member's device must come online, or the dates must reach that far"
+              .formatted(lastLocked));
+    } else {
+      later(this::annotate);
+    }
   }
 
   /** A correction can lie anywhere after the range, in this part or a later one. */

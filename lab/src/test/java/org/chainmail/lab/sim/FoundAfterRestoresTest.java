@@ -27,7 +27,6 @@ import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedRelay;
-import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Limits;
@@ -503,14 +502,7 @@ class FoundAfterRestoresTest extends SimulatedWard {
     nurse.run(DeviceCore::suspend);
     change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(agency.user(), false))));
     doctor.machine().kill();
-    doctor.revoke();
-    settle();
-    // A witness with a new disk cannot date the revocation, so each member goes by what it saw.
-    for (SimulatedWitness witness : site.witnesses()) {
-      witness.machine().kill();
-      witness.machine().disk().wipe();
-    }
-    site.witnesses().forEach(SimulatedWitness::start);
+    revokeUndated(doctor);
     restore(relay.backUp());
     announce();
     return agency;

@@ -16,6 +16,7 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.sim.devices.SentWraps;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Control;
@@ -91,6 +92,17 @@ class SimulatedWard {
         it -> it.conversation(id).history().from(0, 100, Callback.of(items::addAll, _ -> {})));
     settle();
     return Item.messagesIn(items);
+  }
+
+  /** Witnesses with new disks cannot date the revocation, so each member goes by what it saw. */
+  void revokeUndated(SimulatedDevice device) {
+    device.revoke();
+    settle();
+    for (SimulatedWitness witness : site.witnesses()) {
+      witness.machine().kill();
+      witness.machine().disk().wipe();
+      witness.start();
+    }
   }
 
   static void switchOff(SimulatedDevice... devices) {

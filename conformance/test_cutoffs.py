@@ -1,0 +1,39 @@
+"""Checks the rules for revoked devices, on steps that need no signatures."""
+
+import unittest
+from types import SimpleNamespace
+from typing import cast
+
+from verifier.cutoffs import Cutoffs, Step
+from verifier.entry import Entry, Members, Revoke
+from verifier.identity import Revocation
+
+
+def entry(user: str, seq: int) -> Entry:
+    sender = SimpleNamespace(subject=user, id=user.encode())
+    return cast(Entry, SimpleNamespace(sender=sender, seq=seq))
+
+
+def adds(position: int, by: Entry, user: str) -> Step:
+    return Step(position, by, Members([], [(user, False)], [], []), [user], [])
+
+
+def claims(position: int, user: str, stands: int, seen: int) -> Step:
+    revocation = cast(Revocation, SimpleNamespace(certificate_id=b"ada"))
+    return Step(position, entry(user, 1), Revoke(revocation, (stands, seen, 0)), [], [])
+
+
+class CutoffsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.steps = [adds(1, entry("ada", 2), "mal"), claims(3, "ben", stands=1, seen=1)]
+
+    def test_whoever_a_revoked_device_admitted_late_is_disowned_too(self) -> None:
+        cutoffs = Cutoffs(self.steps)
+        self.assertFalse(cutoffs.disowns(entry("ada", 1), 0))
+        self.assertTrue(cutoffs.disowns(entry("ada", 2), 1))
+        self.assertTrue(cutoffs.disowns(entry("mal", 1), 2))
+
+    def test_a_confirmed_member_can_vouch_and_the_newcomer_cannot(self) -> None:
+        for user, disowned in ("cleo", False), ("mal", True):
+            cutoffs = Cutoffs([*self.steps, claims(4, user, stands=2, seen=2)])
+            self.assertEqual(disowned, cutoffs.disowns(entry("mal", 1), 2))

@@ -63,6 +63,7 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
                 .toList())
         .put("awaited", status.getAwaitedList())
         .put("waits_for", status.getWaitsFor().isEmpty() ? null : status.getWaitsFor())
+        .put("lacks_room", status.getLacksRoom())
         .put("ready", status.getReady())
         .put("settled", status.getSettled());
   }
@@ -120,7 +121,12 @@ record ClusterReport(ClusterStatus status, List<Server> servers, Map<String, Str
             ? ""
             : "\nReplicas wait for %s, to learn whether their disks are old copies. Start it. If a witness is lost for good, start an empty one in its place, or take it off the authority's list."
                 .formatted(status.getWaitsFor());
+    String room =
+        status.getLacksRoom()
+            ? "\nSome replicas cannot leave their node, because no other has room for them. Add a node."
+            : "";
     return outside
+        + room
         + status.getAwaitedList().stream()
             .map(
                 node ->

@@ -1,6 +1,7 @@
 package org.chainmail.consensus;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,10 @@ public interface Cluster extends AutoCloseable {
     /** The free space that users and backups must leave on the node's disk. Any thread may ask. */
     default long floorBytes() {
       return 0;
+    }
+
+    default long freeBytes(Path data) {
+      return data.toFile().getUsableSpace();
     }
 
     /** The disk is full or failing. The node must stop. */

@@ -72,7 +72,7 @@ final class ClusterNode implements Links.Receiver {
   private final OperatorCommands commands;
   private @Nullable FileChannel lockFile;
   private long ticks;
-  private volatile boolean full;
+  private volatile long spareBytes;
 
   ClusterNode(
       RaftCluster.Options options,
@@ -94,6 +94,8 @@ final class ClusterNode implements Links.Receiver {
             workers,
             new TransferPacer(() -> SNAPSHOT_BYTES_A_SECOND),
             this::snapshotEveryBytes,
+            () -> listener.freeBytes(options.data()),
+            listener::floorBytes,
             this::reportSoon,
             options.outside(),
             meters);
@@ -118,6 +120,7 @@ final class ClusterNode implements Links.Receiver {
     lockData();
     Disk.sweep(options.data());
     maps.load();
+    measureDisk();
     runs.begin();
     links.execute(() -> listener.onLinkUp(services.self()));
     links.listen(options.bind());
@@ -164,7 +167,7 @@ final class ClusterNode implements Links.Receiver {
 
   @Override
   public void onLinkUp(String node) {
-    gossip.broadcast(replicas.report(), full);
+    gossip.broadcast(replicas.report(), spareBytes);
     listener.onLinkUp(node);
     replicas.tick();
   }
@@ -228,7 +231,7 @@ final class ClusterNode implements Links.Receiver {
       replicas.tick();
       lodgePositions();
       if (++ticks % TICKS_A_REPORT == 0) {
-        full = options.data().toFile().getUsableSpace() <= listener.floorBytes();
+        measureDisk();
         reportSoon();
         replicas
             .machine(Groups.META)
@@ -238,6 +241,10 @@ final class ClusterNode implements Links.Receiver {
     } catch (RuntimeException e) {
       onFatal(e);
     }
+  }
+
+  private void measureDisk() {
+    spareBytes = Math.max(0, listener.freeBytes(options.data()) - listener.floorBytes());
   }
 
   /** A leader says that it leads only once an entry of its own term has been committed. */
@@ -263,7 +270,7 @@ final class ClusterNode implements Links.Receiver {
       links.execute(
           () -> {
             reportQueued.set(false);
-            gossip.broadcast(replicas.report(), full);
+            gossip.broadcast(replicas.report(), spareBytes);
           });
     }
   }

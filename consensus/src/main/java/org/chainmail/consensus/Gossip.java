@@ -70,7 +70,7 @@ final class Gossip {
   }
 
   /** Tells each linked node what it does not know yet, which for a gateway is seldom anything. */
-  void broadcast(Map<Integer, ReplicaReport> replicas, boolean full) {
+  void broadcast(Map<Integer, ReplicaReport> replicas, long spareBytes) {
     ClusterMap newest = maps.newest();
     boolean mapChanged = newest.getVersion() != map.getVersion();
     if (mapChanged) {
@@ -83,7 +83,8 @@ final class Gossip {
             .setFounding(map.getFounding())
             .setMapVersion(map.getVersion())
             .putAllReplicas(replicas)
-            .setFull(full)
+            .setFull(spareBytes == 0)
+            .setSpareMib(spareBytes >> 20)
             .setWarmingUp(System.nanoTime() - startedNanos < SlowNodes.WARM_UP_NANOS)
             .setCutOff(listener.whyCutOff().orElse(""))
             .setDelayMillis(Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(links.delayNanos())))
@@ -120,7 +121,7 @@ final class Gossip {
 
   /** Without the figures that change with every command. */
   private static NodeReport rolesOf(NodeReport report) {
-    NodeReport.Builder roles = report.toBuilder().clearDelayMillis();
+    NodeReport.Builder roles = report.toBuilder().clearDelayMillis().clearSpareMib();
     report
         .getReplicasMap()
         .forEach(
@@ -133,6 +134,7 @@ final class Gossip {
                                 .clearLastPosition()
                                 .clearAppliedPosition())
                         .clearBytesASecond()
+                        .clearCopyMib()
                         .build()));
     return roles.build();
   }

@@ -63,6 +63,7 @@ final class StatusView {
                 .anyMatch(node -> node.getUp() && Groups.takesDevices(node.getSpec()));
     boolean placed = ready && isPlaced(map, reports);
     return status
+        .setLacksRoom(Planner.lacksRoom(map, reports))
         .setReady(ready)
         .setPlaced(placed)
         .setSettled(placed && isWell(map, reports, _ -> true))

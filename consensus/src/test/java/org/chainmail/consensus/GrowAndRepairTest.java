@@ -74,6 +74,18 @@ class GrowAndRepairTest {
   }
 
   @Test
+  void damagedFilesGoOnceTheirShardIsWholeElsewhere() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(4, 1)) {
+      List<TestNode> hosts = cluster.hostsOf(0, cluster.awaitSettled());
+      TestNode former = cluster.without(hosts.toArray(TestNode[]::new)).getFirst();
+      former.crash();
+      Path damaged = Files.createDirectory(former.data.resolve("shard-0.damaged"));
+      former.start();
+      await().until(() -> !Files.exists(damaged));
+    }
+  }
+
+  @Test
   void loneReplicaMovesToANewNode() throws IOException {
     try (TestCluster cluster = new TestCluster(folder, SMALL_LOG).create(1, 1);
         Traffic traffic = new Traffic(cluster, 1)) {

@@ -103,6 +103,30 @@ class ReturningReplicaTest {
   }
 
   @Test
+  void replicaWithNoRoomForASecondCopyDropsItsOwnOnlyOnceTheOthersAreAMajority()
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, SMALL_LOG).create(3, 1)) {
+      TestNode away = cluster.without(cluster.leader(0)).getFirst();
+      cluster.commit(0, "admit");
+      cluster.awaitAgreement(0, cluster.nodes, List.of("admit"));
+      Path oldFile = Files.createFile(away.data.resolve("shard-0/stands for its old copy"));
+      away.freeBytes = () -> Files.exists(oldFile) ? 1_000 : Long.MAX_VALUE;
+      cluster.isolate(away);
+      List<String> commands = fillUntilCompacted(cluster, cluster.without(away));
+      TestNode leader = cluster.leader(0);
+      TestNode third = cluster.without(away, leader).getFirst();
+
+      cluster.mend(away, leader);
+      await().during(Duration.ofSeconds(3)).until(() -> Files.exists(oldFile));
+      assertThat(away.count("chainmail.snapshots.fetched")).isZero();
+
+      cluster.mend(away, third);
+      cluster.awaitAgreement(0, cluster.nodes, commands);
+      assertThat(oldFile).doesNotExist();
+    }
+  }
+
+  @Test
   void snapshotThatIsOfferedAgainWhileItLoadsDoesNotStopTheNode() throws IOException {
     try (TestCluster cluster = new TestCluster(folder, SMALL_LOG).create(3, 1)) {
       TestNode lagging = cluster.without(cluster.leader(0)).getFirst();

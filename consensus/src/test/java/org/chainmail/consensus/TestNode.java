@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterReply;
@@ -43,6 +44,7 @@ final class TestNode implements Cluster.Listener {
   private final long snapshotEveryBytes;
   volatile OutsideRecord outside = OutsideRecord.NONE;
   volatile long floorBytes;
+  volatile LongSupplier freeBytes = () -> Long.MAX_VALUE;
   volatile MeterRegistry meters;
   volatile RaftCluster cluster;
 
@@ -178,6 +180,11 @@ final class TestNode implements Cluster.Listener {
 
   @Override
   public void onMapChange() {}
+
+  @Override
+  public long freeBytes(Path folder) {
+    return freeBytes.getAsLong();
+  }
 
   @Override
   public long floorBytes() {

@@ -1,10 +1,14 @@
 package org.chainmail.consensus.placement;
 
+import static java.util.function.Predicate.not;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -12,6 +16,7 @@ import java.util.stream.IntStream;
 import org.chainmail.consensus.peer.Arrival;
 import org.chainmail.consensus.peer.ClusterMap;
 import org.chainmail.consensus.peer.MapNode;
+import org.chainmail.consensus.peer.NodeReport;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.ReplicaReport;
 
@@ -38,6 +43,8 @@ public final class Planner {
   private final NodeReports reports;
   private final Function<String, Duration> downFor;
   private final Set<String> keepers;
+  private final Map<Integer, Long> copiesMib = new HashMap<>();
+  private final Map<String, Long> arrivingMib = new HashMap<>();
   private ClusterMap map;
 
   private Planner(ClusterMap map, NodeReports reports, Function<String, Duration> downFor) {
@@ -59,6 +66,23 @@ public final class Planner {
       planner.start(move.get());
     }
     return LeaderBalance.balance(planner.map);
+  }
+
+  /** Whether a replica that must leave a draining node has nowhere with room to go to. */
+  public static boolean lacksRoom(ClusterMap map, NodeReports reports) {
+    Planner planner = new Planner(map, reports, _ -> Duration.ZERO);
+    planner.measureArrivals();
+    List<String> usable = MapEdits.usableNodes(map, reports);
+    return map.getGroupsMap().entrySet().stream()
+        .filter(group -> !Groups.isMoving(group.getValue()))
+        .filter(group -> group.getValue().getVotersList().stream().anyMatch(planner::isLeaving))
+        .anyMatch(
+            group -> {
+              List<String> spare =
+                  usable.stream().filter(not(group.getValue().getVotersList()::contains)).toList();
+              return !spare.isEmpty()
+                  && spare.stream().noneMatch(node -> planner.hasRoom(node, group.getKey()));
+            });
   }
 
   private void openShards() {
@@ -111,7 +135,11 @@ public final class Planner {
               .clearTarget()
               .clearInvited());
     } else if (newcomers(placement).stream()
-        .anyMatch(node -> mayHoldNoReplica(node) || isDownFor(node, CALL_OFF_AFTER))) {
+        .anyMatch(
+            node ->
+                mayHoldNoReplica(node)
+                    || isDownFor(node, CALL_OFF_AFTER)
+                    || (group != Groups.META && reports.of(node).getFull()))) {
       // The leader may already have made it a voter, so it stays invited until that is undone.
       put(group, placement.toBuilder().clearTarget().addAllTarget(placement.getVotersList()));
     }
@@ -128,6 +156,7 @@ public final class Planner {
   }
 
   private Optional<Move> bestMove() {
+    measureArrivals();
     ReplicaSpread spread = new ReplicaSpread(map);
     List<String> usable = MapEdits.usableNodes(map, reports);
     List<Move> moves = new ArrayList<>();
@@ -150,7 +179,9 @@ public final class Planner {
     target.remove(from);
     String to =
         spread
-            .choose(target, usable.stream().filter(node -> !node.equals(from)).toList())
+            .choose(
+                target,
+                usable.stream().filter(node -> !node.equals(from) && hasRoom(node, group)).toList())
             .orElse(null);
     if (to == null
         || arrivalsAt(to) >= MAX_ARRIVALS_A_NODE
@@ -194,6 +225,29 @@ public final class Planner {
         map.toBuilder()
             .putGroups(group, placement.setVersion(map.getVersion() + 1).build())
             .build();
+  }
+
+  /** Beside the replicas that are already on their way there. */
+  private boolean hasRoom(String node, int group) {
+    NodeReport report = reports.of(node);
+    if (group == Groups.META || !report.hasSpareMib()) {
+      return true;
+    }
+    return arrivingMib.getOrDefault(node, 0L) + copyMib(group) < report.getSpareMib();
+  }
+
+  private void measureArrivals() {
+    arrivingMib.clear();
+    map.getGroupsMap()
+        .forEach(
+            (group, placement) ->
+                newcomers(placement)
+                    .forEach(node -> arrivingMib.merge(node, copyMib(group), Long::sum)));
+  }
+
+  private long copyMib(int group) {
+    return copiesMib.computeIfAbsent(
+        group, _ -> reports.leader(group).map(ReplicaReport::getCopyMib).orElse(0L));
   }
 
   private long arrivalsAt(String node) {

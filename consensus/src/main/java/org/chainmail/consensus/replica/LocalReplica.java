@@ -53,6 +53,7 @@ final class LocalReplica implements Replica {
   private final Scrubber scrubber;
   private volatile @Nullable Running running;
   private volatile long appliedIndex;
+  private volatile long copyMib;
 
   LocalReplica(ReplicaContext context, ShardMachine.Factory machines) throws IOException {
     this.context = context;
@@ -264,6 +265,7 @@ final class LocalReplica implements Replica {
             tickQueued.set(false);
             long nowNanos = System.nanoTime();
             scrubber.tick(nowNanos);
+            copyMib = context.store().replicaBytes() >> 20;
             readmission.tick(nowNanos, this::startIfConfirmed);
             Running parts = running;
             if (parts != null && parts.node.getNodeState().isActive()) {
@@ -372,6 +374,7 @@ final class LocalReplica implements Replica {
                 .setAppliedPosition(appliedIndex))
         .setMayHaveLostData(mayHaveLostData())
         .setWaitsFor(readmission.awaitsWitnesses() ? context.services().outside().awaited() : "")
+        .setCopyMib(copyMib)
         .addAllShunned(context.shunned())
         .setArrival(parts == null ? Arrival.getDefaultInstance() : parts.duties.arrival())
         .build();

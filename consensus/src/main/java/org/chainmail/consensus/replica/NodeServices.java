@@ -17,6 +17,7 @@ import org.chainmail.consensus.placement.NodeReports;
  * @param workers runs tasks that block, each on a thread of its own
  * @param snapshotPacer paces the snapshots that this node sends
  * @param snapshotEveryBytes how much log one replica may gather before it takes a snapshot
+ * @param floorBytes the free space that the node's disk should keep
  * @param onRoleChange asks for this node's report to be sent at once
  */
 public record NodeServices(
@@ -27,6 +28,8 @@ public record NodeServices(
     Executor workers,
     TransferPacer snapshotPacer,
     LongSupplier snapshotEveryBytes,
+    LongSupplier freeBytes,
+    LongSupplier floorBytes,
     Runnable onRoleChange,
     OutsideRecord outside,
     MeterRegistry meters) {

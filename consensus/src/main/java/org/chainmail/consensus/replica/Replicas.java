@@ -189,7 +189,7 @@ public final class Replicas {
     GroupFolder(int group) {
       this.group = group;
       this.path = data.resolve(Groups.name(group));
-      this.quarantine = data.resolve(Groups.name(group) + ".damaged");
+      this.quarantine = ReplicaStore.quarantineOf(path);
       quarantined = Files.exists(quarantine);
     }
 
@@ -290,6 +290,7 @@ public final class Replicas {
       services.onRoleChange().run();
       if (!(cause instanceof DamageException
           || cause instanceof RaftException
+          || cause instanceof NoRoomException
           || cause instanceof HistoryChanged)) {
         onFatal.accept(cause);
         return;
@@ -302,6 +303,8 @@ public final class Replicas {
               if (cause instanceof DamageException
                   || (cause instanceof HistoryChanged changed && changed.diverged())) {
                 setAside(cause);
+              } else if (cause instanceof NoRoomException) {
+                makeRoom(failed.context(), cause);
               } else {
                 log.warn("{} is restarting: {}", failed.context(), cause.toString());
                 Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
@@ -309,6 +312,15 @@ public final class Replicas {
               later(this::followMap);
             }
           });
+    }
+
+    private void makeRoom(ReplicaContext stopped, Throwable cause) throws IOException {
+      log.warn("{} deletes its old files, which the others hold: {}", stopped, cause.getMessage());
+      Disk.delete(path);
+      if (!stopped.isClosed()) {
+        Disk.delete(quarantine);
+        quarantined = false;
+      }
     }
 
     private void setAside(Throwable cause) throws IOException {

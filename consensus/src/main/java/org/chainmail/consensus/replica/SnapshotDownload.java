@@ -3,8 +3,11 @@ package org.chainmail.consensus.replica;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -13,6 +16,8 @@ import org.chainmail.consensus.link.RefusedException;
 import org.chainmail.consensus.peer.FetchChunk;
 import org.chainmail.consensus.peer.Manifest;
 import org.chainmail.consensus.peer.PeerReply;
+import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.storage.Snapshot;
 import org.chainmail.consensus.storage.SnapshotStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** Pulls a snapshot from the leader one chunk at a time, so that it never fills the link. */
 final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Source {
+  private static final Duration AWAIT_ROOM = Duration.ofSeconds(2);
   private static final Logger log = LoggerFactory.getLogger(SnapshotDownload.class);
 
   private final ReplicaContext context;
@@ -57,13 +63,43 @@ final class SnapshotDownload extends SnapshotCopier implements SnapshotStore.Sou
           .download(Manifest.parseFrom(readChunk("", 0)), this, context.snapshotCheck());
       context.services().meters().counter("chainmail.snapshots.fetched").increment();
       reset();
+    } catch (NoRoomException e) {
+      context.store().snapshots().dropDownload();
+      if (mayMakeRoom()) {
+        throw e;
+      }
+      log.warn("{} cannot catch up until space is freed: {}", context, e.getMessage());
+      Uninterruptibles.sleepUninterruptibly(AWAIT_ROOM);
     } catch (CompletionException | CancellationException | RefusedException e) {
       log.info("{} could not fetch snapshot {}: {}", context, index, RefusedException.reason(e));
     }
   }
 
+  /** Whether it has older files, and a majority without it holds all that they do. */
+  private boolean mayMakeRoom() {
+    List<String> voters = context.placement().getVotersList();
+    long others =
+        voters.stream()
+            .filter(node -> !node.equals(context.self()))
+            .filter(node -> context.services().reports().serves(node, context.group()))
+            .count();
+    return others >= Groups.majority(voters.size())
+        && (context.store().last().getIndex() > 0
+            || (context.store().hasQuarantine() && !context.isClosed()));
+  }
+
+  /** It may use half of the floor, or a shard that has reached the floor could not be refilled. */
+  @Override
+  public void requireRoom(long bytes) {
+    long free = context.services().freeBytes().getAsLong();
+    if (free - bytes < context.services().floorBytes().getAsLong() / 2) {
+      throw new NoRoomException(bytes, free);
+    }
+  }
+
   @Override
   public ByteString readChunk(String name, long offset) {
+    requireRoom(Snapshot.CHUNK_BYTES); // Other replicas may be downloading too.
     FetchChunk.Builder chunk =
         FetchChunk.newBuilder().setSnapshot(index).setFile(name).setOffset(offset);
     fetching =

@@ -106,6 +106,20 @@ public final class ReplicaStore implements AutoCloseable {
         + log.bytesAfter(snapshot.getPosition().getIndex());
   }
 
+  /** About what a new replica would take. It holds the log's entries a second time once applied. */
+  public long replicaBytes() {
+    return backupBytes() + log.bytesAfter(snapshotIndex());
+  }
+
+  /** Where a replica's files are kept once they have been found damaged. */
+  public static Path quarantineOf(Path folder) {
+    return folder.resolveSibling(Disk.name(folder) + ".damaged");
+  }
+
+  public boolean hasQuarantine() {
+    return Files.exists(quarantineOf(folder));
+  }
+
   /**
    * Copies the replica while it runs, without the entries after one that is known to be committed.
    * The copy knows that it may lack later entries.

@@ -40,6 +40,9 @@ public final class SnapshotStore {
   public interface Source {
     ByteString readChunk(String name, long offset);
 
+    /** Throws unless the disk has room for so much more. */
+    default void requireRoom(long bytes) {}
+
     /** What arrived is not sound. */
     RuntimeException onDamage(String problem);
   }
@@ -128,7 +131,7 @@ public final class SnapshotStore {
   public void save(Manifest withoutFiles, Saver saver, Snapshot.Check contents) throws IOException {
     Path draft = folder.resolve(SAVING);
     Disk.delete(draft);
-    Disk.delete(folder.resolve(DOWNLOADING));
+    dropDownload();
     Files.createDirectory(draft);
     Path files = draft.resolve(Snapshot.FILES);
     saver.save(files);
@@ -160,6 +163,7 @@ public final class SnapshotStore {
       }
     }
     Disk.delete(earlier);
+    source.requireRoom(missing.stream().mapToLong(SnapshotFile::getSize).sum());
     for (SnapshotFile file : missing) {
       fetch(source, file, draft.files());
     }
@@ -169,6 +173,11 @@ public final class SnapshotStore {
       throw source.onDamage(String.valueOf(e.getMessage()));
     }
     commit(draft);
+  }
+
+  /** Gives back the room that an unfinished download takes. */
+  public void dropDownload() throws IOException {
+    Disk.delete(folder.resolve(DOWNLOADING));
   }
 
   private static boolean linkFromAny(List<Path> folders, SnapshotFile file, Path link)

@@ -27,6 +27,7 @@ class PlannerTest {
   private final Map<Integer, Long> bytesASecond = new HashMap<>();
   private ClusterMap map;
   private int moves;
+  private long spareMib = 1_000_000;
 
   @ParameterizedTest(name = "{0} nodes in {1} zones, {2} shards")
   @CsvSource({"3, 3, 6", "9, 3, 9", "9, 3, 18", "9, 9, 12", "4, 4, 7", "6, 2, 8", "90, 3, 180"})
@@ -87,6 +88,20 @@ class PlannerTest {
     assertThat(Groups.nodeNames(map)).allMatch(node -> !shardsOn(node).containsAll(busy));
     assertThat(busy.stream().map(shard -> map.getGroupsOrThrow(shard).getLeader()))
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void noReplicaMovesToANodeThatLacksRoomForIt() {
+    create(4, 4, 4);
+    spareMib = 99;
+    map = MapEdits.draining(map, "n3");
+    converge();
+    assertThat(shardsOn("n3")).hasSize(3);
+    assertThat(Planner.lacksRoom(map, reports(true))).isTrue();
+
+    spareMib = 101;
+    converge();
+    assertThat(Groups.nodeNames(map)).doesNotContain("n3");
   }
 
   @Test
@@ -199,7 +214,7 @@ class PlannerTest {
   private NodeReports reports(boolean movesEnd) {
     NodeReports reports = new NodeReports();
     for (String node : Groups.nodeNames(map)) {
-      NodeReport.Builder report = NodeReport.newBuilder();
+      NodeReport.Builder report = NodeReport.newBuilder().setSpareMib(spareMib);
       map.getGroupsMap()
           .forEach(
               (group, placement) -> {
@@ -219,6 +234,7 @@ class PlannerTest {
                                       node.equals(leader)
                                           ? ReplicaStatus.State.LEADER
                                           : ReplicaStatus.State.FOLLOWER))
+                          .setCopyMib(100)
                           .setBytesASecond(bytesASecond.getOrDefault(group, 0L))
                           .setArrival(
                               Arrival.newBuilder()

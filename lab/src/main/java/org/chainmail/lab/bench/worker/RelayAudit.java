@@ -4,6 +4,8 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +49,10 @@ final class RelayAudit {
   private final WorkerContext stage;
   private final WebSocketClient client;
   private final List<HostAndPort> nodes;
+
+  /** Asked last, since a frozen node would cost every user a whole timeout. */
+  private final Set<HostAndPort> silent = ConcurrentHashMap.newKeySet();
+
   private final AtomicLong audited = new AtomicLong();
   private final long deadlineNanos = System.nanoTime() + TOTAL_LIMIT.toNanos();
 
@@ -71,9 +78,13 @@ final class RelayAudit {
     for (int attempt = 0;
         attempt < ATTEMPTS + nodes.size() && System.nanoTime() - deadlineNanos < 0;
         attempt++) {
+      List<HostAndPort> inTurn = new ArrayList<>(nodes);
+      Collections.rotate(inTurn, -(user + attempt));
+      HostAndPort node =
+          inTurn.stream().filter(it -> !silent.contains(it)).findFirst().orElse(inTurn.getFirst());
       try {
-        List<SendLog.Saved> missing =
-            ask(nodes.get((user + attempt) % nodes.size()), signer, saved);
+        List<SendLog.Saved> missing = ask(node, signer, saved);
+        silent.remove(node);
         if (missing.isEmpty() || ++answers == ATTEMPTS) {
           audited.addAndGet(saved.size());
           missing.forEach(
@@ -89,6 +100,7 @@ final class RelayAudit {
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1)); // A replica may lag.
       } catch (CompletionException e) {
         // That node is down or busy. Silence shows no loss, and is reported as not audited.
+        silent.add(node);
       }
     }
   }

@@ -88,7 +88,7 @@ export const device = {
   /** @param {string} title @param {string[]} members @param {boolean} again though the title is in use @returns {Promise<string>} */
   create: (title, members, again) => post("conversations", { title, members, again }),
   /** @param {string} id */
-  revoke: (id) => post("revoke", { id }),
+  revoke: (id, invitation = "") => post("revoke", { id, invitation }),
   /** It opens nothing until it is added. @returns {Promise<string[]>} */
   newPhrase: () => post("new-phrase"),
   /** @param {SpareSecret} key @param {string} invitation @returns {Promise<SpareKey>} */

@@ -423,8 +423,8 @@ interface Host {
   passkeys?: { create(user: string): Promise<string>; open(): Promise<string> };
   onSpareKeyAdded?(): void;
   canSignIn?(): boolean;
-  /** Leaves the page, which comes back to adding a spare key. */
-  signInForSpareKey?(): Promise<void>;
+  /** Leaves the page, which comes back to adding a spare key, or to the list of devices. */
+  signInFor?(purpose: "spare-key" | "revoking"): Promise<void>;
   /** Shows a notification, and calls back if it is pressed. */
   notify(headline: string, options: NotificationOptions, onPress: () => void): void;
   /** Closes the notifications whose tags pass. */

@@ -39,6 +39,27 @@ export const phraseForm = (verb, use) => html`
   </form>
 `;
 
+/** @param {"spare-key" | "revoking"} purpose @param {(invitation: string) => unknown} use */
+export function proofForm(purpose, use) {
+  /** @param {SubmitEvent} event */
+  const useInvitation = (event) =>
+    use(
+      submitted(event, "invitation")
+        .trim()
+        .replace(/^.*#join=/s, ""),
+    );
+  return html`
+    <p>First show that it is you, and not someone who has picked up this device.</p>
+    ${host.canSignIn?.() ? html`<div class="stack"><button class="button primary" @click=${() => work(async () => host.signInFor?.(purpose))}>Sign in</button></div>` : nothing}
+    <form class="stack" @submit=${useInvitation}>
+      <label class="field"
+        >A new invitation from IT <input name="invitation" required autocomplete="off"
+      /></label>
+      <button class="button">Continue</button>
+    </form>
+  `;
+}
+
 /** @param {string} invitation what a sign-in gave, if the user has just come from one */
 export function addSpareKey(invitation = "") {
   /** @type {boolean | undefined} */
@@ -88,26 +109,14 @@ export function addSpareKey(invitation = "") {
     </div>
   `;
 
-  /** @param {SubmitEvent} event */
-  const useInvitation = (event) =>
-    work(async () => {
-      invitation = submitted(event, "invitation")
-        .trim()
-        .replace(/^.*#join=/s, "");
-      vouchedFor = true;
-      await register();
-    });
-
-  const prove = () => html`
-    <p>First show that it is you, and not someone who has picked up this device.</p>
-    ${host.canSignIn?.() ? html`<div class="stack"><button class="button primary" @click=${() => work(async () => host.signInForSpareKey?.())}>Sign in</button></div>` : nothing}
-    <form class="stack" @submit=${useInvitation}>
-      <label class="field"
-        >A new invitation from IT <input name="invitation" required autocomplete="off"
-      /></label>
-      <button class="button">Continue</button>
-    </form>
-  `;
+  const prove = () =>
+    proofForm("spare-key", (given) =>
+      work(async () => {
+        invitation = given;
+        vouchedFor = true;
+        await register();
+      }),
+    );
 
   /** @type {import("./dialog.js").Dialog} */
   const dialog = {

@@ -5,12 +5,29 @@ import { state } from "../state.js";
 import { icon, personLine } from "../parts.js";
 import { moment } from "../words.js";
 import { askToConfirm, showDialog, work } from "./dialog.js";
-import { addSpareKey, hasExposedKey, replaceExposedKey } from "./spare-keys.js";
+import {
+  addSpareKey,
+  hasExposedKey,
+  isNewDevice,
+  proofForm,
+  replaceExposedKey,
+} from "./spare-keys.js";
 
-export function thisDevice() {
+export const thisDevice = () => showDevices("");
+
+/** @param {string} invitation what a sign-in gave, if the user has just come from one */
+export function showDevices(invitation) {
   /** @type {OwnDevices | undefined} */
   let own;
   const settings = host.settings();
+  /** @param {OwnDevice} chosen */
+  const choose = (chosen) =>
+    invitation || chosen.spareKey || host.isShared?.() || (own && isNewDevice(own))
+      ? revoke(chosen, invitation)
+      : showDialog({
+          title: "Revoke this device?",
+          view: () => proofForm("revoking", (given) => revoke(chosen, given)),
+        });
   showDialog({
     title: "You and your devices",
     view: () => html`
@@ -19,7 +36,7 @@ export function thisDevice() {
       </ul>
       <h3>Devices that can read your messages</h3>
       <ul class="people">
-        ${own?.devices.map(deviceLine)}
+        ${own?.devices.map((each) => deviceLine(each, choose))}
       </ul>
       <p class="hint">
         ${own?.problem ?? "If one is lost, or you do not know it, revoke it and tell IT."}
@@ -43,16 +60,16 @@ const describe = ({ label, fingerprint, enrolledAt, lastUsedAt, spareKey, expose
   </span>
 `;
 
-/** @param {OwnDevice} own */
-const deviceLine = (own) => html`
+/** @param {OwnDevice} own @param {(own: OwnDevice) => unknown} choose */
+const deviceLine = (own, choose) => html`
   <li class="person-line">
     ${icon("key")}${describe(own)}
-    ${own.current ? html`<span class="tag">This device</span>` : html`<button class="link" @click=${() => revoke(own)}>Revoke</button>`}
+    ${own.current ? html`<span class="tag">This device</span>` : html`<button class="link" @click=${() => choose(own)}>Revoke</button>`}
   </li>
 `;
 
-/** @param {OwnDevice} own */
-const revoke = (own) =>
+/** @param {OwnDevice} own @param {string} invitation */
+const revoke = (own, invitation) =>
   askToConfirm({
     title: "Revoke this device?",
     view: () =>
@@ -62,5 +79,5 @@ const revoke = (own) =>
           This cannot be undone.
         </p>`,
     verb: "Revoke",
-    action: () => device.revoke(own.id).then(() => void replaceExposedKey()),
+    action: () => device.revoke(own.id, invitation).then(() => void replaceExposedKey()),
   });

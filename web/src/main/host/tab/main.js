@@ -3,6 +3,7 @@
 import "./supported.js";
 import { ApiError } from "page/api.js";
 import { addSpareKey } from "page/dialogs/spare-keys.js";
+import { showDevices } from "page/dialogs/this-device.js";
 import { html } from "page/lit.js";
 import { start } from "page/shell/start.js";
 import { attempt, state } from "page/state.js";
@@ -31,6 +32,8 @@ function onEntered() {
   if (!stay) void hospitalKnown.then(keepWaking);
   if (isBackFor("spare-key"))
     void attempt(async () => addSpareKey((await finishSigningIn()).invitation));
+  if (isBackFor("revoking"))
+    void attempt(async () => showDevices((await finishSigningIn()).invitation));
 }
 
 void showLastList();
@@ -63,5 +66,5 @@ start({
   passkeys: "PublicKeyCredential" in globalThis ? passkeys : undefined,
   onSpareKeyAdded: stopSuggesting,
   canSignIn: () => hospital.provider,
-  signInForSpareKey: () => signIn("spare-key"),
+  signInFor: signIn,
 });

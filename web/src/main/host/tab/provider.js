@@ -9,7 +9,7 @@ const NEXT = "next-at-provider";
 /** In a shared PC's localStorage: the session that the provider still has, sealed by the authority. */
 const SESSION = "provider-session";
 
-/** @typedef {"join" | "shared-pc" | "spare-key"} Purpose */
+/** @typedef {"join" | "shared-pc" | "spare-key" | "revoking"} Purpose */
 
 const redirect = new URL(".", location.href).href;
 const answer = new URLSearchParams(location.search);

@@ -369,17 +369,25 @@ public final class Authority implements AutoCloseable {
 
   /**
    * As {@link #revoke}, on the word of one of the user's devices. That may be in a thief's hands,
-   * so it can retire the last spare key, but not delete the history which that opens.
+   * so alone it cannot cut another device off, nor delete the history that the last spare key
+   * opens.
    */
-  List<Certificate> revokeFor(Certificate device, Hash id) throws IOException {
+  List<Certificate> revokeFor(Certificate device, Hash id, String invitation) throws IOException {
     synchronized (ledger) {
       UserId user = device.subject();
+      if (directory.isRevoked(id)
+          && directory.spareKeys(user).stream().noneMatch(it -> it.id().equals(id))) {
+        return List.of();
+      }
       // A server or an operator may have the same name as a user.
       Certificate target =
           directory.devicesAndRetiredKeys(user).stream()
               .filter(own -> own.id().equals(id))
               .findAny()
               .orElseThrow(() -> new AuthorityRefusal(user + " has no such unrevoked device"));
+      if (!target.isSpareKey() && !target.equals(device)) {
+        certifier.requireUserPresent(device, invitation);
+      }
       if (!target.isSpareKey()
           || certifier.isNew(device)
           || directory.devices(user).stream()

@@ -112,9 +112,7 @@ final class Certifier {
         throw new AuthorityRefusal("a user's own device may add a spare key, and nothing else");
       }
       if (!asked.getInvitation().isEmpty()) {
-        if (!genuine(asked.getInvitation()).user().equals(device.subject())) {
-          throw new AuthorityRefusal("that sign-in or invitation is someone else's");
-        }
+        var _ = ownInvitation(asked.getInvitation(), device);
         return redeem(asked);
       }
       if (!isNew(device)) {
@@ -134,6 +132,24 @@ final class Certifier {
       LOG.info("{} added the spare key {}", device, spare);
       return spare;
     }
+  }
+
+  /** A sign-in at a shared PC began with the user's own spare key. The invitation stays usable. */
+  void requireUserPresent(Certificate device, String invitation) throws AuthorityRefusal {
+    if (!invitation.isEmpty()) {
+      checkUsable(ownInvitation(invitation, device));
+    } else if (!isNew(device) && device.signIn().isEmpty()) {
+      throw new AuthorityRefusal(
+          "this device was enrolled over an hour ago, so revoking another needs a sign-in or an invitation. An operator can also revoke it");
+    }
+  }
+
+  private Invitation ownInvitation(String textOrCode, Certificate device) throws AuthorityRefusal {
+    Invitation invitation = genuine(textOrCode);
+    if (!invitation.user().equals(device.subject())) {
+      throw new AuthorityRefusal("that sign-in or invitation is someone else's");
+    }
+    return invitation;
   }
 
   /** Whether its user has only just shown who they are. */

@@ -277,7 +277,8 @@ final class Desk {
     return switch (revoke.getWhatCase()) {
       case CERTIFICATE ->
           asker.role() == Role.DEVICE
-              ? authority.revokeFor(asker, Protos.hash(revoke.getCertificate()))
+              ? authority.revokeFor(
+                  asker, Protos.hash(revoke.getCertificate()), revoke.getInvitation())
               : authority.revoke(subject, Protos.hash(revoke.getCertificate()));
       case LEAVER -> authority.revokeLeaver(subject);
       case INVITATIONS -> {

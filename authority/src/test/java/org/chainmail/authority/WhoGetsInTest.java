@@ -14,9 +14,12 @@ import org.chainmail.frames.directory.Enrolling;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Redeem;
+import org.chainmail.wire.authority.Revoke;
 import org.chainmail.wire.directory.JudgedOrders;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,6 +141,31 @@ class WhoGetsInTest {
     assertThatThrownBy(() -> hospital.operator().invite(ADA, "Lê Hưng", day))
         .hasMessageContaining("--renamed");
     assertThat(hospital.operator().invite(ADA, "LE HUNG", day).user()).isEqualTo(ADA);
+  }
+
+  @Test
+  void aThiefWithAnOldPhoneCannotCutOffItsOwnersOthers() throws Exception {
+    Signer phone = hospital.device("ada");
+    Certificate laptop = hospital.enrol("ada");
+    hospital.clockAhead = Duration.ofHours(2);
+    String bens = hospital.invite("ben").toText();
+
+    assertThatThrownBy(() -> revoke(phone, laptop, "")).hasMessageContaining("needs a sign-in");
+    assertThatThrownBy(() -> revoke(phone, laptop, bens)).hasMessageContaining("someone else's");
+    assertThat(hospital.operator().certificates(ADA)).contains(laptop);
+
+    revoke(phone, laptop, signIn(OWN_ACCOUNT).toText());
+    revoke(phone, phone.certificate(), "");
+    assertThat(hospital.operator().certificates(ADA)).isEmpty();
+  }
+
+  private void revoke(Signer asker, Certificate target, String invitation) throws IOException {
+    Revoke.Builder revoke =
+        Revoke.newBuilder()
+            .setSubject(ADA.name())
+            .setCertificate(Protos.bytes(target.id()))
+            .setInvitation(invitation);
+    hospital.ask(asker, AuthorityRequest.newBuilder().setRevoke(revoke));
   }
 
   private static ByteString freshKey() {

@@ -6,6 +6,7 @@ import org.chainmail.client.Notice;
 import org.chainmail.client.people.OwnDevice;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "devices", description = "List the devices enrolled in your name, or revoke one.")
@@ -18,6 +19,8 @@ final class DevicesCommand extends DeviceAction {
 
   @Option(names = "--dismiss", description = "You have read the notices, so stop showing them.")
   boolean dismiss;
+
+  @Mixin ProofOptions proof;
 
   @Override
   int run(Device device) throws Exception {
@@ -36,7 +39,7 @@ final class DevicesCommand extends DeviceAction {
       return Exit.DONE;
     }
     OwnDevice chosen = Ids.only(own, OwnDevice::id, revoked, "chainmail devices");
-    device.revoke(chosen.id()).get();
+    device.revoke(chosen.id(), proof.obtain(this::tell)).get();
     show("revoked ", chosen, device);
     return Exit.DONE;
   }

@@ -1,6 +1,5 @@
 package org.chainmail.cli;
 
-import java.net.URI;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,9 +10,8 @@ import org.chainmail.client.crypto.RecoveryPhrase;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.protocol.Certificate;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 final class SpareKeyCommands {
   private SpareKeyCommands() {}
@@ -27,24 +25,11 @@ final class SpareKeyCommands {
       description =
           "Make a recovery phrase, with which a new device or a shared PC reads your history.")
   static final class Add extends DeviceAction {
-    @Option(
-        names = "--sign-in",
-        paramLabel = "PAGE",
-        description = "After a device's first hour: prove who you are, at the hospital's page.")
-    @Nullable URI page;
-
-    @Option(
-        names = "--invitation",
-        paramLabel = "TEXT",
-        description = "In place of --sign-in. '-' reads it from standard input.")
-    @Nullable String invitation;
+    @Mixin ProofOptions proof;
 
     @Override
     int run(Device device) throws Exception {
-      String vouched =
-          page != null
-              ? HospitalPage.at(page).signIn(this::tell)
-              : invitation != null ? Lines.argumentOrInput(invitation) : "";
+      String vouched = proof.obtain(this::tell);
       await(device.catchUp());
       RecoveryPhrase phrase = RecoveryPhrase.generate(new SecureRandom());
       Certificate spare = device.certifySpareKey(phrase.key(), "Recovery phrase", vouched).get();

@@ -264,7 +264,12 @@ public final class Device implements AutoCloseable {
 
   /** Has the authority revoke one of this user's devices, for good. */
   public CompletableFuture<Void> revoke(Hash device) {
-    return thread.await((core, done) -> core.revoke(device, done));
+    return revoke(device, "");
+  }
+
+  /** After this device's first hour, revoking another needs an invitation, which stays usable. */
+  public CompletableFuture<Void> revoke(Hash device, String invitation) {
+    return thread.await((core, done) -> core.revoke(device, invitation, done));
   }
 
   /**

@@ -330,9 +330,12 @@ public final class DeviceCore {
         result.from(OwnDevice::allIn));
   }
 
-  public void revoke(Hash device, Callback<Done> result) {
+  public void revoke(Hash device, String invitation, Callback<Done> result) {
     Revoke.Builder revoke =
-        Revoke.newBuilder().setSubject(parts.user().name()).setCertificate(Protos.bytes(device));
+        Revoke.newBuilder()
+            .setSubject(parts.user().name())
+            .setCertificate(Protos.bytes(device))
+            .setInvitation(invitation);
     askAuthority(AuthorityRequest.newBuilder().setRevoke(revoke), result.from(_ -> Done.DONE));
   }
 

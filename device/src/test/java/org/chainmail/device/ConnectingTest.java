@@ -139,7 +139,7 @@ class ConnectingTest {
     nurse.step(
         () ->
             nurse.core.revoke(
-                Hash.ZERO, Callback.of(_ -> {}, why -> failures.add(why.getMessage()))));
+                Hash.ZERO, "", Callback.of(_ -> {}, why -> failures.add(why.getMessage()))));
     TestHost.Dialled authority = nurse.host.dialled.getLast();
     nurse.step(authority.events::onOpen);
     int number = AuthorityRequest.parseFrom(authority.written.remove()).getRequest();

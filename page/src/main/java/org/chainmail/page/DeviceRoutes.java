@@ -89,7 +89,9 @@ final class DeviceRoutes {
   }
 
   private void revoke(Call call) {
-    String id = call.request().json().text("id");
+    Fields asked = call.request().json();
+    String id = asked.text("id");
+    String invitation = asked.optionalText("invitation").orElse("");
     session.requireOnline();
     device.ownDevices(
         call.then(
@@ -99,7 +101,7 @@ final class DeviceRoutes {
                       .filter(own -> own.id().toString().equals(id))
                       .findAny()
                       .orElseThrow(() -> Problem.notFound("You have no such device."));
-              device.revoke(chosen.id(), call.then(_ -> call.done()));
+              device.revoke(chosen.id(), invitation, call.then(_ -> call.done()));
             }));
   }
 

@@ -203,7 +203,7 @@ final class Entrance {
   /** Revoked first, so that no colleague goes on granting keys to a device that is gone. */
   private void leave(BrowserHost opened, Call call) {
     Hash own = opened.account().signer().certificate().id();
-    opened.device().revoke(own, call.then(_ -> wipe()));
+    opened.device().revoke(own, "", call.then(_ -> wipe()));
   }
 
   /** Only the authority's signature may destroy a device's history and outbox. */

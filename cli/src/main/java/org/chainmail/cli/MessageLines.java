@@ -119,6 +119,7 @@ final class MessageLines {
           .put("arrived", Instant.ofEpochMilli(message.arrivedAtMillis()));
     }
     annotations.stopOf(message).ifPresent(stop -> line.put("despite", Wording.name(stop)));
+    message.overtakenBy().ifPresent(later -> line.put("overtaken_by", later));
     if (annotations.returnedLate(message)) {
       line.put("returned_late", true);
     }

@@ -1,6 +1,7 @@
 package org.chainmail.client;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.chainmail.client.content.Content;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -18,6 +19,7 @@ import org.chainmail.protocol.UserId;
  *     from someone whom only such a device admitted. Nobody should act on it. Members can settle
  *     this otherwise later, which changes the conversation
  * @param arrival when it reached this device, unless that bears out its time of writing
+ * @param overtakenBy a message that its author wrote later on another device, and that landed first
  */
 public record Message(
     ConversationId conversation,
@@ -30,7 +32,8 @@ public record Message(
     boolean overstated,
     boolean miscorrects,
     boolean disowned,
-    Optional<Arrival> arrival)
+    Optional<Arrival> arrival,
+    OptionalLong overtakenBy)
     implements Item {
 
   public static final String DISOWNED = "FROM A REVOKED DEVICE: do not act on it";
@@ -55,6 +58,34 @@ public record Message(
     LATE,
     /** It arrived before its time of writing, so its sender's clock is fast. */
     AHEAD
+  }
+
+  /** One that nothing overtook. */
+  public Message(
+      ConversationId conversation,
+      long index,
+      Hash hash,
+      Certificate sender,
+      Legibility legibility,
+      Optional<Letter> letter,
+      boolean crossed,
+      boolean overstated,
+      boolean miscorrects,
+      boolean disowned,
+      Optional<Arrival> arrival) {
+    this(
+        conversation,
+        index,
+        hash,
+        sender,
+        legibility,
+        letter,
+        crossed,
+        overstated,
+        miscorrects,
+        disowned,
+        arrival,
+        OptionalLong.empty());
   }
 
   public UserId author() {
@@ -97,7 +128,8 @@ public record Message(
         overstated,
         miscorrects,
         disowned,
-        arrival);
+        arrival,
+        overtakenBy);
   }
 
   /** All of its {@link #content} as text, such as "[urgent] [corrects #12] 5 mg". */

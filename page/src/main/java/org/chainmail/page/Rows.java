@@ -117,7 +117,7 @@ final class Rows {
             annotations.successorOf(message).filter(it -> hasSameFile(it, content)).isPresent(),
             content.cites().map(citation -> cited(citation, message)).orElse(null),
             content.version().flatMap(Version::answers).map(it -> cited(it, message)).orElse(null),
-            message.crossed() ? crossing(message) : null,
+            message.crossed() || message.overtakenBy().isPresent() ? crossing(message) : null,
             excerpts.current(message),
             annotations.mayBeCorrected(message),
             answers.given().stream().map(excerpts::of).toList(),
@@ -192,7 +192,10 @@ final class Rows {
 
   /** None are listed if they are far back or not on this device, and the warning still stands. */
   private Shown.Crossing crossing(Message message) {
-    List<Long> unseen = source.crossedBy.apply(message);
+    List<Long> unseen =
+        message.overtakenBy().isPresent()
+            ? List.of(message.overtakenBy().getAsLong())
+            : source.crossedBy.apply(message);
     List<Message> latest =
         unseen.subList(Math.max(0, unseen.size() - CROSSED_QUOTED), unseen.size()).stream()
             .flatMap(index -> quotable(index).stream())

@@ -36,6 +36,7 @@ public final class Caveats {
     if (message.crossed()) {
       caveats.add(message.letter().map(Caveats::crossed).orElse("crossed"));
     }
+    message.overtakenBy().ifPresent(later -> caveats.add("written before its author's #" + later));
     if (annotations.returnedLate(message)) {
       caveats.add(
           "came back late after the restore: later messages may have been written without it");

@@ -36,8 +36,8 @@ import org.chainmail.wire.relay.RoleDuty;
 public final class KnownDecrees {
   private static final String NOTE = "decrees";
 
-  /** Only those on a role's rota are told of its handovers unasked. */
-  private static final long DUTY_FRESH_MILLIS = 30_000;
+  /** Only those on a role's rota are told of its handovers unasked. An open page asks every 5 s. */
+  private static final long DUTY_FRESH_MILLIS = 4000;
 
   private final Trust trust;
   private final Steps steps;

@@ -2,6 +2,7 @@ package org.chainmail.device.receiving;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.chainmail.client.Letter;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
@@ -9,6 +10,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Crossings {
   private static final int SCAN_ENTRIES = 16;
 
+  /** As in {@link Message}. */
+  record Found(boolean crossed, OptionalLong overtakenBy) {}
+
   private final ConversationState state;
 
   /** Every entry from this index on has been looked at. */
@@ -30,27 +35,45 @@ public final class Crossings {
   private long lastMessage = -1;
   private @Nullable UserId lastAuthor;
   private long lastMessageByAnother = -1;
+  private @Nullable Hash lastDevice;
+  private long lastMessageFromAnotherDevice = -1;
 
   public Crossings(ConversationState state) {
     this.state = state;
   }
 
-  /** Every message from this index on will be given to {@link #isCrossed}, in order. */
+  /** Every message from this index on will be given to {@link #of}, in order. */
   void startAt(long index) {
     knownFrom = Math.min(knownFrom, index);
   }
 
-  boolean isCrossed(StoredEntry stored, Optional<Letter> letter) {
+  Found of(StoredEntry stored, Optional<Letter> letter) {
     if (isRemark(letter)) {
-      return false;
+      return new Found(false, OptionalLong.empty());
     }
     UserId author = stored.entry().sender().subject();
     boolean crossed =
         letter.filter(Letter::isFromFeed).isEmpty()
             && (letter.filter(it -> it.missedBeforeRestore() || !it.skipped().isEmpty()).isPresent()
                 || followsAnother(author, seen(stored.entry(), letter)));
-    note(author, stored.index());
-    return crossed;
+    OptionalLong overtakenBy =
+        crossed || letter.isEmpty() || letter.get().isFromFeed()
+            ? OptionalLong.empty()
+            : writtenLaterElsewhere(stored.entry(), letter.get());
+    note(stored);
+    return new Found(crossed, overtakenBy);
+  }
+
+  /** For a message that is not crossed, so that all since what it had seen is its author's own. */
+  private OptionalLong writtenLaterElsewhere(Entry entry, Letter letter) {
+    long other =
+        entry.header().device().equals(lastDevice) ? lastMessageFromAnotherDevice : lastMessage;
+    boolean isLater =
+        other > seen(entry, Optional.of(letter))
+            && state.entries(other, other).stream()
+                .flatMap(stored -> ItemReader.open(state.view(), stored.entry()).stream())
+                .anyMatch(later -> later.writtenAtMillis() > letter.writtenAtMillis());
+    return isLater ? OptionalLong.of(other) : OptionalLong.empty();
   }
 
   /** Whether someone else has written since an index. */
@@ -116,12 +139,18 @@ public final class Crossings {
     return letter.filter(it -> Content.isRemark(it.payload())).isPresent();
   }
 
-  private void note(UserId author, long index) {
+  private void note(StoredEntry stored) {
+    UserId author = stored.entry().sender().subject();
+    Hash device = stored.entry().header().device();
+    if (!device.equals(lastDevice)) {
+      lastMessageFromAnotherDevice = lastMessage;
+      lastDevice = device;
+    }
     if (!author.equals(lastAuthor)) {
       lastMessageByAnother = lastMessage;
       lastAuthor = author;
     }
-    lastMessage = index;
+    lastMessage = stored.index();
   }
 
   private boolean followsAnother(UserId author, long seen) {
@@ -142,11 +171,17 @@ public final class Crossings {
     for (StoredEntry stored : earlier.reversed()) {
       knownFrom = stored.index();
       UserId author = stored.entry().sender().subject();
+      if (lastDevice != null
+          && lastMessageFromAnotherDevice < 0
+          && !stored.entry().header().device().equals(lastDevice)
+          && counts(stored)) {
+        lastMessageFromAnotherDevice = stored.index();
+      }
       if (lastMessageByAnother >= 0 || author.equals(lastAuthor) || !counts(stored)) {
         continue;
       }
       if (lastAuthor == null) {
-        note(author, stored.index());
+        note(stored);
       } else {
         lastMessageByAnother = stored.index();
       }

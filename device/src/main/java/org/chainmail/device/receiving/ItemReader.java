@@ -69,6 +69,7 @@ public final class ItemReader {
               ? Message.Legibility.UNREADABLE
               : Message.Legibility.AWAITING_KEY;
     }
+    Crossings.Found crossing = crossings.of(stored, letter);
     return new Message(
         state.id(),
         stored.index(),
@@ -76,11 +77,12 @@ public final class ItemReader {
         entry.sender(),
         legibility,
         letter,
-        crossings.isCrossed(stored, letter),
+        crossing.crossed(),
         letter.isPresent() && letter.get().seen() > entry.header().base().index(),
         letter.isPresent() && miscorrects(stored, letter.get()),
         state.roster().cutoffs().disowns(entry, stored.index()),
-        arrival(stored.index(), letter.map(Letter::writtenAtMillis).orElse(0L)));
+        arrival(stored.index(), letter.map(Letter::writtenAtMillis).orElse(0L)),
+        crossing.overtakenBy());
   }
 
   /** An original that the device lacks gets the benefit of the doubt. */

@@ -44,6 +44,45 @@ class AdministrationTest extends BrowserTest {
   }
 
   @Test
+  void aNewHolderCanAcknowledgeACallThatSheHasOpen() throws IOException {
+    Clinician caller = enrol("Cal Moss");
+    Clinician first = enrol("Fay Hart");
+    Clinician next = enrol("Noa Berg");
+    try (AuthorityClient authority = hospital.authority()) {
+      authority.listRoles(
+          List.of(
+              ListRole.newBuilder()
+                  .setName("Renal")
+                  .addPeople("fay")
+                  .addPeople("noa")
+                  .setPatienceSeconds(3600)
+                  .build()));
+    }
+    Tab noa = browse(next);
+    Tab fay = browse(first);
+    take(fay);
+    Tab cal = browse(caller);
+    cal.press("On call");
+    cal.press("Write to Renal");
+    assertThat(cal.find(".on-call")).containsText("Held by Fay");
+    caller.say(caller.device().conversationIds().join().getFirst(), Content.of("K 6.4").asUrgent());
+    noa.find(".line").click();
+    assertThat(noa.saved("K 6.4")).containsText("Fay Hart");
+
+    take(noa);
+
+    noa.press("Acknowledge");
+    assertThat(cal.saved("K 6.4").locator(".signed")).containsText("Noa Berg");
+  }
+
+  private static void take(Tab tab) {
+    tab.press("On call");
+    tab.press("Hand over");
+    tab.press("Sign the handover");
+    assertThat(tab.find(".duty")).containsText("You hold Renal");
+  }
+
+  @Test
   void aRoleIsTakenAndWrittenToAndAnUnansweredMessageGoesOnToItsBackup() throws IOException {
     Clinician nurse = enrol("Nina Park");
     Clinician holder = enrol("Dr Hana Sato");

@@ -71,6 +71,25 @@ class VersionsTest extends RestorableWard {
   }
 
   @Test
+  void wordsThatLandAfterTheirAuthorsLaterOnesFromAnotherDeviceAreMarked() {
+    SimulatedDevice phone = enrol("doctor");
+    post(phone, Content.of("good morning"));
+    phone.run(DeviceCore::suspend);
+    post(phone, Content.of("give X"));
+    post(phone, Content.of("and Y"));
+    post(doctor, Content.of("give nothing"));
+    phone.run(DeviceCore::resume);
+    settle();
+    post(phone, Content.of("as I said"));
+
+    assertThat(held(nurse))
+        .map(it -> it.overtakenBy().orElse(-1))
+        .containsExactly(-1L, -1L, 2L, 2L, -1L);
+    Optional<Message> alone = now(nurse, it -> it.conversation(ward).history().messageAt(4));
+    assertThat(alone.orElseThrow().overtakenBy()).hasValue(2);
+  }
+
+  @Test
   void aCorrectionThatWouldKeepAnErasedFileIsRefused() {
     post(doctor, Content.of("care plna").with(file("plan")));
     Message first = held(doctor, "care plna");

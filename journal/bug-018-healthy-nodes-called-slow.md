@@ -4,9 +4,9 @@
 
 **Cause.** A node loads its stores and compiles its code as it starts, and answers late meanwhile.
 
-**Fix.** No node is named in its first 20 s.
+**Fix.** No node is named in its first 20 s, nor beside just one other while a third is down or starting.
 
-**Test.** `SlowNodesTest.aNodeThatHasOnlyJustStartedIsNotJudged`.
+**Test.** `SlowNodesTest.aNodeThatHasOnlyJustStartedIsNotJudged` and `twoNodesThatHaveLostTheirThirdAreNotJudgedButManyAre`.
 
 **Still open.** A node that is busy with an operator's bulk load can still be named, for 10 s at a time.
 

@@ -8,6 +8,9 @@
 
 **Test.** `ReplacedNodeTest.aHungNodeThatWasReplacedNeverVotesAgain`, which failed before the fix.
 
+**A wrong first try** let a process correct its number only before its first link. After a fast clock, a node that first met a peer with an empty disk then took itself for replaced.
+It may now do so until one of its replicas is confirmed (`aNodeWhoseEarlierRunHadAFastClockIsNotTakenForReplaced`).
+
 **Not taken:** keeping the last process heard, with no order. Two that start together could each win one peer. Nor does the replaced process exit, since its service manager would start it again and the two would take turns.
 
 **Cost.** A small file, `runs`, and a longer greeting, which 0.3.0 ignores. A node cannot go back to 0.3.0 beside nodes that have heard its new run. A shard of one replica has no peer to fence it.

@@ -6,7 +6,7 @@
 
 **Fix.** As a shard closes, `Closing` cuts each log after its last known commit if there is reason for doubt: the replica lost the lead in that term, or (with five replicas) lost its leader, or the witnesses know of a later term. A backup holds only committed entries.
 
-**Test.** `ClosedShardTest.whatACutOffLeaderCouldNotCommitIsNeverServed`.
+**Test.** `ClosedShardTest.whatACutOffLeaderCouldNotCommitIsNeverServed`, which failed before the fix.
 
 **Not taken:** always cutting. After a power cut the survivor's record of commits is a quarter of a second old, so saved messages would go for no reason.
 

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.chainmail.consensus.peer.KnownRuns;
+import org.chainmail.consensus.storage.Disk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +40,29 @@ class ReplacedNodeTest {
       cluster.awaitAgreement(0, cluster.without(hung), List.of("admit", "stop dose"));
       assertThat(hung.commands(0)).doesNotContain("give dose");
       assertThat(far.commands(0)).doesNotContain("give dose");
+    }
+  }
+
+  @Test
+  void aNodeWhoseEarlierRunHadAFastClockIsNotTakenForReplaced() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      TestNode skewed = cluster.nodes.get(0);
+      TestNode ignorant = cluster.nodes.get(1);
+      TestNode knowing = cluster.nodes.get(2);
+      cluster.commit(0, "admit");
+      cluster.nodes.forEach(TestNode::crash);
+      Disk.write(
+          knowing.data.resolve("runs"),
+          KnownRuns.newBuilder().putNewest(skewed.name(), Long.MAX_VALUE / 2).build());
+
+      skewed.heard.clear();
+      skewed.start();
+      ignorant.start();
+      await().until(() -> skewed.heard.contains("up " + ignorant));
+      knowing.start();
+
+      cluster.awaitSettled();
+      cluster.awaitAgreement(0, cluster.nodes, List.of("admit"));
     }
   }
 

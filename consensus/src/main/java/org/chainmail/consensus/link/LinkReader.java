@@ -112,7 +112,7 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
     if (!links.admits(from)
         || links.isOutdated(from)
         || !links.prefers(from)
-        || (from.dialled() && greetedAs != links.greeting().getRun())) {
+        || (from.dialled() && greetedAs != links.run())) {
       from.close();
       return;
     }

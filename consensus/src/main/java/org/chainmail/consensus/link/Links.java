@@ -244,6 +244,16 @@ public final class Links implements AutoCloseable {
     return CompletableFuture.allOf(calls).handle((_, _) -> replies);
   }
 
+  /** This process's number in {@link Runs}. */
+  public long run() {
+    return runs.own();
+  }
+
+  /** Gives false if the number has changed, and what was said under the old one must not count. */
+  public boolean relyOn(long run) {
+    return runs.relyOn(run);
+  }
+
   public boolean onNetworkThread() {
     return loop.inEventLoop();
   }
@@ -274,8 +284,12 @@ public final class Links implements AutoCloseable {
 
   void onGreeted(NodeLink link, Greeting greeting) {
     boolean wasReplaced = runs.isReplaced();
+    long run = runs.own();
     link.onGreeted(greeting);
     runs.onGreeted(greeting);
+    if (runs.own() != run) {
+      List.copyOf(up.values()).forEach(each -> drop(each, "this process has taken a new number"));
+    }
     if (runs.isReplaced() && !wasReplaced) {
       log.error(
           "Another process has run as node {} since this one started, so this one takes no more"

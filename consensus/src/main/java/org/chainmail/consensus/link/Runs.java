@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * that has heard of a run deals with no earlier one. A replica votes only once the others have
  * answered it, so by then a process that it replaced can be part of no majority.
  *
- * <p>Only the network thread changes it.
+ * <p>Thread-safe.
  */
 public final class Runs {
   /** The low bits are random, so that two processes never share a number. */
@@ -36,7 +36,7 @@ public final class Runs {
   private volatile KnownRuns known = KnownRuns.getDefaultInstance();
   private volatile KnownRuns saved = KnownRuns.getDefaultInstance();
   private long own;
-  private boolean inUse;
+  private boolean reliedOn;
 
   public Runs(String self, Path data, Executor workers, Consumer<Throwable> onFailure) {
     this.self = self;
@@ -46,7 +46,7 @@ public final class Runs {
   }
 
   /** Before any link is made. */
-  public void begin() throws IOException {
+  public synchronized void begin() throws IOException {
     try {
       if (Files.exists(file)) {
         known = Disk.read(file, KnownRuns.parser());
@@ -75,12 +75,25 @@ public final class Runs {
     CompletableFuture.runAsync(() -> {}, saver).join();
   }
 
-  Greeting greeting() {
+  /**
+   * Called before a replica acts on answers that were given to a run. From then on the process
+   * cannot take a new number, since its replicas might have missed what another did in its name.
+   */
+  synchronized boolean relyOn(long run) {
+    reliedOn |= run == own;
+    return run == own;
+  }
+
+  synchronized long own() {
+    return own;
+  }
+
+  synchronized Greeting greeting() {
     return Greeting.newBuilder().setRun(own).setKnown(known).build();
   }
 
   /** Whether a later process has taken this one's name. */
-  boolean isReplaced() {
+  synchronized boolean isReplaced() {
     return newest(self) > own;
   }
 
@@ -89,15 +102,14 @@ public final class Runs {
   }
 
   /** Takes note of what a peer knows of this node, whether or not their link is kept. */
-  void onGreeted(Greeting greeting) {
+  synchronized void onGreeted(Greeting greeting) {
     raise(self, greeting.getKnown().getNewestOrDefault(self, 0));
-    if (isReplaced() && !inUse) {
+    if (isReplaced() && !reliedOn) {
       renumber();
     }
   }
 
-  void onLinked(Greeting greeting) {
-    inUse = true;
+  synchronized void onLinked(Greeting greeting) {
     greeting.getKnown().getNewestMap().forEach(this::raise);
   }
 

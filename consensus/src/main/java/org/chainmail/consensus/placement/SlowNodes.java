@@ -55,28 +55,37 @@ public final class SlowNodes {
     verdicts.values().removeIf(last -> nowNanos - last.lastSlowNanos > FORGOTTEN_NANOS);
     map.getNodesList().stream()
         .map(MapNode::getSpec)
-        .filter(node -> reports.isUp(node.getName()))
         .collect(groupingBy(NodeSpec::getJob))
         .forEach((job, alike) -> watch(job, alike, reports, nowNanos));
     return verdicts.values().stream()
         .filter(last -> nowNanos - last.lastSlowNanos <= NAMED_FOR_NANOS)
         .map(Verdict::node)
-        .filter(reports::isUp)
+        .filter(node -> isSettled(node, reports))
         .toList();
   }
 
   private void watch(NodeSpec.Job job, List<NodeSpec> alike, NodeReports reports, long nowNanos) {
     Outlier before = outliers.remove(job);
-    String node = outlier(alike, reports).filter(it -> !reports.of(it).getWarmingUp()).orElse(null);
+    List<NodeSpec> up = alike.stream().filter(it -> reports.isUp(it.getName())).toList();
+    long settled = up.stream().filter(it -> isSettled(it.getName(), reports)).count();
+    // A few nodes that have lost a peer share its work unevenly, and have nobody to hand over to.
+    if (settled < Math.min(alike.size(), NODES_JUDGED_AT_ONCE)) {
+      return;
+    }
+    String node = outlier(up, reports).filter(it -> isSettled(it, reports)).orElse(null);
     if (node == null) {
       return;
     }
     long sinceNanos = before != null && before.node.equals(node) ? before.sinceNanos : nowNanos;
     outliers.put(job, new Outlier(node, sinceNanos));
-    int seconds = Math.clamp(alike.size() - NODES_JUDGED_AT_ONCE, 0, LONGEST_WATCH_SECONDS);
+    int seconds = Math.clamp(up.size() - NODES_JUDGED_AT_ONCE, 0, LONGEST_WATCH_SECONDS);
     if (nowNanos - sinceNanos >= TimeUnit.SECONDS.toNanos(seconds)) {
       onSlow(job, node, nowNanos);
     }
+  }
+
+  private static boolean isSettled(String node, NodeReports reports) {
+    return reports.isUp(node) && !reports.of(node).getWarmingUp();
   }
 
   private static Optional<String> outlier(List<NodeSpec> nodes, NodeReports reports) {

@@ -44,6 +44,10 @@ final class Readmission {
   /** What a replica that starts again in this process must assume. */
   record Legacy(Floor floor, List<String> shunned) {}
 
+  /** What was so when a round of probes began. */
+  private record Round(
+      long run, Placement placement, Probe probe, Optional<Map<String, Position>> committed) {}
+
   private final ReplicaContext context;
   private final Closing closing;
   private final Pledges pledges;
@@ -149,7 +153,8 @@ final class Readmission {
     PeerRequest request =
         context.newRequest().setPlacementVersion(placement.getVersion()).setProbe(probe).build();
     // Read before the probes go, so that an honest log has reached it by the time that it answers.
-    Optional<Map<String, Position>> committed = knownToBeCommitted();
+    Round round =
+        new Round(context.services().links().run(), placement, probe, knownToBeCommitted());
     probing = true;
     var _ =
         context
@@ -157,10 +162,7 @@ final class Readmission {
             .links()
             .callAll(Groups.hosts(placement), request)
             .thenApply(replies -> Maps.transformValues(replies, PeerReply::getProbe))
-            .thenAccept(
-                replies ->
-                    context.inLane(
-                        () -> endRound(placement, probe, committed, replies, afterRound)));
+            .thenAccept(replies -> context.inLane(() -> endRound(round, replies, afterRound)));
   }
 
   private void hearLeader() {
@@ -192,12 +194,10 @@ final class Readmission {
   }
 
   private void endRound(
-      Placement placement,
-      Probe probe,
-      Optional<Map<String, Position>> committed,
-      Map<String, ProbeReply> replies,
-      ReplicaContext.Task afterRound)
+      Round round, Map<String, ProbeReply> replies, ReplicaContext.Task afterRound)
       throws IOException {
+    Placement placement = round.placement;
+    Optional<Map<String, Position>> committed = round.committed;
     probing = false;
     awaitsWitnesses = false;
     ProbeReply own = describeTo(context.self());
@@ -220,7 +220,7 @@ final class Readmission {
       }
       lost = lost || isBehind(found.position(), committed.orElseThrow(), placement);
     }
-    if (lost && !probe.getMayHaveLostData()) {
+    if (lost && !round.probe.getMayHaveLostData()) {
       // The next round tells the others, before this replica helps any of them lead.
       closing.close(
           committed.orElse(Map.of()).values().stream()
@@ -230,6 +230,9 @@ final class Readmission {
       return;
     }
     if (!confirmed()) {
+      if (!context.services().links().relyOn(round.run)) {
+        return;
+      }
       if (placement.getVotersList().contains(context.self())
           && !closing.isCoveredBy(found, replies.values())) {
         return;

@@ -12,6 +12,8 @@ import org.chainmail.consensus.peer.NodeReport;
 import org.junit.jupiter.api.Test;
 
 class SlowNodesTest {
+  private static final int DOWN = -1;
+
   private final SlowNodes rule = new SlowNodes();
   private boolean warmingUp;
 
@@ -45,6 +47,12 @@ class SlowNodesTest {
     assertThat(review(0, 0, 1, 400, 2)).isEmpty();
     warmingUp = false;
     assertThat(review(20, 0, 1, 400, 2)).containsExactly("n1");
+  }
+
+  @Test
+  void twoNodesThatHaveLostTheirThirdAreNotJudgedButManyAre() {
+    assertThat(review(0, 0, 1, 400, DOWN)).isEmpty();
+    assertThat(review(1, 0, 1, 400, DOWN, 2)).containsExactly("n1");
   }
 
   @Test
@@ -83,6 +91,9 @@ class SlowNodesTest {
       reports.put(
           "n" + i,
           NodeReport.newBuilder().setWarmingUp(warmingUp).setDelayMillis(delayMillis[i]).build());
+      if (delayMillis[i] == DOWN) {
+        reports.remove("n" + i);
+      }
     }
     return rule.review(map.build(), reports, TimeUnit.SECONDS.toNanos(second));
   }

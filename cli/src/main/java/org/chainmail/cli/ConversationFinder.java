@@ -3,6 +3,7 @@ package org.chainmail.cli;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -30,6 +31,13 @@ final class ConversationFinder {
   private static final String WROTE = "cli.wrote.";
   private static final String READ = "cli.shown.";
 
+  private enum Use {
+    LOOK,
+    WRITE,
+    /** A message that cites no other. Only that starts a conversation with a role. */
+    SEND_AFRESH
+  }
+
   private final DeviceAction action;
   private final Device device;
   private Successors successors;
@@ -41,11 +49,15 @@ final class ConversationFinder {
   }
 
   Conversation toLookAt(String name) throws InterruptedException, ExecutionException {
-    return find(name, false);
+    return find(name, Use.LOOK);
   }
 
   Conversation toWriteTo(String name) throws InterruptedException, ExecutionException {
-    return find(name, true);
+    return find(name, Use.WRITE);
+  }
+
+  Conversation toSendAfreshTo(String name) throws InterruptedException, ExecutionException {
+    return find(name, Use.SEND_AFRESH);
   }
 
   /** From the device's disk alone, since a device that connects sends what is in its outbox. */
@@ -96,8 +108,8 @@ final class ConversationFinder {
     }
   }
 
-  private Conversation find(String name, boolean writes)
-      throws InterruptedException, ExecutionException {
+  private Conversation find(String name, Use use) throws InterruptedException, ExecutionException {
+    boolean writes = use != Use.LOOK;
     if (WHOLE_ID.matcher(name).matches()) {
       return device.conversation(ConversationId.parse(name));
     }
@@ -119,10 +131,20 @@ final class ConversationFinder {
     }
     Optional<Duty> role =
         isUnclaimed(name) && device.isOnline() ? roleNamed(name) : Optional.empty();
-    if (role.isPresent()) {
+    if (role.isPresent() && use == Use.SEND_AFRESH) {
       return action.await(device.onCall().writeTo(role.get().role()));
     }
-    Summary found = only(name, matching(name));
+    List<Summary> candidates = new ArrayList<>(matching(name));
+    if (use != Use.SEND_AFRESH && isUnclaimed(name)) {
+      withRole(name, role).stream()
+          .filter(it -> candidates.stream().noneMatch(other -> other.id().equals(it.id())))
+          .forEach(candidates::add);
+    }
+    if (role.isPresent() && candidates.isEmpty()) {
+      throw new CommandFailure(
+          "%s has no conversation with the role '%s' yet.".formatted(device.user(), name));
+    }
+    Summary found = only(name, candidates);
     if (writes && !startsId(name, found.id()) && !isChosen(found)) {
       throw new CommandFailure(
           """
@@ -133,6 +155,21 @@ final class ConversationFinder {
               .formatted(name, Joiner.on(", ").join(found.members().keySet()), found.id()));
     }
     return device.conversation(found.id());
+  }
+
+  /** The user's own with a role, and if they are on its rota, each caller's. */
+  private List<Summary> withRole(String name, Optional<Duty> role) {
+    if (role.isEmpty() && device.isOnline()) {
+      return List.of();
+    }
+    return device.conversations().join().stream()
+        .filter(it -> it.successor().isEmpty() && it.members().containsKey(device.user()))
+        .filter(
+            it ->
+                it.duty().filter(duty -> isCalled(duty, name)).isPresent()
+                    // Until the device has fetched its rota, a role shows as a member.
+                    || role.filter(duty -> it.members().containsKey(duty.role())).isPresent())
+        .toList();
   }
 
   /** Another conversation may have taken the title since the device last heard. */

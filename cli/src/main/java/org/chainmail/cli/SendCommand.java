@@ -90,7 +90,10 @@ final class SendCommand extends DeviceAction {
       throw misuse("Unknown option '%s'. To send it as text, put '--' before it.".formatted(text));
     }
     SendOptions chosen = options();
-    Conversation named = findToWrite(device, name);
+    Conversation named =
+        reply == null && correct == null
+            ? new ConversationFinder(this, device).toSendAfreshTo(name)
+            : findToWrite(device, name);
     Conversation conversation = Successors.onFrom(device, named).getLast();
     SendOptions options =
         feed ? chosen.asFeed() : new Printed(device, conversation).sight().declareIn(chosen);

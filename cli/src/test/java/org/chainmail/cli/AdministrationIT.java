@@ -30,11 +30,15 @@ class AdministrationIT {
                   .get("backup")
                   .asText())
           .isEqualTo("cy");
+      assertThat(ward.as("bob", "read", "Cardiology on call").exitsWith(Exit.ERROR).err())
+          .contains("no conversation with the role");
       assertThat(
               ward.as("alice", "send", "Cardiology on call", "chest pain", "--urgent")
                   .succeeds()
                   .err())
           .contains("bob holds Cardiology on call");
+      assertThat(ward.as("bob", "read", "Cardiology on call").succeeds().out())
+          .contains("chest pain");
       assertThat(ward.as("alice", "oncall", "cardiology", "--record").succeeds().out())
           .contains("bob, backup cy, signed by bob");
 

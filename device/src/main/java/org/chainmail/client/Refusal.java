@@ -23,6 +23,7 @@ public enum Refusal {
   TOO_MANY_MEMBERS("a conversation has " + Limits.MEMBERS + " members at most"),
   FORKED("the conversation is frozen, because its history was forked"),
   RESTORED("the relay was restored from a backup meanwhile"),
+  STARTED_TWICE("this conversation had just been started elsewhere, and goes on there"),
   CONTINUED("an admin has continued this conversation in another with the same title"),
   NO_SUCH_SHARD("the relay lacks the shard that one of its nodes offered for this conversation"),
   OUTBOX_FULL("too many sends are already waiting in this conversation"),

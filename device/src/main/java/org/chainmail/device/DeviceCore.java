@@ -3,6 +3,7 @@ package org.chainmail.device;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
@@ -15,10 +16,13 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.Summary;
 import org.chainmail.client.Trouble;
+import org.chainmail.client.people.Chats;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoreFailure;
+import org.chainmail.client.store.View;
+import org.chainmail.device.conversation.SoleConversations;
 import org.chainmail.device.directory.AddressBook;
 import org.chainmail.device.directory.ColleagueLookups;
 import org.chainmail.device.heads.HeadChecks;
@@ -252,19 +256,40 @@ public final class DeviceCore {
 
   /** The user's one chat with a colleague, which is started if there is none. */
   public void chatWith(UserId colleague, Callback<ConversationId> result) {
-    Optional<Summary> chat = chat(colleague);
-    SendWatcher saved = SendWatcher.untilSaved("no chat was opened", result);
     if (colleague.equals(parts.user())) {
       result.fail("a chat needs a colleague");
-    } else if (chat.isEmpty()) {
-      // In a chat of two, neither is in charge of the other.
-      found(NewConversation.ofAdmins("", List.of(colleague)), newSendId(), saved);
-    } else if (chat.get().members().containsKey(colleague)) {
-      result.accept(chat.get().id());
-    } else {
-      conversation(chat.get().id())
-          .changeMembers(List.of(), List.of(new Control.Seat(colleague, true)), newSendId(), saved);
+      return;
     }
+    String otherwise = "no chat was opened";
+    SoleConversations.Wanted wanted =
+        new SoleConversations.Wanted(
+            colleague,
+            () -> chat(colleague).map(Summary::id),
+            rival -> isChatWithoutKey(rival, colleague),
+            // In a chat of two, neither is in charge of the other.
+            draft -> draft.accept(NewConversation.ofAdmins("", List.of(colleague))),
+            otherwise);
+    Consumer<ConversationId> withColleague =
+        id -> {
+          if (parts.conversations.get(id).state.view().access().isMember(colleague)) {
+            result.accept(id);
+          } else {
+            List<Control.Seat> seat = List.of(new Control.Seat(colleague, true));
+            conversation(id)
+                .changeMembers(
+                    List.of(), seat, newSendId(), SendWatcher.untilSaved(otherwise, result));
+          }
+        };
+    parts.soleConversations().open(wanted, result.after(withColleague));
+  }
+
+  /** A new device cannot yet see that it has no title, but can see that it was never given one. */
+  private boolean isChatWithoutKey(Summary rival, UserId colleague) {
+    View view = parts.conversations.get(rival.id()).state.view();
+    return Chats.isOpen(rival)
+        && view.keyring().keys().isEmpty()
+        && view.rename().isEmpty()
+        && view.chosenMembers().equals(Set.of(parts.user(), colleague));
   }
 
   public Optional<Outcome> outcome(SendId send) {
@@ -301,7 +326,7 @@ public final class DeviceCore {
         parts.steps,
         parts.conversations,
         parts.successors,
-        parts.founder(),
+        parts.soleConversations(),
         parts.decrees,
         parts.directory,
         parts.callerRequests,

@@ -16,6 +16,7 @@ import org.chainmail.device.conversation.FirstFetch;
 import org.chainmail.device.conversation.Founder;
 import org.chainmail.device.conversation.HeadFindings;
 import org.chainmail.device.conversation.Readiness;
+import org.chainmail.device.conversation.SoleConversations;
 import org.chainmail.device.conversation.Successors;
 import org.chainmail.device.conversation.Summaries;
 import org.chainmail.device.directory.AuthorityClock;
@@ -266,6 +267,10 @@ final class DeviceParts {
 
   void askAuthority(AuthorityRequest.Builder request, Callback<AuthorityReply> result) {
     readiness.whenClusterKnown(() -> authority().ask(request, result));
+  }
+
+  SoleConversations soleConversations() {
+    return new SoleConversations(steps, store, conversations, readiness, founder());
   }
 
   Founder founder() {

@@ -1,8 +1,11 @@
 package org.chainmail.device.conversation;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.SendId;
@@ -17,12 +20,16 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.sending.Founding;
+import org.chainmail.device.sending.SoleFoundings;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.UserId;
 
 /** Picks the shard of a new conversation, and queues its first entry. */
 public record Founder(
@@ -43,40 +50,56 @@ public record Founder(
    * It is queued once the device has been connected. The watcher then hears the conversation's id.
    */
   public void found(Founding founding, SendId send, SendWatcher watcher) {
+    // Rival successors must meet in one shard, which then takes only the first.
+    Optional<Hash> rivalry = founding.draft().predecessor().map(it -> it.conversation().founding());
+    found(founding, rivalry, send, watcher, _ -> {});
+  }
+
+  /** It lands only if no other has for the same two parties, whose foundings meet in one shard. */
+  void foundSole(NewConversation conversation, SoleFoundings.Claim claim, SendWatcher watcher) {
+    List<UserId> parties = Stream.of(self.subject(), claim.other()).sorted().toList();
+    found(
+        Founding.of(conversation, self, steps.secrets()),
+        Optional.of(Hash.digest(new Encoder().list(parties, UserId::write).toBytes())),
+        SendId.random(steps.secrets()),
+        watcher,
+        id -> SoleFoundings.put(id, claim, conversations.get(id).state.store()));
+  }
+
+  private void found(
+      Founding founding,
+      Optional<Hash> rivalry,
+      SendId send,
+      SendWatcher watcher,
+      Consumer<ConversationId> onQueued) {
+    Runnable queue = () -> queue(founding, rivalry, send, watcher).ifPresent(onQueued);
     readiness.whenClusterKnown(
         () -> {
           // A founding record carries revocations and can never change, so it is worth a fresh
           // list.
           if (relay.isOnline() && !revocations.isCurrent(clock.nowMillis())) {
-            directory.lookUp(Set.of(), _ -> queue(founding, send, watcher));
+            directory.lookUp(Set.of(), _ -> queue.run());
           } else {
-            queue(founding, send, watcher);
+            queue.run();
           }
         });
   }
 
-  private void queue(Founding founding, SendId send, SendWatcher watcher) {
-    // Rival successors must meet in one shard, which then takes only the first.
+  private Optional<ConversationId> queue(
+      Founding founding, Optional<Hash> rivalry, SendId send, SendWatcher watcher) {
     OptionalInt shard =
         nodes.pickShard(
             count ->
-                founding
-                    .draft()
-                    .predecessor()
-                    .map(cited -> Math.floorMod(cited.conversation().founding().a(), count))
+                rivalry
+                    .map(it -> Math.floorMod(it.a(), count))
                     .orElseGet(() -> steps.chance().nextInt(count)));
     if (shard.isEmpty()) {
       String why = "the relay takes no new conversations until its operator adds shards";
       steps.afterCommit(() -> watcher.onFailed(new ChainmailException(why)));
-      return;
+      return Optional.empty();
     }
-    var _ =
-        queue(
-            founding,
-            revocations.ofNewcomers(founding.draft().members(), Access.NONE),
-            shard.getAsInt(),
-            send,
-            watcher);
+    List<Revocation> carried = revocations.ofNewcomers(founding.draft().members(), Access.NONE);
+    return Optional.of(queue(founding, carried, shard.getAsInt(), send, watcher));
   }
 
   public ConversationId queue(

@@ -125,6 +125,12 @@ final class Flight {
     return rejectedAs == Failure.Reason.FROZEN;
   }
 
+  /** Whether it is a sole founding, and the relay has named one that came first. */
+  boolean cameSecond() {
+    return rejectedAs == Failure.Reason.FOUNDED_ALREADY
+        && SoleFoundings.rivalOf(state.id(), state.store()).isPresent();
+  }
+
   boolean isOverBudget() {
     return rejectedAs == Failure.Reason.OVER_BUDGET;
   }
@@ -168,6 +174,11 @@ final class Flight {
       return;
     }
     Failure failure = rejected.getFailure();
+    if (failure.getReason() == Failure.Reason.FOUNDED_ALREADY
+        && run.baseIndex() < 0
+        && SoleFoundings.onTheWire(state.id(), state.store()).isPresent()) {
+      SoleFoundings.putRival(state.id(), Protos.conversation(failure.getFirst()), state.store());
+    }
     long pause = REJECTED_MILLIS << Math.min(setbacks, 10);
     if (failure.getReason() != Failure.Reason.FROZEN || !hasOutlivedItsSends()) {
       pause = Math.min(pause, LONGEST_WAIT_MILLIS);
@@ -219,6 +230,9 @@ final class Flight {
       run.sends.forEach(send -> outcomes.countSignature(send.id()));
     }
     Append.Builder append = signed.toBuilder().setUnprompted(beforeOffer);
+    if (run.baseIndex() < 0) {
+      SoleFoundings.onTheWire(state.id(), state.store()).ifPresent(append::setSole);
+    }
     state.relay().send(DeviceFrame.newBuilder().setAppend(append));
     transmissions++;
     unanswered = true;

@@ -227,7 +227,9 @@ public final class Outbox {
     if (flight != null) {
       flight.onRejected(rejected);
       task.soon();
-      if (flight.isOverBudget()
+      if (flight.cameSecond()) {
+        giveUpFounding(Refusal.STARTED_TWICE);
+      } else if (flight.isOverBudget()
           && !flight.run.sends.isEmpty()
           && isPost(flight.run.sends.getFirst())) {
         stopPosts();

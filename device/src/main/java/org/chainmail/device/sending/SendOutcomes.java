@@ -481,7 +481,11 @@ final class SendOutcomes {
   /** No relay can take these sends. But only its word says that none took those that have left. */
   void onFoundingLost(Refusal why) {
     for (Outgoing send : allPending()) {
-      if (mayHaveLeft(send) && !isSuccessorsFounding(send)) {
+      if (why == Refusal.STARTED_TWICE && isFounding(send)) {
+        // No setback, since its author gets the one that came first.
+        settle(send, new Outcome.Refused(why));
+        store.put(send.settled(new Outcome.Refused(why)).dismissed());
+      } else if (mayHaveLeft(send) && !isSuccessorsFounding(send)) {
         abandon(send);
       } else {
         settle(send, new Outcome.Refused(why));

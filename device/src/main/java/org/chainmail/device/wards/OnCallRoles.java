@@ -2,27 +2,30 @@ package org.chainmail.device.wards;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.chainmail.client.NewConversation;
-import org.chainmail.client.SendId;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.Labels;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.conversation.ActiveConversations;
-import org.chainmail.device.conversation.Founder;
+import org.chainmail.device.conversation.SoleConversations;
 import org.chainmail.device.conversation.Successors;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.host.Callback;
-import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.link.AuthorityAsker;
 import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.link.Requests;
+import org.chainmail.device.roster.RosterStep;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
@@ -43,7 +46,7 @@ public record OnCallRoles(
     Steps steps,
     ActiveConversations conversations,
     Successors successors,
-    Founder founder,
+    SoleConversations sole,
     KnownDecrees decrees,
     DirectoryLookups directory,
     CallerRequests requests,
@@ -71,35 +74,57 @@ public record OnCallRoles(
 
   /** The user's one conversation with a role, which is started if there is none. */
   public void writeTo(UserId role, Callback<ConversationId> result) {
-    Optional<Summary> known =
-        conversations.search().labelled(Labels.with(role)).stream()
-            .filter(it -> it.duty().map(Duty::role).equals(Optional.of(role)) && isOwn(it))
-            .min(Comparator.comparing(it -> it.id().toString()));
-    if (known.isPresent()) {
-      result.accept(successors.line(known.get().id()).getLast());
-    } else {
-      lookUp(role, result.after(duty -> start(duty, result)));
-    }
+    sole.open(
+        new SoleConversations.Wanted(
+            role,
+            () -> ownWith(role),
+            _ -> false,
+            draft -> lookUp(role, draft.from(this::draftFor)),
+            "nothing was started"),
+        result);
+  }
+
+  private Optional<ConversationId> ownWith(UserId role) {
+    return conversations.search().labelled(Labels.with(role)).stream()
+        .filter(it -> !it.status().isStopped() && isOwn(conversations.get(it.id()).state, role))
+        .map(Summary::id)
+        .min(Comparator.comparing(ConversationId::toString))
+        .map(id -> successors.line(id).getLast());
   }
 
   /** Anyone can put anyone into a conversation with a role, and then read along. */
-  private boolean isOwn(Summary thread) {
-    return thread.isAdmin(signer.certificate().subject())
-        && !thread.status().isStopped()
-        && conversations.get(thread.id()).state.entries(0, 0).stream()
-            .anyMatch(
-                founding ->
-                    founding.entry().sender().subject().equals(signer.certificate().subject()));
+  private boolean isOwn(ConversationState thread, UserId role) {
+    Access access = thread.view().access();
+    UserId self = thread.user();
+    if (!access.isAdmin(self)
+        || !thread.roster().cutoffs().roleIn(access).equals(Optional.of(role))) {
+      return false;
+    }
+    List<StoredEntry> founding = thread.entries(0, 0);
+    if (!founding.isEmpty()) {
+      return founding.getFirst().entry().sender().subject().equals(self);
+    }
+    // The device joined at a checkpoint. A founder is an admin whom no later entry had to seat.
+    Set<UserId> seatedLater = new HashSet<>();
+    for (RosterStep step : thread.roster().steps()) {
+      seatedLater.addAll(step.admitted());
+      seatedLater.addAll(step.promoted());
+    }
+    return thread.roster().isVerified()
+        && access.members().keySet().stream()
+            .filter(user -> access.isAdmin(user) && !seatedLater.contains(user))
+            .toList()
+            .equals(List.of(self))
+        && thread.roster().steps().stream()
+            .filter(RosterStep::needsAdmin)
+            .allMatch(step -> step.sender().equals(self) || seatedLater.contains(step.sender()));
   }
 
-  private void start(Duty duty, Callback<ConversationId> result) {
+  private NewConversation draftFor(Duty duty) {
     List<UserId> members = new ArrayList<>(duty.rota().people());
     members.add(duty.role());
-    String title = duty.name() + " · " + signer.certificate().claims().displayName();
-    founder.found(
-        NewConversation.of(title, members),
-        SendId.random(steps.secrets()),
-        SendWatcher.untilSaved("nothing was started", result));
+    return NewConversation.of(
+        duty.name() + " · " + signer.certificate().claims().displayName(), members);
   }
 
   /**

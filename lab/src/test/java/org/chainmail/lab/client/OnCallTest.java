@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -27,6 +28,8 @@ import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.content.TranscriptParts;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.ListRole;
@@ -278,6 +281,43 @@ class OnCallTest {
     Message correction = messages(nurse, thread).getLast();
     assertThat(annotations(nurse, thread).acknowledgementsOf(correction).outstanding())
         .containsExactly(backup.user(), holder.user());
+  }
+
+  @Test
+  void aSendersDevicesHaveOneConversationWithARoleHoweverTheyRace() {
+    Device tablet = hospital.device("nurse");
+    List<CompletableFuture<Conversation>> opening =
+        Stream.of(nurse, nurse, tablet, tablet).map(it -> it.onCall().writeTo(role)).toList();
+
+    ConversationId first = get(opening.getFirst()).id();
+    assertThat(opening).map(it -> get(it).id()).containsOnly(first);
+    eventually(() -> get(holder.conversationIds()).equals(List.of(first)));
+    assertThat(get(nurse.conversationIds())).containsExactly(first);
+    assertThat(get(tablet.conversationIds())).containsExactly(first);
+  }
+
+  @Test
+  void aSenderWhoHasLeftTheirConversationWithARoleStartsAnother() {
+    Conversation first = get(nurse.onCall().writeTo(role));
+    saved(first.changeMembers(List.of(), List.of(new Control.Seat(holder.user(), true))));
+    saved(first.changeMembers(List.of(nurse.user()), List.of()));
+
+    Conversation second = get(nurse.onCall().writeTo(role));
+
+    assertThat(second.id()).isNotEqualTo(first.id());
+    assertThat(get(hospital.device("nurse").onCall().writeTo(role)).id()).isEqualTo(second.id());
+  }
+
+  @Test
+  void aNewDeviceFindsAConversationWithARoleThatHasALongHistory() {
+    Conversation thread = get(nurse.onCall().writeTo(role));
+    Stream.of(backup, offDuty).forEach(Device::suspend);
+    saved(Stream.generate(() -> thread.send("result")).limit(12_500).toList().getLast());
+
+    Device tablet = hospital.device("nurse");
+
+    assertThat(get(tablet.onCall().writeTo(role)).id()).isEqualTo(thread.id());
+    assertThat(summary(tablet, thread).oldest()).isPositive();
   }
 
   private void list(Device... people) {

@@ -181,6 +181,32 @@ class PeopleTest {
     assertThat(get(ann.chatWith(ben.user())).id()).isNotEqualTo(chat.id());
   }
 
+  @Test
+  void twoWhoOpenTheirChatAtOnceGetTheSameOne() {
+    Device ann = hospital.device("ann");
+    Device ben = hospital.device("ben");
+
+    var anns = ann.chatWith(ben.user());
+    var bens = ben.chatWith(ann.user());
+
+    assertThat(get(anns).id()).isEqualTo(get(bens).id());
+    for (Device device : List.of(ann, ben)) {
+      assertThat(get(device.conversationIds())).containsExactly(get(anns).id());
+      assertThat(get(device.notices())).isEmpty();
+    }
+  }
+
+  @Test
+  void aNewDeviceThatHasNoKeyYetGoesOnInTheChatThatThereIs() {
+    Device ann = hospital.device("ann");
+    Device ben = hospital.device("ben");
+    Conversation chat = get(ann.chatWith(ben.user()));
+    ann.suspend();
+    ben.suspend();
+
+    assertThat(get(hospital.device("ann").chatWith(ben.user())).id()).isEqualTo(chat.id());
+  }
+
   private Order.Builder named(String user, String name) {
     return Order.newBuilder().setUser(hospital.user(user).name()).setName(name).setRenamed(true);
   }

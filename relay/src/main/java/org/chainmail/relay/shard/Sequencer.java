@@ -43,6 +43,7 @@ import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.CommittedChain;
 import org.chainmail.relay.store.JudgedRun;
 import org.chainmail.relay.store.ParsedCommand;
+import org.chainmail.relay.store.SoleClaims;
 import org.chainmail.relay.store.SuccessorClaims;
 import org.chainmail.relay.timing.Timings;
 import org.chainmail.wire.relay.Append;
@@ -312,6 +313,7 @@ final class Sequencer {
     CommittedChain committed = store.chain(first.conversation());
     PendingChain chain = pending.get(first.conversation());
     ChainState state = chain == null ? committed.state() : chain.state();
+    Optional<byte[]> rival = SoleClaims.rivalOf(store, run.frame(), run.entries().getFirst());
     if (first.seq() <= state.lastSeq(first.device())) {
       onRepeat.accept(first);
     } else if (committed.frozen() || replica.mayHaveLostData()) {
@@ -321,6 +323,9 @@ final class Sequencer {
               "the relay may have lost saved entries here; it can go on in a successor"));
     } else if (SuccessorClaims.comesTooLate(store, run.entries().getFirst())) {
       run.reject(Failures.of(Failure.Reason.FROZEN, "that conversation has a successor already"));
+    } else if (rival.isPresent()) {
+      Failure late = Failures.of(Failure.Reason.FOUNDED_ALREADY, "they have a conversation");
+      run.reject(late.toBuilder().setFirst(Protos.bytes(rival.get())).build());
     } else if (first.kind() != Kind.FOUND && !state.access().isMember(sender(run))) {
       run.reject(RequestRefused.noSuchConversation().failure());
     } else if (run.frame().getChunksCount() > 0 && discarding.contains(first.conversation())) {

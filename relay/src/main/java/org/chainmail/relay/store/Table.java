@@ -30,6 +30,8 @@ enum Table implements KeySpace {
   ROSTER_LINK('r', Family.FACTS),
   /** A restored conversation of another shard: the id of its one successor. */
   SUCCESSOR('n', Family.FACTS),
+  /** The hashes of two users, or of a user and a role: the id of their one conversation. */
+  SOLE('o', Family.FACTS),
   /**
    * A restored conversation: of its successors' orders to erase it, the one that reaches furthest.
    */

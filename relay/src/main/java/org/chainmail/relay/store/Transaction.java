@@ -225,13 +225,16 @@ public final class Transaction {
         : null;
   }
 
-  /** Gives the bytes that it stored, which are none for the second successor of a conversation. */
+  /** Gives the bytes that it stored, which are none for a founding that another came before. */
   private long land(ChainRecord chain, JudgedRun run, boolean push) {
     ChainState last = run.fits().state();
     ConversationId conversation = last.conversation();
     boolean founds = chain.length() == 0;
     Changes changes = new Changes();
     if (founds && !SuccessorClaims.claim(store, run.entries().getFirst(), changes)) {
+      return 0;
+    }
+    if (founds && !SoleClaims.claim(store, run.frame(), run.entries().getFirst(), changes)) {
       return 0;
     }
     Access earlier = store.chain(conversation).state().access();

@@ -113,7 +113,9 @@ class Rota:
     def read(reader: Reader) -> "Rota":
         start = reader.offset
         role, _name, people = reader.user(), reader.name(), reader.many(Reader.user)
-        _patience, _serial = reader.u32(), reader.u64()
+        has_lapse, _patience, _serial = reader.flag(), reader.take(3), reader.u64()
+        if has_lapse:
+            _handover, _users = reader.u64(), reader.many(Reader.user)
         return Rota(role, people, Attestation.finish("rota", reader, start))
 
 

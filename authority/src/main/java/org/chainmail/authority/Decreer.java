@@ -11,9 +11,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Names;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
@@ -179,12 +181,34 @@ final class Decreer {
     }
   }
 
-  /** Names that differ only in case, accents or punctuation are one role's. */
-  private static UserId roleNamed(String name) throws AuthorityRefusal {
+  /**
+   * Names that differ only in case, accents or punctuation are one role's, unless that parts two
+   * digits. A role that release 0.3.0 named without such signs keeps its id.
+   */
+  private UserId roleNamed(String name) throws AuthorityRefusal {
     String key = Names.key(name);
     if (key.isEmpty()) {
       throw new AuthorityRefusal("a role needs a name");
     }
+    UserId usual = idFor(key);
+    UserId distinct = idFor("#" + Names.roleKey(name));
+    if (directory.decrees().rota(distinct).filter(it -> isNamed(it, name)).isPresent()) {
+      return distinct;
+    }
+    boolean fits =
+        directory
+            .decrees()
+            .rota(usual)
+            .map(held -> isNamed(held, name))
+            .orElse(key.equals(Names.roleKey(name)));
+    return fits ? usual : distinct;
+  }
+
+  private static boolean isNamed(Rota rota, String name) {
+    return Names.sameRole(rota.name(), name);
+  }
+
+  private static UserId idFor(String key) {
     String plain = CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('0', '9')).retainFrom(key);
     String digest = Hash.digest(key.getBytes(StandardCharsets.UTF_8)).toString().substring(0, 12);
     boolean whole = plain.equals(key) && plain.length() <= ROLE_CHARS;
@@ -208,8 +232,23 @@ final class Decreer {
                         ? Math.max(it.serial(), directory.replacedDecrees(role)) + 1
                         : it.serial())
             .orElse(0L);
-    Rota next = Rota.issue(role, name, people, patience, Math.max(above, taken) + 1, key);
+    Optional<Rota.Lapse> lapse = old.flatMap(it -> lapseOf(it, people));
+    Rota next = Rota.issue(role, name, people, patience, Math.max(above, taken) + 1, lapse, key);
     change.getDecreedBuilder().addRotas(Protos.bytes(next.encode()));
+  }
+
+  /** Those whom the newest handover names, and who are listed again after coming off the rota. */
+  private Optional<Rota.Lapse> lapseOf(Rota old, List<UserId> people) {
+    Duty duty = new Duty(old, directory.decrees().newestHandover(old.role()));
+    List<UserId> back =
+        duty.handover().stream()
+            .map(Handover::request)
+            .flatMap(named -> Stream.concat(Stream.of(named.holder()), named.backup().stream()))
+            .filter(user -> people.contains(user) && !duty.stillCounts(user))
+            .toList();
+    return back.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Rota.Lapse(duty.head().index(), back));
   }
 
   /** Leavers come off every rota, and keep no records. */

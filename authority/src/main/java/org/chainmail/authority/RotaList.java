@@ -1,5 +1,6 @@
 package org.chainmail.authority;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.chainmail.frames.Folding;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Names;
 import org.chainmail.wire.authority.ListRole;
@@ -18,16 +20,35 @@ public final class RotaList {
   private static final List<String> ROLE =
       List.of("role", "oncallrole", "rota", "oncall", "dienst", "rolle", "garde");
 
-  /** Headings that say when, or in which place, someone is on call. */
+  /** A heading, or a word of one, that says when, or in which place, someone is on call. */
   private static final Pattern DUTY_HEADING =
       Pattern.compile(
-          "(valid|oncall|shift)?(from|to|until|till|start|starts|end|ends|begin|finish)(date|time|at)?"
-              + "|dates?|day|weekday|week|time|shift|hours|von|bis|beginn|ende|datum|tag|schicht|du|au|debut|fin|jour"
-              + "|holder|backup|primary|secondary|patience");
+          "(valid|oncall|shift|date)?(from|to|until|till|start|starts|end|ends|begin|finish)(date|time|at)?"
+              + "|dates?|days?|weekday|weeks?|weekend|wc|month|times?|when|period|shifts?|hours|nights?"
+              + "|von|bis|beginn|ende|datum|tag|woche|kw|schicht|du|au|debut|fin|jour|semaine"
+              + "|(holder|backup|deputy|reserve|standby|vertretung)(login|user|name)?"
+              + "|(first|second|third|1st|2nd|3rd)(oncall|call|line)|primary|secondary|patience");
+
+  /** "Primary phone" and "Night bleep" only say how to reach someone. */
+  private static final Pattern CONTACT_WORD =
+      Pattern.compile("(tele)?phone|tel|telefon|mobile|bleep|pager|ext|extension|site");
+
+  private static final Splitter WORDS = Splitter.onPattern("[^\\p{L}\\p{N}]+");
+  private static final String MONTH =
+      "(jan|feb|mar|apr|ma[yi]|jun|jul|aug|sep|o[ck]t|nov|de[cz])[a-z]*";
 
   private static final Pattern DATE_OR_TIME =
       Pattern.compile(
-          "(\\d{4}-\\d\\d-\\d\\d|\\d\\d?[./]\\d\\d?[./]\\d{2,4}(?![\\d.])|\\d\\d?:\\d\\d\\b)");
+          "(?<![\\p{L}\\d./-])(\\d{4}[-./]\\d\\d?[-./]\\d\\d?(?![\\d.-])"
+              + "|[0-3]?\\d[-./][0-3]?\\d[-./](\\d\\d|20\\d\\d)(?![\\d./-])"
+              + "|\\d\\d?:\\d\\d\\b|\\d\\d? ?[ap]m\\b"
+              + "|\\d\\d?(st|nd|rd|th|\\.)?[- /]"
+              + MONTH
+              + "([- /]\\d|$)"
+              + "|"
+              + MONTH
+              + " \\d\\d?\\b"
+              + "|^(mon|tues|wednes|thurs|fri|satur|sun)day$)");
 
   private RotaList() {}
 
@@ -55,7 +76,8 @@ public final class RotaList {
           }
           roles
               .computeIfAbsent(
-                  Names.key(names.getLast()), _ -> ListRole.newBuilder().setName(names.getLast()))
+                  Names.roleKey(names.getLast()),
+                  _ -> ListRole.newBuilder().setName(names.getLast()))
               .addPeople(Sheet.login(StaffColumns.cell(row.cells(), userColumn)).name());
         });
     return roles.values().stream().map(ListRole.Builder::build).toList();
@@ -76,9 +98,13 @@ public final class RotaList {
   }
 
   private static boolean isOfSchedule(Sheet sheet, int column) {
-    return DUTY_HEADING.matcher(StaffColumns.key(sheet.headings().get(column))).matches()
+    String heading = sheet.headings().get(column);
+    List<String> words = WORDS.splitToList(Folding.fold(heading));
+    return DUTY_HEADING.matcher(StaffColumns.key(heading)).matches()
+        || (words.stream().anyMatch(word -> DUTY_HEADING.matcher(word).matches())
+            && words.stream().noneMatch(word -> CONTACT_WORD.matcher(word).matches()))
         || sheet.rows().stream()
-            .anyMatch(
-                row -> DATE_OR_TIME.matcher(StaffColumns.cell(row.cells(), column)).lookingAt());
+            .map(row -> Folding.fold(StaffColumns.cell(row.cells(), column)))
+            .anyMatch(cell -> DATE_OR_TIME.matcher(cell).find());
   }
 }

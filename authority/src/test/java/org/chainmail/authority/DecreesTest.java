@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.chainmail.frames.identity.TrustAnchor;
+import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Head;
@@ -124,6 +125,35 @@ class DecreesTest {
     assertThat(list("Кардиолог", "ann").getFirst().role())
         .isNotEqualTo(list("Хирург", "ann").getFirst().role());
     assertThatThrownBy(() -> hospital.invite("@icu")).hasMessageContaining("marks an on-call role");
+  }
+
+  @Test
+  void rolesWhoseNumbersDifferOnlyBySignsAreNotOne() throws Exception {
+    Path file =
+        Files.writeString(
+            root.resolve("rota.csv"), "role;login\nWard 1.1;ann\nWard 11;bob\nWard 1-1;bob\n");
+    List<Rota> roles = hospital.operator().listRoles(RotaList.read(file, null));
+
+    assertThat(roles).map(Rota::role).hasSize(3).doesNotHaveDuplicates();
+    assertThat(list("ward 1. 1", "bob").getFirst().role()).isEqualTo(roles.getFirst().role());
+    assertThat(list("WARD-11", "ann").getFirst().role()).isEqualTo(roles.get(1).role());
+  }
+
+  @Test
+  void someoneWhoIsListedAgainHoldsNothingUntilTheNextHandover() throws Exception {
+    enrol("cy");
+    Handover first =
+        hospital.authority.handOver(
+            Handover.Request.sign(ROLE, Head.ZERO, user(ann), Optional.of(user(bob)), ann));
+    list("Cardiology on call", "bob");
+    list("Cardiology on call", "ann", "bob");
+    Rota rota = list("Cardiology on call", "ann", "bob", "cy").getFirst();
+
+    Duty duty = new Duty(rota, Optional.of(first));
+    assertThat(duty.holder()).isEmpty();
+    assertThat(duty.backup()).contains(user(bob));
+    Handover second = hospital.authority.handOver(taking(ann, first.head()));
+    assertThat(new Duty(rota, Optional.of(second)).holder()).contains(user(ann));
   }
 
   @Test

@@ -26,7 +26,16 @@ class RotaListTest {
     "Backup, yes",
     "Cover, 2027-01-06T08:00",
     "Cover, 06/01/2027",
-    "Cover, 08:00-20:00"
+    "Cover, 08:00-20:00",
+    "Date from, soon",
+    "Week commencing, next",
+    "Backup login, cleo",
+    "Second on call, cleo",
+    "Cover, 04-Jan-27",
+    "Cover, 04-01-2027",
+    "Cover, 4 January 2027",
+    "Cover, Mon 04/01/2027 08:00",
+    "Cover, Tuesday"
   })
   void aColumnThatSaysWhoIsOnCallWhenIsRefusedByName(String heading, String cell) {
     assertThatThrownBy(() -> read("Role,Login,%s\nCardiology,ada,%s\n".formatted(heading, cell)))
@@ -37,7 +46,7 @@ class RotaListTest {
   void columnsThatOnlyDescribeAPersonAreLeftAlone() throws IOException {
     assertThat(
             read(
-                "Role,Login,Name,Phone\nCardiology,ada,Ada Stone,020 7946 0000\n,ben,Ben,12.34.56.78.90\n"))
+                "Role,Login,Name,Phone,Night bleep\nCardiology,ada,May Sunday,020 7946 0000,0207-946-0000\n,ben,Ben,12.34.56.78.90,1\n"))
         .singleElement()
         .satisfies(role -> assertThat(role.getPeopleList()).containsExactly("ada", "ben"));
   }

@@ -91,7 +91,7 @@ final class ConversationFinder {
   }
 
   private static boolean isCalled(Duty duty, String name) {
-    return org.chainmail.frames.directory.Names.same(duty.name(), name);
+    return org.chainmail.frames.directory.Names.sameRole(duty.name(), name);
   }
 
   /** Where an index given with that name may count: an id names one part, and a title all. */

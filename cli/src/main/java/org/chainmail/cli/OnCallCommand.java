@@ -120,7 +120,7 @@ final class OnCallCommand extends DeviceAction {
   private Duty only(List<Duty> found) {
     List<Duty> exact =
         found.stream()
-            .filter(duty -> org.chainmail.frames.directory.Names.same(duty.name(), name))
+            .filter(duty -> org.chainmail.frames.directory.Names.sameRole(duty.name(), name))
             .toList();
     if (found.isEmpty()) {
       throw noSuchRole();

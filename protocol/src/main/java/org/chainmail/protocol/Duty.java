@@ -21,13 +21,21 @@ public record Duty(Rota rota, Optional<Handover> handover) {
     return rota.people().contains(user);
   }
 
-  /** Nobody holds it before its first handover, or once its holder is off the rota. */
+  /** Whether one whom the handover names has been on the rota ever since. */
+  public boolean stillCounts(UserId user) {
+    return lists(user)
+        && rota.lapse()
+            .filter(it -> it.handover() == head().index() && it.users().contains(user))
+            .isEmpty();
+  }
+
+  /** Nobody holds it before its first handover, or once its holder has come off the rota. */
   public Optional<UserId> holder() {
-    return handover.map(it -> it.request().holder()).filter(this::lists);
+    return handover.map(it -> it.request().holder()).filter(this::stillCounts);
   }
 
   public Optional<UserId> backup() {
-    return handover.flatMap(it -> it.request().backup()).filter(this::lists);
+    return handover.flatMap(it -> it.request().backup()).filter(this::stillCounts);
   }
 
   /** Whom a message calls at first: the holder, or failing one, all who are listed. */

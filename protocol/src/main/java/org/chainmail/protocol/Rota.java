@@ -18,9 +18,13 @@ public record Rota(
     List<UserId> people,
     int patienceSeconds,
     long serial,
+    Optional<Lapse> lapse,
     byte[] signature)
     implements Warrant {
   public static final int MOST_PEOPLE = 200;
+
+  /** Those to whom a handover, by its number, no longer gives a place, though they are listed. */
+  public record Lapse(long handover, List<UserId> users) {}
 
   public static Rota issue(
       UserId role,
@@ -29,13 +33,26 @@ public record Rota(
       int patienceSeconds,
       long serial,
       SigningKey authority) {
-    Hash digest = new Rota(role, name, people, patienceSeconds, serial, new byte[0]).digest();
+    return issue(role, name, people, patienceSeconds, serial, Optional.empty(), authority);
+  }
+
+  public static Rota issue(
+      UserId role,
+      String name,
+      List<UserId> people,
+      int patienceSeconds,
+      long serial,
+      Optional<Lapse> lapse,
+      SigningKey authority) {
+    Hash digest =
+        new Rota(role, name, people, patienceSeconds, serial, lapse, new byte[0]).digest();
     return new Rota(
         role,
         name,
         List.copyOf(people),
         patienceSeconds,
         serial,
+        lapse,
         authority.sign(Purpose.ROTA, digest));
   }
 
@@ -44,12 +61,17 @@ public record Rota(
   }
 
   static Rota read(Decoder in) {
+    UserId role = UserId.read(in);
+    String name = in.name();
+    List<UserId> people = in.list(UserId::read);
+    boolean hasLapse = in.bool();
     return new Rota(
-        UserId.read(in),
-        in.name(),
-        in.list(UserId::read),
-        in.u32(),
+        role,
+        name,
+        people,
+        (in.u8() << 16) | in.u16(),
         in.u64(),
+        hasLapse ? Optional.of(new Lapse(in.u64(), in.list(UserId::read))) : Optional.empty(),
         in.raw(Ed25519.SIGNATURE_BYTES));
   }
 
@@ -111,11 +133,12 @@ public record Rota(
   }
 
   private Encoder claims() {
-    return new Encoder()
-        .name(role.name())
-        .name(name)
-        .list(people, UserId::write)
-        .u32(patienceSeconds)
+    Encoder out = new Encoder().name(role.name()).name(name).list(people, UserId::write);
+    out.bool(lapse.isPresent())
+        .u8(patienceSeconds >>> 16)
+        .u16(patienceSeconds & 0xffff)
         .u64(serial);
+    lapse.ifPresent(it -> out.u64(it.handover).list(it.users, UserId::write));
+    return out;
   }
 }

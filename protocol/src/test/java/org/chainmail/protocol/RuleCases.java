@@ -531,6 +531,12 @@ final class RuleCases {
         "a member seats whoever has joined the rota",
         thread.get(),
         c -> c.control(BOB, rota.seating(before)));
+    Optional<Rota.Lapse> lapse = Optional.of(new Rota.Lapse(7, List.of(Cast.user(DAVE))));
+    Rota relisting = Rota.issue(role, "On call", rota.people(), 300, 3, lapse, AUTHORITY);
+    valid(
+        "a rota that lists a former holder again",
+        thread.get(),
+        c -> c.control(BOB, relisting.seating(before)));
     broken(
         "a rota that seats an admin",
         Fault.UNWARRANTED,

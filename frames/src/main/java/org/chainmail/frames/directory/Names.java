@@ -4,7 +4,7 @@ import com.google.common.base.CharMatcher;
 import java.text.Normalizer;
 import org.chainmail.frames.Folding;
 
-/** When two people's names count as one. */
+/** When two names count as one. */
 public final class Names {
   private static final CharMatcher PUNCTUATION = CharMatcher.anyOf(" .,'-");
 
@@ -17,6 +17,31 @@ public final class Names {
 
   public static boolean same(String name, String other) {
     return name.equals(other) || key(name).equals(key(other));
+  }
+
+  /** As {@link #key}, but what stands between two digits counts: Ward 1.1 is not Ward 11. */
+  public static String roleKey(String name) {
+    StringBuilder key = new StringBuilder();
+    StringBuilder skipped = new StringBuilder();
+    boolean afterDigit = false;
+    for (char c : Folding.fold(name).toCharArray()) {
+      if (PUNCTUATION.matches(c)) {
+        skipped.append(c);
+        continue;
+      }
+      if (afterDigit && Character.isDigit(c) && !skipped.isEmpty()) {
+        String signs = CharMatcher.is(' ').removeFrom(skipped);
+        key.append(signs.isEmpty() ? " " : signs);
+      }
+      key.append(c);
+      skipped.setLength(0);
+      afterDigit = Character.isDigit(c);
+    }
+    return key.toString();
+  }
+
+  public static boolean sameRole(String name, String other) {
+    return roleKey(name).equals(roleKey(other));
   }
 
   /** As {@link #same}, but accents may only be left out: other accents make another name. */

@@ -8,6 +8,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
+import org.chainmail.storage.Changes;
 import org.chainmail.wire.relay.Append;
 
 /**

@@ -251,6 +251,27 @@ public final class EventIndex {
     return liedTo.contains(device);
   }
 
+  /** At any moment between two times. */
+  boolean wasLiedTo(String device, long from, long until) {
+    long began =
+        all(Observation.LiedTo.class)
+            .filter(it -> it.device().equals(device) && it.at() <= until)
+            .count();
+    return began
+        > all(Observation.LieEnded.class)
+            .filter(it -> it.device().equals(device) && it.at() < from)
+            .count();
+  }
+
+  /** The newest index of which anybody had heard by some time, or -1. */
+  long newestBy(String conversation, long at) {
+    return all(Observation.Claim.class)
+        .filter(it -> it.at() <= at && it.conversation().equals(conversation))
+        .mapToLong(Observation.Claim::index)
+        .max()
+        .orElse(-1);
+  }
+
   boolean wasRestored(String device) {
     return restores.stream().anyMatch(restored -> restored.device().equals(device));
   }

@@ -30,8 +30,9 @@ public record Judgement(
   public static Judgement of(EventIndex ledger) {
     Map<Promise, List<String>> violations = new EnumMap<>(Promise.class);
     List<Promise> judged = Stream.of(Promise.values()).filter(it -> it.appliesTo(ledger)).toList();
+    Forks forks = new Forks(ledger);
     for (Promise promise : judged) {
-      List<String> found = promise.violations(ledger);
+      List<String> found = promise.violations(promise.scopeIn(ledger, forks));
       if (!found.isEmpty()) {
         violations.put(promise, found);
       }

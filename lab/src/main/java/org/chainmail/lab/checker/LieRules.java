@@ -21,7 +21,7 @@ final class LieRules {
   static Stream<String> noFalseAlarm(EventIndex ledger) {
     return ledger
         .all(Alarm.class)
-        .filter(alarm -> isFork(alarm) || !ledger.wasLiedTo(alarm.device()))
+        .filter(alarm -> isFork(alarm) || !ledger.wasLiedTo(alarm.device(), 0, alarm.at()))
         .filter(alarm -> !mayBeOfAVoidedOrder(ledger, alarm))
         .map(Observation::toString);
   }

@@ -1,11 +1,12 @@
 package org.chainmail.lab.checker;
 
-import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.chainmail.lab.checker.EventIndex.DeviceView;
 import org.chainmail.lab.checker.Observation.Abandoned;
@@ -119,14 +121,12 @@ final class LivenessRules {
   }
 
   /**
-   * A crash can lose a listener's call, a liar can refuse a joiner's history, and a shared PC skips
-   * it.
+   * A crash can lose a listener's call for what was saved by then, a liar can refuse a joiner's
+   * history, and a shared PC skips it.
    */
   private static Stream<String> unannounced(EventIndex ledger) {
-    Map<String, Long> openings =
-        ledger
-            .all(Observation.Opened.class)
-            .collect(groupingBy(Observation.Opened::device, counting()));
+    ListMultimap<String, Long> openings = ArrayListMultimap.create();
+    ledger.all(Observation.Opened.class).forEach(it -> openings.put(it.device(), it.at()));
     SetMultimap<DeviceView, Long> heard = HashMultimap.create();
     for (Observation event : ledger.events()) {
       if (event instanceof Shown it && it.live()) {
@@ -147,12 +147,15 @@ final class LivenessRules {
             .map(it -> new DeviceView(it.device(), it.conversation()))
             .collect(toSet());
     return ledger.finalViews().stream()
-        .filter(
-            view -> openings.getOrDefault(view.device(), 0L) == 1 && !refusedHistory.contains(view))
+        .filter(view -> !refusedHistory.contains(view))
         .flatMap(
             view -> {
               FinalChain chain = ledger.chain(view.conversation());
+              List<Long> opened = openings.get(view.device());
+              long beforeCrash =
+                  opened.size() > 1 ? ledger.newestBy(view.conversation(), opened.getLast()) : -1;
               return chain.messagesSinceAdmission(ledger.userOf(view.device())).stream()
+                  .filter(index -> index > beforeCrash)
                   .filter(index -> !heard.containsEntry(view, index))
                   .filter(index -> !lostKeys(ledger, view.conversation()).test(index))
                   .limit(1)
@@ -232,20 +235,41 @@ final class LivenessRules {
       case "EARLIER_SEND_VOIDED" ->
           inFlightAhead(ledger, sending)
               .anyMatch(s -> cancelled.contains(s.send()) || hasExpired(ledger, s, refused.at()));
-      case "POSITION_TAKEN" -> sending.strict();
+      case "POSITION_TAKEN" -> sending.strict() && wasOvertaken(ledger, sending, refused.at());
       case "SUPERSEDED" -> ledger.mayBeCopied(sending.device(), sending.at(), refused.at());
-      case "NOT_A_MEMBER" ->
-          ledger.partsOfWard(sending.conversation()).stream()
-              .anyMatch(
-                  part ->
-                      !ledger.chain(part).isAlwaysMember(ledger.userOf(sending.device()))
-                          || heldALostEntry(ledger, sending.device(), part));
+      case "NOT_A_MEMBER" -> wasOut(ledger, sending, refused.at());
       case "RESTORED" -> ledger.hasRivalSuccessors(sending.conversation());
       case "SIGNED_IN_ELSEWHERE" -> hasLaterSignIn(ledger, sending.device());
-      case "OVER_BUDGET" -> ledger.wasLiedTo(sending.device());
+      case "OVER_BUDGET" -> ledger.wasLiedTo(sending.device(), sending.at(), refused.at());
       case "DEVICE_REVOKED" -> ledger.isRevoked(sending.device());
       default -> false;
     };
+  }
+
+  /** A restore may have lost the entry, or have moved the send behind a successor's. */
+  private static boolean wasOvertaken(EventIndex ledger, Sending sending, long by) {
+    return partsFrom(ledger, sending.conversation())
+        .anyMatch(part -> ledger.newestBy(part, by) > lastSeen(sending, part));
+  }
+
+  /** At some entry from the last that its author had read until the refusal. */
+  private static boolean wasOut(EventIndex ledger, Sending sending, long by) {
+    String user = ledger.userOf(sending.device());
+    return partsFrom(ledger, sending.conversation())
+        .anyMatch(
+            part ->
+                heldALostEntry(ledger, sending.device(), part)
+                    || LongStream.rangeClosed(lastSeen(sending, part), ledger.newestBy(part, by))
+                        .anyMatch(index -> !ledger.chain(part).isMember(user, index)));
+  }
+
+  private static Stream<String> partsFrom(EventIndex ledger, String first) {
+    return ledger.partsOfWard(first).stream()
+        .filter(part -> ledger.partsThrough(part).contains(first));
+  }
+
+  private static long lastSeen(Sending sending, String part) {
+    return part.equals(sending.conversation()) ? sending.seen() : 0;
   }
 
   /** It may have been a removal. */

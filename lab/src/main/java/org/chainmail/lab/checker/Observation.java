@@ -206,11 +206,17 @@ public sealed interface Observation {
   /** The relay begins to lie to a device. */
   record LiedTo(long at, String device) implements Observation {}
 
+  /** It stops lying to that device, and drops its connection. */
+  record LieEnded(long at, String device) implements Observation {}
+
   /** A device has finished with a delivery that would have extended its chain, but was altered. */
   record Tampered(long at, String device, String conversation) implements Observation {}
 
   /** From now on these devices write to other chains than the rest. */
   record Forked(long at, List<String> devices) implements Observation {}
+
+  /** One of them writes to the other chain of this conversation for the first time. */
+  record Branched(long at, String conversation) implements Observation {}
 
   /**
    * No fault or lie follows. Once the time for recovery is over, no device may wait for longer than

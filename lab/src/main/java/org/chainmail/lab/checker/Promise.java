@@ -43,17 +43,32 @@ public enum Promise {
     return wording;
   }
 
-  /** A fork can only be detected, and so leaves few promises standing. */
   boolean appliesTo(EventIndex ledger) {
-    boolean forked = ledger.has(Observation.Forked.class);
     return switch (this) {
-      case ONLY_EXTENDS, UNALTERED, STAYS_UP -> true;
-      case LIES_EXPOSED -> forked || ledger.has(Observation.LiedTo.class);
-      case CUT_OFF -> !forked && ledger.has(Observation.Marked.class);
-      case CATCHES_UP -> !forked && ledger.has(Observation.CaughtUp.class);
-      case SAME_VIEW, VALID -> !forked && ledger.has(Observation.Rereading.class);
+      case LIES_EXPOSED ->
+          ledger.has(Observation.Forked.class) || ledger.has(Observation.LiedTo.class);
+      case CUT_OFF -> ledger.has(Observation.Marked.class);
+      case CATCHES_UP -> ledger.has(Observation.CaughtUp.class);
+      case SAME_VIEW, VALID -> ledger.has(Observation.Rereading.class);
       case CARRIES_OVER -> ledger.has(Observation.Continues.class);
-      default -> !forked;
+      default -> true;
+    };
+  }
+
+  /** As much of a record as it holds for, since a fork can only be detected. */
+  EventIndex scopeIn(EventIndex ledger, Forks forks) {
+    return switch (this) {
+      case ONLY_EXTENDS, UNALTERED, STAYS_UP, LIES_EXPOSED, VALID, CARRIES_OVER -> ledger;
+      case SAVED_STAYS,
+          ONE_HISTORY,
+          NO_GAPS,
+          NO_MINORITY,
+          EXACTLY_ONCE,
+          SENDER_ORDER,
+          CROSSED,
+          CONFIDENTIAL ->
+          forks.onTheOriginal();
+      case SAME_VIEW, CATCHES_UP, CUT_OFF, NO_FALSE_ALARM, SETTLES -> forks.untilForked();
     };
   }
 

@@ -17,11 +17,10 @@ final class RevocationRules {
         .filter(Observation.Marked.class::isInstance)
         .map(Observation.Marked.class::cast)
         .forEach(mark -> marks.put(mark.send(), mark.device(), mark.disowned()));
-    // A restored device has forgotten what it knew, and may vouch for anything.
-    boolean forgetful = ledger.has(Observation.Restored.class);
     Set<String> outlawed =
         ledger
             .all(Observation.Outlawed.class)
+            .filter(it -> !mayBeVouchedFor(ledger, it))
             .map(Observation.Outlawed::send)
             .collect(Collectors.toSet());
     return marks.rowMap().entrySet().stream()
@@ -29,8 +28,21 @@ final class RevocationRules {
         .filter(
             row ->
                 (row.getValue().containsValue(true) && canBeSettled(ledger, row.getKey()))
-                    || (outlawed.contains(row.getKey()) && !forgetful))
+                    || outlawed.contains(row.getKey()))
         .map(row -> "%s is not disowned everywhere: %s".formatted(row.getKey(), row.getValue()));
+  }
+
+  /** A member's device that went back to before the send has forgotten the revocation. */
+  private static boolean mayBeVouchedFor(EventIndex ledger, Observation.Outlawed outlawed) {
+    return ledger.landing(outlawed.send()).stream()
+        .anyMatch(
+            place ->
+                ledger
+                    .all(Observation.Restored.class)
+                    .filter(it -> it.copiedAt() <= outlawed.at() && outlawed.at() <= it.at())
+                    .map(it -> ledger.userOf(it.device()))
+                    .anyMatch(
+                        user -> ledger.chain(place.conversation()).mayRead(user, place.index())));
   }
 
   /** Members settle a cut-off by entries, and a closed chain takes none. */

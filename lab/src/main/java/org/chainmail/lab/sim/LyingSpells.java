@@ -82,6 +82,9 @@ final class LyingSpells {
     if (liar != null) {
       victim.setLie(liar, List::of);
       victim.cutFrom(liar);
+      if (liar == ServerRole.RELAY) {
+        world.record(new Observation.LieEnded(world.millis(), victim.name()));
+      }
     }
   }
 

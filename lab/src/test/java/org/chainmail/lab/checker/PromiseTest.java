@@ -217,6 +217,7 @@ class PromiseTest {
   @Test
   void everyDeviceOnABranchMustKnowOfTheFork() {
     events.add(new Observation.Forked(25, List.of("cy-1")));
+    events.add(new Observation.Branched(26, WARD));
     for (String device : List.of("ann-1", "bob-1", "cy-1")) {
       events.add(new Observation.Described(65, device, WARD, 4, "Ward 7"));
     }
@@ -225,6 +226,110 @@ class PromiseTest {
     events.add(new Observation.Alarm(41, "bob-1", WARD, "Fork"));
     assertBroken(Promise.LIES_EXPOSED);
     events.add(new Observation.Alarm(42, "ann-1", WARD, "Fork"));
+    assertBroken();
+  }
+
+  @Test
+  void aForkExcusesALossOnlyOnTheCopyAndFromThenOn() {
+    events.add(new Observation.Forked(42, List.of("cy-1")));
+    events.add(new Observation.Branched(43, WARD));
+    Receipted ofTheCopy = new Receipted(44, "cy-1", WARD, 5, "other", "n1");
+    events.add(ofTheCopy);
+    assertBroken();
+    for (Receipted lost :
+        List.of(
+            new Receipted(44, "bob-1", WARD, 5, "other", "n1"),
+            new Receipted(42, "cy-1", WARD, 5, "other", "n1"),
+            new Receipted(44, "cy-1", "another", 0, "other", "n1"))) {
+      replace(ofTheCopy, lost);
+      assertBroken(Promise.SAVED_STAYS);
+      replace(lost, ofTheCopy);
+    }
+  }
+
+  @Test
+  void aForkExcusesAlarmsWaitsAndKeysOnlyInItsOwnConversation() {
+    events.add(new Observation.Forked(42, List.of("cy-1")));
+    events.add(new Observation.Alarm(50, "bob-1", WARD, "Fork"));
+    events.add(new Observation.KeyLeak(60, "cy-1", WARD, 4));
+    events.add(sending(50, "bob-1", "frozen", 4, false));
+    events.add(new Queued(51, "frozen"));
+    events.add(new Observation.Branched(43, "another"));
+    assertBroken(Promise.NO_FALSE_ALARM, Promise.CONFIDENTIAL, Promise.SETTLES);
+    events.add(new Observation.Branched(43, WARD));
+    assertBroken();
+    events.add(new Observation.Alarm(41, "bob-1", WARD, "Fork"));
+    assertBroken(Promise.NO_FALSE_ALARM);
+  }
+
+  @Test
+  void aForkDoesNotExcuseTheOriginalFromLandingASendOnce() {
+    events.add(new Observation.Forked(42, List.of("cy-1")));
+    events.add(new Observation.Branched(43, WARD));
+    events.add(new Refused(44, "why", "FORKED"));
+    assertBroken(Promise.EXACTLY_ONCE);
+  }
+
+  @Test
+  void onlyAMembersCopyFromBeforeAThiefsMessageMayVouchForIt() {
+    events.add(new Opened(0, "dee-1", "dee"));
+    events.add(new Observation.Rereading(61));
+    events.add(new Observation.Outlawed(30, "why"));
+    events.add(new Observation.Marked(65, "ann-1", "why", false));
+    events.add(new Restored(51, "dee-1", 25));
+    events.add(new Restored(29, "ann-1", 25));
+    events.add(new Restored(51, "ann-1", 45));
+    assertBroken(Promise.CUT_OFF);
+    events.add(new Restored(52, "ann-1", 25));
+    assertBroken();
+  }
+
+  @Test
+  void aStrictSendIsRefusedOnlyOnceSomethingHasComeFirst() {
+    events.add(sending(41, "ann-1", "strictly", 4, true));
+    events.add(new Refused(42, "strictly", "POSITION_TAKEN"));
+    assertBroken(Promise.SETTLES);
+    replace(sending(41, "ann-1", "strictly", 4, true), sending(41, "ann-1", "strictly", 3, true));
+    assertBroken();
+  }
+
+  @Test
+  void someoneWhoIsBackOrStillInIsNotRefusedAsNoMember() {
+    events.add(sending(26, "cy-1", "too early", 2, false));
+    events.add(new Refused(27, "too early", "NOT_A_MEMBER"));
+    assertBroken(Promise.SETTLES);
+    replace(
+        new Refused(27, "too early", "NOT_A_MEMBER"), new Refused(41, "too early", "NOT_A_MEMBER"));
+    assertBroken();
+    events.add(new Held(60, WARD, 5, "h5", false, List.of(), List.of("cy")));
+    events.add(shown("cy-1", 1, "ann", "give", false, false));
+    events.add(shown("cy-1", 2, "ann", "stop", false, false));
+    events.add(shown("cy-1", 4, "bob", "why", true, false));
+    assertBroken();
+    events.add(sending(61, "cy-1", "back", 5, false));
+    events.add(new Refused(62, "back", "NOT_A_MEMBER"));
+    assertBroken(Promise.SETTLES);
+  }
+
+  @Test
+  void aLieExcusesNoEarlierAlarmAndNoRefusalOfALaterSend() {
+    events.add(new Observation.Alarm(39, "bob-1", WARD, "BrokenLink"));
+    events.add(new Observation.LiedTo(40, "bob-1"));
+    events.add(new Observation.LieEnded(41, "bob-1"));
+    events.add(sending(42, "bob-1", "hello", 4, false));
+    events.add(new Refused(45, "hello", "OVER_BUDGET"));
+    assertBroken(Promise.NO_FALSE_ALARM, Promise.SETTLES);
+    events.add(new Observation.LiedTo(43, "bob-1"));
+    assertBroken(Promise.NO_FALSE_ALARM);
+  }
+
+  @Test
+  void aCrashExcusesAListenerOnlyFromWhatWasSavedBeforeIt() {
+    events.add(new Observation.Healed(20, 5, 100));
+    events.remove(shown("bob-1", 4, "bob", "why", true, true));
+    events.add(new Opened(26, "bob-1", "bob"));
+    assertBroken(Promise.SETTLES);
+    events.add(new Opened(36, "bob-1", "bob"));
     assertBroken();
   }
 

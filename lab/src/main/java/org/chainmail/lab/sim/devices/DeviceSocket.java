@@ -77,7 +77,7 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
     // At once, since after a crash the device cannot tell whether they left.
     requests.stream()
         .filter(DeviceFrame::hasAppend)
-        .forEach(it -> device.onLeaving(it.getAppend()));
+        .forEach(it -> device.onLeaving(it.getAppend(), name));
     host.onceDurable(
         () -> {
           requests.forEach(request -> device.onRequest(request, known));

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -63,6 +64,7 @@ public final class SimulatedDevice implements Program {
   private @Nullable SimulatedHost host;
   private @Nullable Backup backup;
   private Runnable onFounding = () -> {};
+  private BiConsumer<String, ConversationId> runWatcher = (_, _) -> {};
   private boolean restoring;
   private int requests;
 
@@ -222,12 +224,18 @@ public final class SimulatedDevice implements Program {
     onFounding = mishap;
   }
 
-  void onLeaving(Append run) {
+  /** It is told the node and the conversation of each run that leaves from now on. */
+  public void watchRuns(BiConsumer<String, ConversationId> watcher) {
+    runWatcher = watcher;
+  }
+
+  void onLeaving(Append run, String node) {
     if (run.getIndex() == 0) {
       onFounding.run();
       onFounding = () -> {};
     }
     ConversationId id = Protos.conversation(run.getConversation());
+    runWatcher.accept(node, id);
     // A change does not name its send, but is always the first in the outbox.
     Optional<SendId> change =
         Objects.requireNonNull(host).store().pending(id, 1).stream()

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +30,7 @@ class SharedPcTest extends BrowserTest {
   private Clinician oscar;
   private ConversationId ward;
   private String phrase;
+  private Tab phone;
   private Tab pc;
 
   @BeforeEach
@@ -37,13 +39,9 @@ class SharedPcTest extends BrowserTest {
     site = hospital.site();
     network = new Network();
     oscar = enrol("sharer-desk-" + LOGINS.incrementAndGet(), "Oscar Lund");
-    Tab phone = browse(invitation()).join();
+    phone = browse(invitation()).join();
     phone.press("Prepare for a lost phone");
-    phone.press("Make a recovery phrase");
-    assertThat(phone.find(".phrase li")).hasCount(12);
-    phrase = String.join(" ", phone.find(".phrase li").allTextContents());
-    phone.press("I have written them down");
-    phone.press("Done");
+    makePhrase(phone);
     phone.page().close();
     ward = oscar.device().create("Triage", List.of(mina)).join().id();
 
@@ -110,6 +108,27 @@ class SharedPcTest extends BrowserTest {
   }
 
   @Test
+  @KnownIssue(failsAt = "unsent messages that are offered")
+  void whatHadNoReceiptComesBackThoughTheSpareKeyHasChanged() throws IOException {
+    network.cut();
+    pc.send("Never left");
+    assertThat(pc.message("Never left")).containsText("Waiting for a connection");
+    pc.press("Lock");
+    assertThat(pc.find(".entrance")).containsText("may not have been sent");
+    Tab again = phone.another(site.address());
+    again.find(".me").click();
+    again.press("Add a spare key");
+    makePhrase(again);
+    network.mend();
+
+    enter("Unlock");
+    pc.send("Back again");
+    assertThat(pc.saved("Back again")).isVisible();
+
+    assertThat(pc.message("Never left").count()).as("unsent messages that are offered").isOne();
+  }
+
+  @Test
   void anInvitationIsNotSpentAtIt() throws IOException {
     URI invitation = invitation();
     pc.page().navigate(invitation.toString());
@@ -123,6 +142,14 @@ class SharedPcTest extends BrowserTest {
     assertThat(next.find("h1")).hasText("Sign in to Chainmail");
     next.screenshot("invitation-at-shared-pc");
     browse(invitation).join();
+  }
+
+  private void makePhrase(Tab tab) {
+    tab.press("Make a recovery phrase");
+    assertThat(tab.find(".phrase li")).hasCount(12);
+    phrase = String.join(" ", tab.find(".phrase li").allTextContents());
+    tab.press("I have written them down");
+    tab.press("Done");
   }
 
   private URI invitation() throws IOException {

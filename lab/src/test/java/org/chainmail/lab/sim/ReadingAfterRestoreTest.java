@@ -79,6 +79,30 @@ class ReadingAfterRestoreTest extends DisasterWard {
         .contains("allergic to penicillin");
   }
 
+  @Test
+  @KnownIssue(failsAt = "alarms on a new device")
+  void aDemotionThatComesBackAfterAnErasureRaisesNoAlarm() {
+    send(doctor, "to be erased");
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
+    doctor.machine().kill();
+    restore(backup);
+    site.witnesses().forEach(SimulatedWitness::start);
+    wake(sister, nurse);
+    assertThat(outcomeOf(nurse, new Control.Erase(2))).isInstanceOf(Outcome.Saved.class);
+    doctor.start();
+    settle();
+
+    SimulatedDevice tablet = enrol("sister");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(tablet.view(ward).orElseThrow().standing().alarms())
+        .as("alarms on a new device")
+        .isEmpty();
+  }
+
   /** The witness loses its disk too, so only members can say what came before the revocation. */
   private void revokeTheDoctorAndRestoreBeforeTheNurseIsBack() {
     doctor.machine().kill();

@@ -256,11 +256,19 @@ abstract class DeviceAction extends Action {
   /** Waits for one change to a conversation, and reports it. */
   final int settle(Send change) throws InterruptedException {
     int status = report(change, change.await(patience));
-    if (status == Exit.PENDING) {
+    if (status == Exit.PENDING && isSaved(change)) {
+      tell(
+          "It is in force, but no witness has recorded it, so a restore from a backup could undo it. Members' devices pass it on once they reach a witness.");
+    } else if (status == Exit.PENDING) {
       tellPending();
     }
     tellOfAudience(change.conversation());
     return conclude(change.conversation(), status);
+  }
+
+  private boolean isSaved(Send change) {
+    return device.outcome(change.id()).exceptionally(_ -> Optional.empty()).join().orElse(null)
+        instanceof Outcome.Saved;
   }
 
   /** A founder picks a shard for good, so it first hears which shards are open today. */

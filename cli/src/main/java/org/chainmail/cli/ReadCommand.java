@@ -99,7 +99,8 @@ final class ReadCommand extends DeviceAction {
     new Reminders(this, device, conversation).tellReader(shown.reading());
     Optional<ConversationId> successor = conversation.summary().join().successor();
     if (successor.isPresent()) {
-      return Math.max(conclude(conversation, Exit.DONE), readOn(device, successor.get()));
+      int status = concludeShowing(conversation, caughtUp ? Exit.DONE : Exit.PENDING);
+      return Math.max(status, readOn(device, successor.get()));
     }
     return follow
         ? follow(device, conversation, playback, shown)

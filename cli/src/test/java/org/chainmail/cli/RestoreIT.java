@@ -55,13 +55,11 @@ class RestoreIT {
       ward.as("alice", "status").exitsWith(Exit.PENDING);
       Typed waiting = ward.bot("lab", bot);
       ward.onCluster("cluster", "grow", "--shards=4").succeeds();
-      String successor = ward.as("alice", "continue", chat).succeeds().out().strip();
-      ward.as("alice", "add", successor, "lab").succeeds();
-      assertThat(ward.as("bob", "send", "Ward 7", "to a stranger").exitsWith(Exit.ERROR).err())
+      assertThat(ward.as("alice", "continue", chat).exitsWith(Exit.ERROR).err())
+          .contains("chainmail cluster resume");
+      ward.create("alice", "Ward 9", "bob,lab");
+      assertThat(ward.as("bob", "send", "Ward 9", "to a stranger").exitsWith(Exit.ERROR).err())
           .contains("Its members are alice, bob, lab");
-      ward.as("alice", "remove", successor, "lab").succeeds();
-      ward.as("bob", "send", "Ward 7", "we go on").succeeds();
-      assertThat(Ward.texts(ward.read("alice", "Ward 7"))).containsExactly("we go on");
 
       assertThat(ward.onCluster("cluster", "resume").succeeds().err())
           .contains("shard 2 go on in shard");
@@ -71,6 +69,11 @@ class RestoreIT {
           .doesNotContain("DATA LOST", "MAY LACK")
           .contains("closed by a restore");
       assertThat(ward.as("alice", "continue", "--all").succeeds().out()).isEmpty();
+      await().atMost(Typed.PATIENCE).untilAsserted(() -> ward.as("alice", "read", chat).succeeds());
+      ward.as("bob", "send", "Ward 7", "we go on").succeeds();
+      assertThat(Ward.texts(ward.read("alice", "Ward 7")))
+          .startsWith("before the backup", "after the backup")
+          .endsWith("we go on");
       await().atMost(Typed.PATIENCE).until(() -> ward.read("alice", "Results").size() == 3);
       waiting.kill();
       ward.as("alice", "send", results, "result A2").succeeds();

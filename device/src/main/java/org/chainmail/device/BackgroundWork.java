@@ -11,6 +11,7 @@ import org.chainmail.client.store.Outgoing;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.content.KeptChunks;
+import org.chainmail.device.content.MovingFiles;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.BodyEraser;
 import org.chainmail.device.conversation.Sweep;
@@ -44,6 +45,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   private @Nullable Wakes wakes;
   private @Nullable HandBack handBack;
   private @Nullable Sweep handBackSweep;
+  private @Nullable MovingFiles movingFiles;
   private @Nullable Sweep erasureSweep;
   private @Nullable Escalations escalations;
   private @Nullable Restoration restoration;
@@ -103,9 +105,20 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   @Override
   public void onPosted(View view, Hash entry, SendId send, Outgoing.Post post) {
     wakeWhoIsCalled(calledIn(view), entry, send, post.payload());
-    if (view.access().charter().restored().isPresent()) {
-      new ConversationCore(view.id(), parts).chunks().copyToNewest(post.chunks());
+  }
+
+  @Override
+  public boolean hasFilesIn(ConversationId successor, List<Hash> chunks) {
+    if (movingFiles == null) {
+      movingFiles =
+          new MovingFiles(
+              parts.steps,
+              parts.requests,
+              new KeptChunks(parts.store),
+              parts.conversations::review);
     }
+    return movingFiles.areIn(
+        successor, new ConversationCore(successor, parts).chunks().others(), chunks);
   }
 
   private void wakeWhoIsCalled(Called called, Hash entry, SendId send, Payload saved) {
@@ -160,6 +173,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
               ? new Sweep("swept/restores", parts.steps, parts.store, HandBack.AT_ONCE, handBack())
               : handBackSweep;
       handBackSweep.review();
+      handBack().tryUnfinished();
     }
   }
 
@@ -167,7 +181,12 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     if (erasureSweep == null) {
       BodyEraser eraser =
           new BodyEraser(
-              parts.conversations, parts.successors, parts.steps, parts.store, parts.clock);
+              parts.conversations,
+              parts.successors,
+              parts.findings.heads(),
+              parts.steps,
+              parts.store,
+              parts.clock);
       erasureSweep = new Sweep("swept/erasures", parts.steps, parts.store, 1, eraser);
     }
     return erasureSweep;
@@ -177,14 +196,19 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     handBack =
         handBack == null
             ? new HandBack(
-                parts.conversations, parts.requests, parts.decrees, new KeptChunks(parts.store))
+                parts.conversations,
+                parts.requests,
+                parts.decrees,
+                parts.directory,
+                parts.steps,
+                parts.store)
             : handBack;
     return handBack;
   }
 
   @Override
   public void offerLostEntries(ConversationId restored) {
-    handBack().offer(restored, () -> {});
+    handBack().offerEntries(restored);
   }
 
   @Override

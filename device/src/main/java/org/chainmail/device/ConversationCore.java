@@ -35,13 +35,13 @@ import org.chainmail.device.content.ReadMarkKeeper;
 import org.chainmail.device.content.RecentMessages;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ManualSuccessor;
+import org.chainmail.device.heads.Kept;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Changes;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.wards.Extraction;
-import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -349,16 +349,15 @@ public final class ConversationCore {
     // The witness first: it may show that entries are missing, and the relay then gets its turn.
     // Another admin's successor is known only from the relay's list.
     parts.readiness.whenCaughtUp(
-        () -> parts.findings.heads().removals(id, 0, shown -> describeSuccessor(shown, found)));
+        () -> parts.findings.heads().kept(id, 0, shown -> describeSuccessor(shown, found)));
   }
 
-  private void describeSuccessor(
-      Optional<List<RosterChange>> removals, Callback<NewConversation> result) {
+  private void describeSuccessor(Optional<Kept> kept, Callback<NewConversation> result) {
     boolean hasWitness = parts.findings.heads().hasWitness();
     active()
         .whenCaughtUp(
             result.after(
-                _ -> ManualSuccessor.describe(active(), removals, hasWitness, leavers(), result)));
+                _ -> ManualSuccessor.describe(active(), kept, hasWitness, leavers(), result)));
   }
 
   /** Empty if the device has not heard of this conversation. */

@@ -7,23 +7,31 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Shows a restored conversation that an admin has ordered its bodies erased, in a successor. The
- * old shard and the old chain's readers both check it, with nothing but the old chain's last state.
+ * Shows a restored conversation that an admin has ordered its bodies erased, in a successor or in
+ * entries that it has lost. The old shard and the old chain's readers both check it, with nothing
+ * but the old chain's last state.
  *
- * @param foundings of each successor in turn, through the one that holds the order
+ * @param foundings of each successor in turn, through the one that holds the order. None, if the
+ *     order is in the part itself
  * @param appointments in order, the changes of members that made the order's author an admin, and
  *     the release's author the keeper. They show what no relay could vouch for
  * @param receipt covers the order, and so says that those rights still stood
  * @param release the keeper's lifting of a hold that stood at the restore
+ * @param notice of the part's restore, if there is no founding to carry one
  */
 public record LateErasure(
     List<Entry> foundings,
     List<Placed> appointments,
     Receipt receipt,
     Placed order,
-    Optional<Placed> release) {
+    Optional<Placed> release,
+    Optional<RestoreNotice> notice) {
   /** An entry, and the Merkle path from it to the receipt's root, where that is needed. */
   public record Placed(Head previous, Entry entry, List<Hash> path) {
+    public long index() {
+      return previous.index() + 1;
+    }
+
     private boolean isUnder(Receipt receipt, Trust trust) {
       return receipt.statement().includes(entry.headAfter(previous), path) && isSigned(trust);
     }
@@ -53,21 +61,40 @@ public record LateErasure(
   }
 
   public LateErasure {
-    if (foundings.isEmpty() || !(Control.of(order.entry) instanceof Control.EraseEarlier)) {
-      throw new MalformedException("it is no order to erase an earlier part");
+    Control ordered = Control.of(order.entry);
+    boolean sound =
+        foundings.isEmpty()
+            ? notice.isPresent() && ordered instanceof Control.Erase
+            : notice.isEmpty() && ordered instanceof Control.EraseEarlier;
+    if (!sound) {
+      throw new MalformedException("it is no order to erase a restored part");
     }
   }
 
+  public LateErasure(
+      List<Entry> foundings,
+      List<Placed> appointments,
+      Receipt receipt,
+      Placed order,
+      Optional<Placed> release) {
+    this(foundings, appointments, receipt, order, release, Optional.empty());
+  }
+
+  /** Whether the order is one of the part's own entries. */
+  public boolean isInItsPart() {
+    return foundings.isEmpty();
+  }
+
   public ConversationId part() {
-    return ordered().part();
+    return Control.of(order.entry) instanceof Control.EraseEarlier earlier
+        ? earlier.part()
+        : order.entry.header().conversation();
   }
 
   public long before() {
-    return ordered().before();
-  }
-
-  private Control.EraseEarlier ordered() {
-    return (Control.EraseEarlier) Control.of(order.entry);
+    return Control.of(order.entry) instanceof Control.EraseEarlier earlier
+        ? earlier.before()
+        : Math.min(((Control.Erase) Control.of(order.entry)).before(), order.index());
   }
 
   /** A clause that follows "because", or empty if the old chain must obey it. */
@@ -75,7 +102,7 @@ public record LateErasure(
     if (!part().equals(old.conversation()) || !leadsToReceipt(trust)) {
       return Optional.of("it was not given in a successor of that conversation");
     }
-    if (!receipt.isAuthentic(trust) || !isInASuccessor(order) || !order.isUnder(receipt, trust)) {
+    if (!receipt.isAuthentic(trust) || !comesAfter(old, order) || !order.isUnder(receipt, trust)) {
       return Optional.of("no receipt covers it");
     }
     Set<UserId> admins =
@@ -83,7 +110,7 @@ public record LateErasure(
     Set<UserId> keepers =
         new HashSet<>(old.access().charter().keeper().map(Charter.Keeper::user).stream().toList());
     for (Placed step : appointments) {
-      if (isInASuccessor(step)
+      if (comesAfter(old, step)
           && step.isSigned(trust)
           && Control.of(step.entry) instanceof Control.Members change) {
         if (change.warrant().orElse(null) instanceof RecordsPolicy policy
@@ -101,7 +128,7 @@ public record LateErasure(
       return Optional.of(
           "it must come from an admin of that part, or from one whom they appointed");
     }
-    if (old.access().charter().held() && !isReleased(keepers, old.access(), trust)) {
+    if (old.access().charter().held() && !isReleased(keepers, old, trust)) {
       return Optional.of(
           "a legal hold stood at the restore, and the keeper must lift it in the newest part");
     }
@@ -120,17 +147,24 @@ public record LateErasure(
       }
       reached = founding.header().conversation();
     }
-    return reached.equals(receipt.conversation());
+    return reached.equals(receipt.conversation())
+        && notice.map(it -> it.shard() == part().shard() && it.isAuthentic(trust)).orElse(true);
   }
 
-  private boolean isInASuccessor(Placed step) {
+  private boolean comesAfter(ChainState old, Placed step) {
     ConversationId id = step.entry.header().conversation();
-    return foundings.stream().anyMatch(founding -> founding.header().conversation().equals(id));
+    return isInItsPart()
+        ? id.equals(old.conversation()) && step.index() > old.head().index()
+        : foundings.stream().anyMatch(founding -> founding.header().conversation().equals(id));
   }
 
-  private boolean isReleased(Set<UserId> keepers, Access old, Trust trust) {
+  private boolean isReleased(Set<UserId> keepers, ChainState old, Trust trust) {
     return release
-        .filter(it -> isInASuccessor(it) && it.isUnder(receipt, trust) && it.isFrom(keepers, old))
+        .filter(
+            it ->
+                comesAfter(old, it)
+                    && it.isUnder(receipt, trust)
+                    && it.isFrom(keepers, old.access()))
         .filter(it -> Control.of(it.entry).equals(new Control.Hold(false)))
         .isPresent();
   }
@@ -138,10 +172,11 @@ public record LateErasure(
   public byte[] encode() {
     Encoder out = new Encoder();
     out.list(foundings, (entry, o) -> entry.header().conversation().write(o).blob(entry.encode()));
-    return order
+    order
         .write(receipt.write(out.list(appointments, Placed::write)))
-        .optional(release, Placed::write)
-        .toBytes();
+        .optional(release, Placed::write);
+    notice.ifPresent(it -> out.raw(it.encode()));
+    return out.toBytes();
   }
 
   public static LateErasure decode(byte[] bytes) {
@@ -154,6 +189,7 @@ public record LateErasure(
                 in.list(Placed::read),
                 Receipt.read(in),
                 Placed.read(in),
-                in.optional(Placed::read)));
+                in.optional(Placed::read),
+                in.hasMore() ? Optional.of(RestoreNotice.read(in)) : Optional.empty()));
   }
 }

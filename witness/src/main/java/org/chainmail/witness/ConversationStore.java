@@ -20,6 +20,7 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
 import org.chainmail.storage.Database;
@@ -38,6 +39,7 @@ final class ConversationStore implements AutoCloseable {
   private static final int ROSTER_PROOF = 'r'; // conversation, index -> proof
   private static final int REMOVAL = 'x'; // conversation, index counted down, digest -> proof
   private static final int DOUBTED_REMOVAL = 'y'; // The same, if its sender seems to lack the right
+  private static final int SET_ASIDE = 's'; // conversation -> receipt
   private static final int FOLLOWER = 'f'; // user's digest, conversation -> nothing
 
   /** A smaller one soon costs less to decode again than for the collector to carry. */
@@ -128,6 +130,7 @@ final class ConversationStore implements AutoCloseable {
   /** Kept apart from the roster, which holds one entry for an index and so one branch. */
   void putRemoval(ConversationId conversation, RosterProof proof, boolean allowed) {
     Hash digest = Hash.digest(proof.getEntry().getEntry().toByteArray());
+    mustSync = true;
     long countdown = Long.MAX_VALUE - proof.getEntry().getIndex();
     putFact(
         removalPrefix(allowed ? REMOVAL : DOUBTED_REMOVAL, conversation)
@@ -135,6 +138,14 @@ final class ConversationStore implements AutoCloseable {
             .hash(digest)
             .toBytes(),
         proof.toByteArray());
+  }
+
+  void putRuling(ConversationId subject, RosterProof proof) {
+    mustSync |= new Rulings(facts).keep(subject, proof);
+  }
+
+  List<RosterProof> rulingsOn(ConversationId subject) {
+    return new Rulings(facts).of(subject);
   }
 
   /**
@@ -166,6 +177,24 @@ final class ConversationStore implements AutoCloseable {
         && removals.stream().mapToLong(RosterProof::getSerializedSize).sum() < Limits.BODY_BYTES;
   }
 
+  /** Keeps the highest receipt that was held when its key was revoked. */
+  void setAside(Receipt receipt) {
+    ConversationId conversation = receipt.conversation();
+    if (setAsideOf(conversation)
+        .filter(it -> it.head().index() >= receipt.head().index())
+        .isEmpty()) {
+      putFact(setAsideKey(conversation), receipt.encode());
+    }
+  }
+
+  Optional<Receipt> setAsideOf(ConversationId conversation) {
+    return Optional.ofNullable(facts.get(RECORDS, setAsideKey(conversation))).map(Receipt::decode);
+  }
+
+  private static byte[] setAsideKey(ConversationId conversation) {
+    return conversation.write(new Encoder(64).u8(SET_ASIDE)).toBytes();
+  }
+
   void putFollower(UserId user, ConversationId conversation) {
     putFact(followerKey(user, conversation), Changes.NOTHING);
   }
@@ -189,7 +218,7 @@ final class ConversationStore implements AutoCloseable {
 
   /**
    * Gives the commit of the changes so far. Any thread may run it, before the next cut. They then
-   * survive a crash of the process, and evidence also a loss of power.
+   * survive a crash of the process, and evidence, removals and rulings also a loss of power.
    */
   Runnable cut() {
     boolean sync = mustSync;

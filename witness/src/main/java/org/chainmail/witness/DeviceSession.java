@@ -151,6 +151,7 @@ final class DeviceSession implements FrameHandler {
       within &=
           report.getProofsCount() <= PostLimits.HEADS
               && report.getRosterCount() <= PostLimits.ROSTER_ENTRIES
+              && report.getRulingsCount() <= PostLimits.RULINGS
               && report.getSerializedSize() <= PostLimits.REPORT_BYTES;
     }
     if (!within) {

@@ -1,6 +1,7 @@
 package org.chainmail.witness;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.protocol.ConversationId;
@@ -58,6 +60,7 @@ final class HeldConversation {
   private final List<Statement> prefixes = new ArrayList<>(0);
 
   private @Nullable Evidence evidence;
+  private @Nullable Receipt lost;
   private boolean sawBadSignature;
 
   HeldConversation(ConversationId conversation) {
@@ -189,10 +192,17 @@ final class HeldConversation {
     return true;
   }
 
-  /** Drops what revoked keys and former members signed, so that they can block nothing. */
-  void dropDiscredited(Predicate<Hash> revoked) {
+  /**
+   * Drops the heads that revoked keys and former members signed, so that they can block nothing.
+   * Evidence stays. Gives the highest receipt that it dropped.
+   */
+  Optional<Receipt> dropDiscredited(Predicate<Hash> revoked) {
     Predicate<Receipt> discredited = receipt -> revoked.test(receipt.node().id());
-    if (Iterables.any(heads, held -> discredited.test(held.receipt))) {
+    Optional<Receipt> dropped =
+        Iterables.tryFind(heads, held -> discredited.test(held.receipt))
+            .toJavaUtil()
+            .map(Held::receipt);
+    if (dropped.isPresent()) {
       heads = heads.stream().filter(held -> !discredited.test(held.receipt)).toList();
       prefixes.clear();
       seating.distrustEntries();
@@ -202,21 +212,32 @@ final class HeldConversation {
             discredited.test(head.receipt())
                 || revoked.test(head.device())
                 || seating.isRemoved(head.user()));
-    if (evidence != null
-        && (discredited.test(evidence.shorter()) || discredited.test(evidence.longer()))) {
-      evidence = null;
-    }
+    return dropped;
+  }
+
+  /** After a restore, a receipt that was dropped may be the only sign of saved entries. */
+  void showLost(Receipt dropped) {
+    lost = dropped;
+  }
+
+  /** Highest first. */
+  private List<Receipt> shown() {
+    List<Receipt> held = Lists.transform(heads, Held::receipt);
+    return lost == null || (!heads.isEmpty() && heads.getFirst().index() >= lost.head().index())
+        ? held
+        : Stream.concat(Stream.of(lost), held.stream()).limit(PostLimits.HEADS).toList();
   }
 
   /** What a member is told. */
   Notice notice() {
     Notice.Builder notice = bareNotice().setRosterSize(seating.size()).setRosterEnd(seating.end());
-    if (heads.isEmpty()) {
+    List<Receipt> shown = shown();
+    if (shown.isEmpty()) {
       return notice.build();
     }
-    Statement top = heads.getFirst().receipt.statement();
+    Statement top = shown.getFirst().statement();
     notice.setIndex(top.head().index()).setDigest(Protos.bytes(top.digest()));
-    heads.subList(1, heads.size()).forEach(held -> notice.addUnresolved(held.index()));
+    shown.subList(1, shown.size()).forEach(held -> notice.addUnresolved(held.head().index()));
     List<MemberSignature> signers =
         signed.stream().filter(s -> s.receipt().statement().equals(top)).toList();
     boolean wanted = signers.size() < 2 || haveOneSigner(signers.getFirst(), signers.getLast());
@@ -237,7 +258,7 @@ final class HeldConversation {
   }
 
   void addReceiptsTo(Dossier.Builder dossier) {
-    heads.forEach(held -> dossier.addReceipts(Protos.bytes(held.receipt.encode())));
+    shown().forEach(held -> dossier.addReceipts(Protos.bytes(held.encode())));
   }
 
   /** Bad signatures must have been dropped. */

@@ -18,6 +18,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.RosterChange;
+import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -174,6 +175,7 @@ final class PartitionOwner {
     report.getProofsList().forEach(proof -> proofs.add(PrefixProof.decode(proof.toByteArray())));
     List<ProvenChange> roster = checkedRoster(report, receipt);
 
+    report.getRulingsList().forEach(proof -> keepRuling(held.conversation(), proof));
     boolean wasForked = held.isForked();
     boolean news = seat(held, from.user());
     news |= addRoster(held, roster);
@@ -193,6 +195,17 @@ final class PartitionOwner {
       save(held, wasForked);
     } else if (!report.getReceipt().isEmpty()) {
       tell(from, held); // The device was out of date.
+    }
+  }
+
+  /** One under a revoked key is passed over, since the head that came with it may be good. */
+  private void keepRuling(ConversationId subject, RosterProof proof) {
+    Ruling ruling = Ruling.provedBy(proof, subject);
+    if (!ruling.isAuthentic(trust)) {
+      throw new MalformedException("a ruling is not signed by its sender and a relay node");
+    }
+    if (!directory.isRevoked(ruling.receipt().node().id())) {
+      store.putRuling(subject, proof);
     }
   }
 
@@ -292,7 +305,10 @@ final class PartitionOwner {
   private HeldConversation load(ConversationId conversation) {
     HeldConversation held = changed.get(conversation);
     held = held != null ? held : store.get(conversation);
-    held.dropDiscredited(directory::isRevoked);
+    held.dropDiscredited(directory::isRevoked).ifPresent(store::setAside);
+    if (directory.decrees().successorOf(conversation.shard()).isPresent()) {
+      store.setAsideOf(conversation).ifPresent(held::showLost);
+    }
     return held;
   }
 
@@ -375,6 +391,7 @@ final class PartitionOwner {
     }
     if (seat != null && ask.getLosses()) {
       store.addRemovalsTo(dossier, conversation, ask.getRemovalsFrom());
+      dossier.addAllRulings(store.rulingsOn(conversation));
     }
     if (seat != null && !seat.removed() && ask.getLag()) {
       held.addReceiptsTo(dossier); // Slow devices come in crowds, and signatures are dear.

@@ -26,6 +26,11 @@ public interface DeviceStore extends AutoCloseable {
   /** Whether other processes may change the store between transactions. */
   boolean isShared();
 
+  /** Whether it lies on a disk, and so has room for more than memory would. */
+  default boolean isDurable() {
+    return true;
+  }
+
   /** At least the conversations whose views another process has changed since the last call. */
   default List<ConversationId> changedElsewhere() {
     return List.of();

@@ -31,6 +31,11 @@ public class MemoryStore implements DeviceStore {
   public void commit() {}
 
   @Override
+  public boolean isDurable() {
+    return false;
+  }
+
+  @Override
   public boolean isShared() {
     return false;
   }

@@ -25,14 +25,13 @@ public final class LateErasures {
     return kept(old, store).map(Kept::before).orElse(0L);
   }
 
-  /** The request that shows the furthest order again, to a shard that another restore set back. */
-  public static Optional<DeviceFrame.Builder> reminder(ConversationId old, DeviceStore store) {
-    return kept(old, store).map(kept -> showing(kept.proof));
+  public static Optional<LateErasure> furthest(ConversationId old, DeviceStore store) {
+    return kept(old, store).map(kept -> LateErasure.decode(kept.proof));
   }
 
-  public static DeviceFrame.Builder showing(byte[] proof) {
+  public static DeviceFrame.Builder showing(LateErasure proof) {
     return DeviceFrame.newBuilder()
-        .setShowReceipt(ShowReceipt.newBuilder().setLateErasure(Protos.bytes(proof)));
+        .setShowReceipt(ShowReceipt.newBuilder().setLateErasure(Protos.bytes(proof.encode())));
   }
 
   private static Optional<Kept> kept(ConversationId old, DeviceStore store) {

@@ -11,9 +11,11 @@ public final class LostHolds {
 
   private LostHolds() {}
 
-  /** Whether a hold stands, in this part or from one before it. */
+  /** Whether a hold stands: in this part, in entries that it has lost, or from a part before it. */
   public static boolean binds(View part, DeviceStore store) {
-    return part.access().charter().held() || isOwedIn(part, store);
+    return part.access().charter().held()
+        || WitnessedLosses.of(part.id(), store).holdIndex() > Math.max(0, part.head().index())
+        || isOwedIn(part, store);
   }
 
   /** Whether a hold stood when the predecessor ended, and the successor has had none. */
@@ -33,7 +35,8 @@ public final class LostHolds {
         && binds(old, store);
   }
 
-  private static boolean hasHoldEntry(View part, DeviceStore store) {
+  /** Whether a hold has been placed or lifted there. */
+  public static boolean hasHoldEntry(View part, DeviceStore store) {
     for (long from = 0; from <= part.head().index(); from += SCAN_ENTRIES) {
       if (store.entries(part.id(), from, from + SCAN_ENTRIES - 1).stream()
           .anyMatch(stored -> stored.entry().header().kind() == Kind.HOLD)) {

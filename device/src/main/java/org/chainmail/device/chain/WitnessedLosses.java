@@ -15,19 +15,21 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 
 /**
- * Who lost a seat or a right in entries of a restored conversation that only the witness has shown.
- * It is kept as a note, under that conversation's id.
+ * Who lost a seat or a right, and any legal hold, in entries of a restored conversation that only
+ * the witness has shown. It is kept as a note, under that conversation's id.
  *
  * @param knownThrough the highest index that the device has heard of and lacked
  * @param complete whether it has asked the witness since, and has all that the relay would give
+ * @param holdIndex of the newest legal hold that the witness has shown, or 0
  */
 public record WitnessedLosses(
     List<Warrant.LostRemoval> removals,
     List<Demotion> demotions,
     long knownThrough,
-    boolean complete) {
+    boolean complete,
+    long holdIndex) {
   private static final WitnessedLosses UNASKED =
-      new WitnessedLosses(List.of(), List.of(), 0, false);
+      new WitnessedLosses(List.of(), List.of(), 0, false, 0);
   private static final String NOTE = "losses/";
 
   public record Demotion(long index, UserId user) {}
@@ -40,7 +42,8 @@ public record WitnessedLosses(
   public static void onHeardOf(ConversationId old, long index, DeviceStore store) {
     WitnessedLosses known = of(old, store);
     if (index > known.knownThrough) {
-      new WitnessedLosses(known.removals, known.demotions, index, false).save(old, store);
+      new WitnessedLosses(known.removals, known.demotions, index, false, known.holdIndex)
+          .save(old, store);
     }
   }
 
@@ -58,11 +61,16 @@ public record WitnessedLosses(
       }
     }
     return new WitnessedLosses(
-        List.copyOf(removed.values()), List.copyOf(demoted), knownThrough, complete);
+        List.copyOf(removed.values()), List.copyOf(demoted), knownThrough, complete, holdIndex);
   }
 
   public WitnessedLosses completed() {
-    return new WitnessedLosses(removals, demotions, knownThrough, true);
+    return new WitnessedLosses(removals, demotions, knownThrough, true, holdIndex);
+  }
+
+  public WitnessedLosses withHoldAt(long index) {
+    return new WitnessedLosses(
+        removals, demotions, knownThrough, complete, Math.max(holdIndex, index));
   }
 
   /** Once the device holds an entry itself, the chain says whether it still stands. */
@@ -77,7 +85,7 @@ public record WitnessedLosses(
   public void save(ConversationId old, DeviceStore store) {
     Encoder out = new Encoder().list(removals, Warrant::write);
     out.list(demotions, (each, o) -> each.user.write(o.u64(each.index)));
-    store.putNote(NOTE + old, out.u64(knownThrough).bool(complete).toBytes());
+    store.putNote(NOTE + old, out.u64(knownThrough).bool(complete).u64(holdIndex).toBytes());
   }
 
   private static WitnessedLosses read(Decoder in) {
@@ -85,6 +93,7 @@ public record WitnessedLosses(
         in.list(d -> (Warrant.LostRemoval) Warrant.read(d)),
         in.list(d -> new Demotion(d.u64(), UserId.read(d))),
         in.u64(),
-        in.bool());
+        in.bool(),
+        in.hasMore() ? in.u64() : 0);
   }
 }

@@ -76,28 +76,9 @@ public record Chunks(
         _ -> Optional.of(digest),
         result.after(
             _ -> {
-              kept.onSent(newest, digest, data);
+              kept.onSent(newest, digest, data, steps.wallMillis());
               result.accept(digest);
             }));
-  }
-
-  /**
-   * For a message that was saved in a successor. Its file may be in an earlier part, as when it
-   * waited through the restore, and must not be erased with that.
-   */
-  public void copyToNewest(List<Hash> digests) {
-    List<Hash> here = kept.of(newest).stream().map(KeptChunks.Kept::digest).toList();
-    copy(digests.stream().filter(digest -> !here.contains(digest)).iterator());
-  }
-
-  private void copy(Iterator<Hash> left) {
-    if (left.hasNext()) {
-      Hash digest = left.next();
-      Callback<Hash> next = Callback.of(_ -> copy(left), _ -> copy(left));
-      // As a draft, so that the relay finds in time that it is cited.
-      Callback<byte[]> upload = next.after(data -> put(data, /* draft= */ true, next));
-      kept.data(digest).ifPresentOrElse(upload::accept, () -> get(digest, upload));
-    }
   }
 
   public void get(Hash digest, Callback<byte[]> result) {

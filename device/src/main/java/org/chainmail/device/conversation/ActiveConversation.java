@@ -33,6 +33,7 @@ import org.chainmail.device.syncing.ErasureScout;
 import org.chainmail.device.syncing.Fetcher;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Receipt;
@@ -55,6 +56,9 @@ public final class ActiveConversation
 
     /** Hands back whatever the relay lacks of a restored conversation. */
     void offerLostEntries(ConversationId restored);
+
+    /** Whether a successor holds these chunks. If not, it is reviewed as they are copied there. */
+    boolean hasFilesIn(ConversationId successor, List<Hash> chunks);
 
     /** This device's order to erase an earlier part has been saved. */
     void onErasureOrdered(StoredEntry order, ConversationId part);
@@ -92,6 +96,7 @@ public final class ActiveConversation
   private boolean receiving;
   private boolean catchingUp;
   private boolean farBehind;
+  private boolean foundingWitnessed;
 
   /** Whether a push is being taken in by a member who had been shown all that came before it. */
   private boolean takingNews;
@@ -220,6 +225,10 @@ public final class ActiveConversation
       if (stored.entry().header().kind() == Kind.ERASE) {
         BodyEraser.onOrder(stored, state.store());
       }
+      if (stored.entry().header().kind() == Kind.ERASE
+          || stored.entry().header().kind() == Kind.HOLD) {
+        device.findings().witnessing.onVerified(stored, state);
+      }
       if (stored.entry().sender().equals(state.self())) {
         outbox().onOwnEntry(stored, receipt);
         if (stored.entry().header().kind() == Kind.ERASE
@@ -310,6 +319,33 @@ public final class ActiveConversation
   @Override
   public void carryOn() {
     device.features().restorer().carryOn(this);
+  }
+
+  @Override
+  public boolean hasFiles(List<Hash> chunks) {
+    return state.view().access().charter().restored().isEmpty()
+        || device.features().hasFilesIn(state.id(), chunks);
+  }
+
+  @Override
+  public void onceWitnessed(long index, Runnable then) {
+    device.findings().witnessing.onceKept(state.id(), index, then);
+  }
+
+  /** Otherwise a second restore could lose it, and its messages would be left out of the next. */
+  @Override
+  public boolean isFoundingWitnessed() {
+    if (state.view().head().index() != 0 || state.view().access().charter().restored().isEmpty()) {
+      return true;
+    }
+    if (!foundingWitnessed && !awaitsWitness()) {
+      onceWitnessed(0, () -> all.get(state.id()).foundingWitnessed = true);
+    }
+    return foundingWitnessed;
+  }
+
+  boolean awaitsWitness() {
+    return device.findings().witnessing.isAwaitedIn(state.id());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.chainmail.device.conversation;
 
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.store.DeviceStore;
@@ -9,6 +10,8 @@ import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.directory.AuthorityClock;
+import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.heads.Kept;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
@@ -24,6 +27,7 @@ import org.chainmail.protocol.Kind;
 public record BodyEraser(
     ActiveConversations conversations,
     Successors successors,
+    HeadChecks heads,
     Steps steps,
     DeviceStore store,
     AuthorityClock clock)
@@ -97,7 +101,48 @@ public record BodyEraser(
     Progress was = Progress.of(id, store);
     if (was.waiting.isEmpty() && was.next.isPresent()) {
       startNext(id, was);
+      then.run();
     } else if (was.waiting.isPresent() && version() >= was.dueDay && !mustKeep(id)) {
+      askWitness(id, successors.line(id).iterator(), then);
+    } else {
+      then.run();
+    }
+  }
+
+  /** The relay alone could hide a hold, or the successor in which there is one. */
+  private void askWitness(ConversationId id, Iterator<ConversationId> parts, Runnable then) {
+    if (!parts.hasNext() || !heads.hasWitness()) {
+      eraseDue(id, then);
+      return;
+    }
+    ConversationId part = parts.next();
+    heads.kept(
+        part,
+        Long.MAX_VALUE,
+        answer -> {
+          if (answer.filter(kept -> showsNothingNew(kept, part)).isPresent()) {
+            askWitness(id, parts, then);
+          } else {
+            then.run();
+          }
+        });
+  }
+
+  private boolean showsNothingNew(Kept kept, ConversationId part) {
+    ConversationState state = conversations.get(part).state;
+    Optional<ConversationId> next = successors.successorOf(part);
+    // A hold that a restore lost is placed again in the successor, and lifted there.
+    boolean lacksHold =
+        kept.holdIndex() > state.view().head().index()
+            && next.map(conversations::view)
+                .filter(it -> LostHolds.hasHoldEntry(it, store))
+                .isEmpty();
+    return !state.isMember() || (!lacksHold && (next.isPresent() || kept.of(Kind.FOUND).isEmpty()));
+  }
+
+  private void eraseDue(ConversationId id, Runnable then) {
+    Progress was = Progress.of(id, store);
+    if (was.waiting.isPresent() && version() >= was.dueDay && !mustKeep(id)) {
       Order order = was.waiting.get();
       ActiveConversation part = conversations.get(id);
       long from = Math.max(was.done, part.state.view().origin().oldest());
@@ -107,7 +152,7 @@ public record BodyEraser(
         long end = Math.min(before, from + ENTRIES_PER_STEP);
         erase(id, part.state.entries(from, end - 1));
         new Progress(end, was.waiting, was.dueDay, was.next).save(id, store);
-        steps.task(() -> visit(id, then)).in(0);
+        steps.task(() -> eraseDue(id, then)).in(0);
         return;
       }
       if (before < order.before && was.next.isEmpty()) {

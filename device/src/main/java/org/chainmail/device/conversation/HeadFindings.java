@@ -40,12 +40,14 @@ import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.SignedHead;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.witness.Progress;
+import org.chainmail.wire.witness.RosterProof;
 
 /** Shows the head exchange the chains, and acts on what it finds. */
 public final class HeadFindings implements Chains {
   private static final String PROGRESS_NOTE = "witness-progress";
 
   private final HeadChecks heads;
+  final Witnessing witnessing;
   private final DeviceStore store;
   private final ActiveConversations conversations;
   private final FirstFetch firstFetch;
@@ -78,6 +80,7 @@ public final class HeadFindings implements Chains {
     this.requests = requests;
     this.store = store;
     heads = newHeads.apply(this);
+    witnessing = new Witnessing(heads, conversations, store);
   }
 
   public HeadChecks heads() {
@@ -230,6 +233,11 @@ public final class HeadFindings implements Chains {
   @Override
   public boolean awaitsItsTurn(ConversationId conversation) {
     return firstFetch.isWaiting(conversation);
+  }
+
+  @Override
+  public List<RosterProof> rulingsAfter(ConversationId conversation, long index) {
+    return witnessing.rulingsAfter(conversation, index);
   }
 
   @Override

@@ -17,14 +17,17 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.SuccessorSeats;
+import org.chainmail.device.heads.Kept;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.frames.heads.RosterChange;
+import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
 
 /**
@@ -39,11 +42,11 @@ public final class ManualSuccessor {
   /**
    * For a device that has just caught up as far as it can.
    *
-   * @param removals from any branch, this device's own included; empty if no witness answered
+   * @param kept from any branch, this device's own included; empty if no witness answered
    */
   public static void describe(
       ActiveConversation old,
-      Optional<List<RosterChange>> removals,
+      Optional<Kept> kept,
       boolean hasWitness,
       List<UserId> leavers,
       Callback<NewConversation> result) {
@@ -53,7 +56,7 @@ public final class ManualSuccessor {
     View view = state.view();
     UserId self = state.user();
     Cutoffs cutoffs = state.roster().cutoffs();
-    Set<UserId> removed = removedElsewhere(state, removals.orElse(List.of()));
+    Set<UserId> removed = removedElsewhere(state, kept.orElse(Kept.NOTHING).removals());
 
     Optional<ConversationId> earlier =
         Continuations.of(view, state.store())
@@ -73,7 +76,7 @@ public final class ManualSuccessor {
               + " operator has run 'chainmail cluster resume': send in it as before");
     } else if (!status.isStopped() && status.missing().isEmpty()) {
       result.fail("this conversation is in order, so it needs no successor: go on in it");
-    } else if (removals.isEmpty() && !view.standing().isForked() && hasWitness) {
+    } else if (kept.isEmpty() && !view.standing().isForked() && hasWitness) {
       result.fail(
           "no witness answered, so this device cannot tell who was removed in the entries that the"
               + " relay lacks: try again, or start a new conversation with the members you choose");
@@ -87,7 +90,9 @@ public final class ManualSuccessor {
           SuccessorSeats.of(state).stream()
               .filter(seat -> !removed.contains(seat.user()) && !leavers.contains(seat.user()))
               .toList();
-      result.accept(new NewConversation(view.title(), seats, Optional.of(citation(state))));
+      result.accept(
+          new NewConversation(
+              view.title(), seats, Optional.of(citation(state, kept.orElse(Kept.NOTHING)))));
     }
   }
 
@@ -95,18 +100,23 @@ public final class ManualSuccessor {
     return old.store().entries(successor, 0, 0).getFirst().entry().sender().subject();
   }
 
-  private static Control.Predecessor citation(ConversationState state) {
+  private static Control.Predecessor citation(ConversationState state, Kept kept) {
     Optional<Alarm.Fork> fork = state.view().standing().fork();
     long index =
         Math.max(0, fork.map(Alarm.Fork::agreedAtMost).orElse(state.view().head().index()));
     Head lastAgreed = new Head(index, Objects.requireNonNullElse(state.hashAt(index), Hash.ZERO));
     Hash evidence = fork.map(alarm -> alarm.evidence().digest()).orElse(Hash.ZERO);
+    boolean heldElsewhere =
+        kept.of(Kind.HOLD).stream()
+            .map(Ruling::head)
+            .filter(hold -> hold.index() >= state.view().origin().oldest())
+            .anyMatch(hold -> !hold.hash().equals(state.hashAt(hold.index())));
     return new Control.Predecessor(
         state.id(),
         lastAgreed,
         evidence,
         Optional.empty(),
-        LostHolds.binds(state.view(), state.store())
+        heldElsewhere || LostHolds.binds(state.view(), state.store())
             ? Control.Predecessor.Terms.SOLE_AND_HELD
             : Control.Predecessor.Terms.SOLE);
   }

@@ -155,6 +155,9 @@ public record Summaries(
             || (state.isRestored() && !WitnessedLosses.of(state.id(), state.store()).complete()))) {
       waits.add(Status.Wait.WITNESS);
     }
+    if (conversation.awaitsWitness()) {
+      waits.add(Status.Wait.RECORD);
+    }
     if (warrants.awaitAdmin(state)) {
       waits.add(Status.Wait.REMOVAL);
     }

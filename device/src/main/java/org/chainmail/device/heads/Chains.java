@@ -13,6 +13,7 @@ import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.evidence.Evidence;
 import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.SignedHead;
+import org.chainmail.wire.witness.RosterProof;
 
 /** What the head exchange needs from the rest of a device. */
 public interface Chains {
@@ -40,6 +41,11 @@ public interface Chains {
 
   /** The key that signed the chain's receipt is revoked, so the relay must sign for it again. */
   default void renewReceipt(ConversationId conversation) {}
+
+  /** The rulings on a conversation that a witness lacks whose head is at this index, or -1. */
+  default List<RosterProof> rulingsAfter(ConversationId conversation, long index) {
+    return List.of();
+  }
 
   /** The evidence is checked. Keep it durably, and freeze its conversation. */
   void forked(Evidence evidence);

@@ -9,6 +9,7 @@ import org.chainmail.device.chain.Chain;
 import org.chainmail.device.step.Countdown;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.frames.heads.RosterChange;
+import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -215,6 +216,17 @@ final class Examiner {
     return dossier.getRemovalsList().stream()
         .limit(PostLimits.REMOVALS)
         .flatMap(proof -> changeProvedBy(proof, conversation).stream())
+        .toList();
+  }
+
+  List<Ruling> rulingsIn(ConversationId conversation, Dossier dossier) {
+    return dossier.getRulingsList().stream()
+        .limit(PostLimits.SUCCESSORS + PostLimits.RULINGS)
+        .flatMap(
+            proof ->
+                MalformedException.orEmpty(() -> Optional.of(Ruling.provedBy(proof, conversation)))
+                    .stream())
+        .filter(ruling -> ruling.isAuthentic(trust))
         .toList();
   }
 

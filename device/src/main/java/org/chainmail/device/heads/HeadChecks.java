@@ -103,6 +103,11 @@ public final class HeadChecks {
    */
   public void removals(
       ConversationId conversation, long knownThrough, Consumer<Optional<List<RosterChange>>> then) {
+    kept(conversation, knownThrough, kept -> then.accept(kept.map(Kept::removals)));
+  }
+
+  /** As {@link #removals}, with the rulings. */
+  public void kept(ConversationId conversation, long knownThrough, Consumer<Optional<Kept>> then) {
     new RemovalPages(conversation, knownThrough, then).ask(0);
   }
 
@@ -118,14 +123,11 @@ public final class HeadChecks {
   private final class RemovalPages {
     private final ConversationId conversation;
     private final long knownThrough;
-    private final Consumer<Optional<List<RosterChange>>> then;
+    private final Consumer<Optional<Kept>> then;
     private final Map<Head, RosterChange> found = new LinkedHashMap<>();
     private int pages;
 
-    RemovalPages(
-        ConversationId conversation,
-        long knownThrough,
-        Consumer<Optional<List<RosterChange>>> then) {
+    RemovalPages(ConversationId conversation, long knownThrough, Consumer<Optional<Kept>> then) {
       this.conversation = conversation;
       this.knownThrough = knownThrough;
       this.then = then;
@@ -150,7 +152,9 @@ public final class HeadChecks {
       if (dossier.getRemovalsNext() > 0 && !reachedKnown && ++pages < MOST_REMOVAL_PAGES) {
         ask(dossier.getRemovalsNext());
       } else {
-        then.accept(Optional.of(List.copyOf(found.values())));
+        then.accept(
+            Optional.of(
+                new Kept(List.copyOf(found.values()), examiner.rulingsIn(conversation, dossier))));
       }
     }
   }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -24,6 +25,8 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Notice;
 import org.chainmail.wire.witness.Progress;
+import org.chainmail.wire.witness.Report;
+import org.chainmail.wire.witness.RosterProof;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -342,7 +345,13 @@ final class Reconciler {
         draft.evidence(chain.evidence().get());
       }
       if (removalsReported.add(conversation)) {
-        Reports.removals(chain).ifPresent(draft::report);
+        List<RosterProof> rulings = chains.rulingsAfter(conversation, -1);
+        Reports.removals(chain)
+            .or(
+                () ->
+                    Optional.of(Reports.of(chain.receipt()).build())
+                        .filter(_ -> !rulings.isEmpty()))
+            .ifPresent(report -> draft.report(report.toBuilder().addAllRulings(rulings).build()));
       }
       return true;
     }
@@ -359,6 +368,7 @@ final class Reconciler {
       chains.renewReceipt(conversation);
     } else if (chain != null) {
       Reports.lacking(chain, held, shouldCountersign(conversation, chain, held), chance.get())
+          .map(report -> withRulings(conversation, report, held))
           .ifPresent(draft::report);
       held.getUnresolvedList().stream()
           .filter(index -> index >= 0 && index < chain.firstIndex())
@@ -366,6 +376,14 @@ final class Reconciler {
           .ifPresent(index -> help.borrowProof(chain.receipt(), index));
     }
     return true;
+  }
+
+  private Report withRulings(ConversationId conversation, Report report, Notice held) {
+    List<RosterProof> rulings =
+        report.getReceipt().isEmpty()
+            ? List.of()
+            : chains.rulingsAfter(conversation, held.hasIndex() ? held.getIndex() : -1);
+    return rulings.isEmpty() ? report : report.toBuilder().addAllRulings(rulings).build();
   }
 
   private boolean shouldCountersign(ConversationId conversation, Chain chain, Notice held) {

@@ -27,12 +27,14 @@ import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.evidence.PrefixProof;
 import org.chainmail.protocol.evidence.SignedHead;
+import org.chainmail.wire.relay.ProvenEntry;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Notice;
 import org.chainmail.wire.witness.Post;
 import org.chainmail.wire.witness.Progress;
 import org.chainmail.wire.witness.Report;
+import org.chainmail.wire.witness.RosterProof;
 
 /** A device's side of the rounds with the witness: it reads each bulletin and answers it. */
 public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconciler.Help {
@@ -128,6 +130,14 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   public void announce(ConversationId conversation) {
     reconciler.announce(conversation);
     hurry();
+  }
+
+  /** Posts a head with these, ahead of any later ask, if a witness is there. */
+  public void post(Receipt head, List<ProvenEntry> roster, List<RosterProof> rulings) {
+    if (!connector.isUnreachable() && borrowed.size() < PostLimits.ITEMS) {
+      borrowed.add(Reports.of(head).addAllRoster(roster).addAllRulings(rulings).build());
+      hurry();
+    }
   }
 
   void watch(ConversationId conversation) {

@@ -21,6 +21,7 @@ import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.directory.DirectoryLookups;
+import org.chainmail.device.step.Countdown;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
@@ -96,6 +97,31 @@ public final class Grants {
   public void give(Certificate device, Consumer<Boolean> then) {
     gifts.add(new Gift(device, then));
     task.soon();
+  }
+
+  /**
+   * Gives members' devices the keys that lead to all that this one holds, after a restore. {@code
+   * then} hears whether the relay has them. It does not wait until the device may act.
+   */
+  public void giveAgain(List<Certificate> devices, Consumer<Boolean> then) {
+    View view = state.view();
+    if (!gap.mayAct() || !wrapper.mayWrap() || !view.keyring().roots().isTraced()) {
+      then.accept(view.standing().isForked());
+      return;
+    }
+    List<Wrap> wraps = new ArrayList<>();
+    wrap(proved(leadingEpochs(view)), signedHead(view), devices, wraps);
+    List<Boolean> answers = new ArrayList<>();
+    Countdown.forEach(
+        Lists.partition(wraps, WRAPS_PER_FRAME),
+        (some, done) ->
+            send(
+                some,
+                stored -> {
+                  answers.add(stored);
+                  done.run();
+                }),
+        () -> then.accept(!answers.contains(false)));
   }
 
   public boolean isIdle() {

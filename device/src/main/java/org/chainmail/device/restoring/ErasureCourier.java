@@ -4,11 +4,9 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.Notice;
@@ -16,25 +14,15 @@ import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LateErasures;
-import org.chainmail.device.chain.Seats;
-import org.chainmail.device.chain.StoredChain;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Successors;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Done;
 import org.chainmail.device.link.Requests;
-import org.chainmail.device.roster.RosterStep;
 import org.chainmail.device.step.Countdown;
-import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
-import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Head;
-import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
-import org.chainmail.protocol.Merkle;
-import org.chainmail.protocol.RecordsPolicy;
-import org.chainmail.protocol.UserId;
 
 /** Takes this device's orders to erase an earlier part to that part's shard, with their proof. */
 public final class ErasureCourier {
@@ -83,7 +71,9 @@ public final class ErasureCourier {
           if (line.isEmpty() || foundings.size() < line.size()) {
             end(part, Optional.of("this device lacks the start of a later part"));
           } else {
-            show(prove(order, line.stream().map(foundings::get).toList(), part));
+            show(
+                new ErasureProofs(conversations)
+                    .ofSuccessorsOrder(order, line.stream().map(foundings::get).toList(), part));
           }
         });
   }
@@ -99,58 +89,10 @@ public final class ErasureCourier {
     }
   }
 
-  private LateErasure prove(StoredEntry order, List<Entry> foundings, ConversationId part) {
-    ConversationState holder = conversations.get(order.entry().header().conversation()).state;
-    StoredChain chain = holder.chain(Objects.requireNonNull(holder.view().receipt()));
-    Optional<StoredEntry> release =
-        conversations.get(part).state.view().access().charter().held()
-            ? holder.lastOf(Kind.HOLD, chain.firstIndex(), order.index())
-            : Optional.empty();
-    return new LateErasure(
-        foundings,
-        appointments(order, foundings),
-        chain.receipt(),
-        placed(order, chain),
-        release.map(it -> placed(it, chain)));
-  }
-
-  /** Back from the order: each appointment of whoever made the later one, and the newest policy. */
-  private List<LateErasure.Placed> appointments(StoredEntry order, List<Entry> foundings) {
-    List<LateErasure.Placed> found = new ArrayList<>();
-    UserId admin = order.entry().sender().subject();
-    boolean hasPolicy = false;
-    for (Entry founding : foundings.reversed()) {
-      ConversationState part = conversations.get(founding.header().conversation()).state;
-      for (RosterStep step : part.roster().steps().reversed()) {
-        boolean appoints =
-            step.needsAdmin()
-                && Seats.addedBy(step.control()).contains(new Control.Seat(admin, true));
-        boolean policy = !hasPolicy && step.warrant().orElse(null) instanceof RecordsPolicy;
-        admin = appoints ? step.sender() : admin;
-        hasPolicy |= policy;
-        if (appoints || policy) {
-          part.entries(step.index(), step.index())
-              .forEach(stored -> found.addFirst(placed(stored, List.of())));
-        }
-      }
-    }
-    return found;
-  }
-
-  private static LateErasure.Placed placed(StoredEntry stored, StoredChain chain) {
-    return placed(
-        stored, Merkle.path(chain.tree(), stored.index(), chain.receipt().head().index() + 1));
-  }
-
-  private static LateErasure.Placed placed(StoredEntry stored, List<Hash> path) {
-    return new LateErasure.Placed(
-        new Head(stored.index() - 1, stored.previous()), stored.entry(), path);
-  }
-
   private void show(LateErasure proof) {
     requests.askInBackground(
         proof.part().shard(),
-        LateErasures.showing(proof.encode()),
+        LateErasures.showing(proof),
         reply -> {
           if (reply.hasDone()) {
             LateErasures.note(proof, conversations.get(proof.part()).state.store());

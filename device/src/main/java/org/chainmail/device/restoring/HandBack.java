@@ -1,56 +1,69 @@
 package org.chainmail.device.restoring;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import java.util.ArrayList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
-import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.content.Chunks;
 import org.chainmail.device.content.KeptChunks;
-import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Sweep;
+import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
-import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.link.Requests;
-import org.chainmail.frames.Protos;
+import org.chainmail.device.step.Backoff;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Limits;
-import org.chainmail.protocol.Merkle;
-import org.chainmail.protocol.Receipt;
-import org.chainmail.wire.relay.Append;
-import org.chainmail.wire.relay.DeviceFrame;
-import org.chainmail.wire.relay.ShowReceipt;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.LateErasure;
 
 /**
- * Gives a restored relay the saved entries that its backup lacked, each under a receipt, and then
- * their files. Until the authority announces the restore, that is only as far as an order to erase.
+ * Gives a restored relay all that its backup lacked and this device holds: entries, orders to
+ * erase, keys and files. A conversation in which any of that is refused is noted, and tried again.
  */
 public final class HandBack implements Sweep.Job {
   public static final int AT_ONCE = 8;
 
+  private static final String UNFINISHED_NOTE = "handing-back";
+  private static final long FIRST_PAUSE_MILLIS = 2000;
+  private static final long LONGEST_PAUSE_MILLIS = 600_000;
+
   private final ActiveConversations conversations;
   private final Requests requests;
   private final KnownDecrees decrees;
+  private final DeviceStore store;
   private final KeptChunks chunks;
-  private final ListMultimap<ConversationId, Runnable> underWay = ArrayListMultimap.create();
+  private final LostEntries entries;
+  private final LostKeys keys;
+  private final Task retry;
+  private final Backoff pauses;
+  private boolean retrying;
 
   public HandBack(
       ActiveConversations conversations,
       Requests requests,
       KnownDecrees decrees,
-      KeptChunks chunks) {
-    this.chunks = chunks;
+      DirectoryLookups directory,
+      Steps steps,
+      DeviceStore store) {
     this.conversations = conversations;
     this.requests = requests;
     this.decrees = decrees;
+    this.store = store;
+    chunks = new KeptChunks(store);
+    keys = new LostKeys(conversations, directory, store);
+    entries = new LostEntries(conversations, requests, decrees, this::onOffering);
+    retry = steps.task(this::retry);
+    pauses = new Backoff(retry, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
   }
 
   @Override
@@ -66,28 +79,113 @@ public final class HandBack implements Sweep.Job {
       return;
     }
     conversations.get(id).state.markChanged();
-    offer(id, () -> giveOrder(id, () -> giveFiles(chunks.of(id).iterator(), then)));
+    giveAll(id, then);
+  }
+
+  /** Whatever refused may have been mended, as after a new connection. */
+  public void tryUnfinished() {
+    if (!unfinished().isEmpty()) {
+      pauses.shorten(FIRST_PAUSE_MILLIS);
+      retry.in(0);
+    }
   }
 
   /** Asks the relay for its head, and gives it the entries after that. */
-  public void offer(ConversationId id, Runnable then) {
-    requests.askInBackground(
-        id.shard(),
-        RangeFetch.read(id, conversations.headIndex(id) + 1, 1),
-        reply -> start(id, reply.hasDelivery() ? reply.getDelivery().getHead() : -1, then));
+  public void offerEntries(ConversationId id) {
+    entries.offer(id, taken -> noteUnless(taken, id));
+  }
+
+  /** The relay names its head, which may be behind the one that the device holds a receipt for. */
+  public void onRelayBehind(ConversationId id, long relayHead) {
+    entries.giveAfter(id, relayHead, taken -> noteUnless(taken, id));
+  }
+
+  private void onOffering(ConversationState state, List<StoredEntry> page) {
+    noteUnless(!keys.noteIfOwed(state, page), state.id());
+  }
+
+  private void noteUnless(boolean done, ConversationId id) {
+    if (!done && decrees.notice(id).isPresent()) {
+      save(Sets.union(unfinished(), Set.of(id)));
+      retry.in(FIRST_PAUSE_MILLIS);
+    }
+  }
+
+  /** One kind that is refused does not hold up the next. */
+  private void giveAll(ConversationId id, Runnable then) {
+    List<BiConsumer<ConversationId, Consumer<Boolean>>> kinds =
+        List.of(entries::offer, this::giveOrder, keys::give, this::giveFiles);
+    give(id, kinds.iterator(), true, then);
+  }
+
+  private void give(
+      ConversationId id,
+      Iterator<BiConsumer<ConversationId, Consumer<Boolean>>> kinds,
+      boolean allTaken,
+      Runnable then) {
+    if (kinds.hasNext()) {
+      kinds.next().accept(id, taken -> give(id, kinds, allTaken && taken, then));
+      return;
+    }
+    boolean done = allTaken && !keys.areOwed(id);
+    if (done && unfinished().contains(id)) {
+      save(Sets.difference(unfinished(), Set.of(id)));
+    }
+    noteUnless(done, id);
+    then.run();
+  }
+
+  private void retry() {
+    if (!retrying && !unfinished().isEmpty() && pauses.isReady()) {
+      retrying = true;
+      retry(unfinished().iterator());
+    }
+  }
+
+  private void retry(Iterator<ConversationId> left) {
+    if (left.hasNext()) {
+      giveAll(left.next(), () -> retry(left));
+      return;
+    }
+    retrying = false;
+    if (unfinished().isEmpty()) {
+      pauses.reset();
+    } else {
+      pauses.fail();
+      retry.in(FIRST_PAUSE_MILLIS);
+    }
+  }
+
+  private Set<ConversationId> unfinished() {
+    return ImmutableSet.copyOf(
+        store.note(UNFINISHED_NOTE, in -> in.list(ConversationId::read)).orElse(List.of()));
+  }
+
+  private void save(Set<ConversationId> unfinished) {
+    store.putNote(UNFINISHED_NOTE, new Encoder().list(unfinished, ConversationId::write).toBytes());
   }
 
   /** A backup from before a successor's order to erase has brought the bodies back. */
-  private void giveOrder(ConversationId id, Runnable then) {
-    LateErasures.reminder(id, conversations.get(id).state.store())
-        .ifPresentOrElse(
-            frame -> requests.askInBackground(id.shard(), frame, _ -> then.run()), then);
+  private void giveOrder(ConversationId id, Consumer<Boolean> then) {
+    LateErasure order =
+        LateErasures.furthest(id, store).filter(it -> !it.isInItsPart()).orElse(null);
+    if (order == null) {
+      then.accept(true);
+      return;
+    }
+    LateErasure renewed = new ErasureProofs(conversations).renewed(order);
+    requests.askInBackground(
+        id.shard(), LateErasures.showing(renewed), reply -> then.accept(reply.hasDone()));
+  }
+
+  private void giveFiles(ConversationId id, Consumer<Boolean> then) {
+    giveFiles(chunks.of(id).iterator(), then);
   }
 
   /** One chunk at a time, and only those that the relay says that it lacks. */
-  private void giveFiles(Iterator<KeptChunks.Kept> left, Runnable then) {
+  private void giveFiles(Iterator<KeptChunks.Kept> left, Consumer<Boolean> then) {
     if (!left.hasNext()) {
-      then.run();
+      then.accept(true);
       return;
     }
     KeptChunks.Kept kept = left.next();
@@ -97,97 +195,22 @@ public final class HandBack implements Sweep.Job {
         Chunks.getting(id, kept.digest()),
         reply -> {
           Optional<byte[]> lost = reply.hasChunk() ? Optional.empty() : chunks.data(kept);
-          lost.ifPresentOrElse(
-              data ->
-                  requests.askInBackground(
-                      id.shard(),
-                      Chunks.putting(id, data, /* draft= */ false),
-                      _ -> giveFiles(left, then)),
-              () -> giveFiles(left, then));
+          lost.ifPresentOrElse(data -> put(id, data, left, then), () -> giveFiles(left, then));
         });
   }
 
-  /** The relay names its head, which may be behind the one that the device holds a receipt for. */
-  public void onRelayBehind(ConversationId id, long relayHead) {
-    start(id, relayHead, () -> {});
-  }
-
-  private void start(ConversationId id, long relayHead, Runnable then) {
-    ConversationState state = conversations.get(id).state;
-    View view = state.view();
-    Receipt receipt = view.receipt();
-    if (receipt == null || view.standing().isForked() || relayHead >= receipt.head().index()) {
-      then.run();
-      return;
-    }
-    underWay.put(id, then);
-    if (underWay.get(id).size() == 1) {
-      giveBack(id, Math.max(relayHead + 1, state.chain(receipt).firstIndex()), -1);
-    }
-  }
-
-  /** {@code order} is the index of the last order to erase, or -1 if it has not been looked for. */
-  private void giveBack(ConversationId id, long from, long order) {
-    ActiveConversation conversation = conversations.get(id);
-    ConversationState state = conversation.state;
-    Receipt receipt = Objects.requireNonNull(state.view().receipt());
-    long through =
-        decrees.notice(id).isPresent()
-            ? receipt.head().index()
-            : order >= 0 ? order : lastOrder(state, from, receipt.head().index());
-    List<StoredEntry> page = from > through ? List.of() : page(state, from, through);
-    if (page.isEmpty()) {
-      end(conversation);
-      return;
-    }
-    long last = page.getLast().index();
-    Append.Builder lost =
-        Append.newBuilder()
-            .setConversation(Protos.bytes(id))
-            .setIndex(from)
-            .setPrevious(Protos.bytes(page.getFirst().previous()));
-    page.forEach(stored -> lost.addEntries(Protos.bytes(stored.entry().encode())));
-    ShowReceipt.Builder show =
-        ShowReceipt.newBuilder().setReceipt(Protos.bytes(receipt.encode())).setLost(lost);
-    Merkle.path(state.chain(receipt).tree(), last, receipt.head().index() + 1)
-        .forEach(hash -> show.addPath(Protos.bytes(hash)));
+  private void put(
+      ConversationId id, byte[] data, Iterator<KeptChunks.Kept> left, Consumer<Boolean> then) {
     requests.askInBackground(
         id.shard(),
-        DeviceFrame.newBuilder().setShowReceipt(show),
+        Chunks.putting(id, data, /* draft= */ false),
         reply -> {
           if (reply.hasDone()) {
-            giveBack(id, last + 1, through);
+            giveFiles(left, then);
           } else {
-            end(conversations.get(id));
+            conversations.get(id).gap.refresh(); // The answer says if the part has been erased.
+            then.accept(false);
           }
         });
-  }
-
-  private void end(ActiveConversation conversation) {
-    if (decrees.notice(conversation.state.id()).isPresent()) {
-      conversation.gap.refresh();
-    }
-    underWay.removeAll(conversation.state.id()).forEach(Runnable::run);
-  }
-
-  /** The index of the last order to erase in a range, or -1. */
-  private static long lastOrder(ConversationState state, long from, long through) {
-    return state.view().access().erasedBefore() == 0
-        ? -1
-        : state.lastOf(Kind.ERASE, from, through).map(StoredEntry::index).orElse(-1L);
-  }
-
-  private static List<StoredEntry> page(ConversationState state, long from, long through) {
-    List<StoredEntry> page = new ArrayList<>();
-    long bytes = 0;
-    for (StoredEntry stored :
-        state.entries(from, Math.min(through, from + Limits.RUN_ENTRIES - 1))) {
-      bytes += stored.entry().bodyBytes();
-      if (bytes > Limits.BODY_BYTES) {
-        break;
-      }
-      page.add(stored);
-    }
-    return page;
   }
 }

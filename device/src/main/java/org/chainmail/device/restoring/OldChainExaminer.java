@@ -8,15 +8,20 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.chain.WitnessedLosses;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.heads.Kept;
 import org.chainmail.device.joining.RosterCheck;
 import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.step.Steps;
-import org.chainmail.frames.heads.RosterChange;
+import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.RestoreNotice;
 
 /**
  * Learns all that can be known of a restored conversation: what the witness holds, and then what
@@ -68,19 +73,22 @@ final class OldChainExaminer {
     waiting.put(old, waiter);
     if (!begun) {
       long held = conversations.get(old).state.view().head().index();
-      heads.removals(old, held, shown -> onWitnessed(old, shown));
+      heads.kept(old, held, shown -> onWitnessed(old, shown));
     }
   }
 
-  private void onWitnessed(ConversationId id, Optional<List<RosterChange>> shown) {
+  private void onWitnessed(ConversationId id, Optional<Kept> shown) {
     if (shown.isEmpty() && heads.hasWitness()) {
       steps.task(() -> release(id)).in(steps.jittered(RETRY_MILLIS));
       return;
     }
     ActiveConversation old = conversations.get(id);
+    Kept kept = shown.orElse(Kept.NOTHING);
+    kept.of(Kind.ERASE).forEach(order -> passOn(order, old));
     WitnessedLosses losses =
         WitnessedLosses.of(id, store)
-            .plus(shown.orElse(List.of()), old.state.view().head().index());
+            .plus(kept.removals(), old.state.view().head().index())
+            .withHoldAt(kept.holdIndex());
     losses.save(id, store);
     long ticket = old.gap.refresh();
     old.waiters.until(
@@ -93,6 +101,18 @@ final class OldChainExaminer {
           steps.task(() -> complete(id, losses.knownThrough())).in(0);
           return true;
         });
+  }
+
+  /** Nobody who holds the order itself may ever come back, and the bodies are served meanwhile. */
+  private static void passOn(Ruling order, ActiveConversation old) {
+    Optional<RestoreNotice> notice = old.summary().restore();
+    if (order.head().index() > old.state.view().head().index() && notice.isPresent()) {
+      LateErasure.Placed placed =
+          new LateErasure.Placed(order.previous(), order.entry(), order.path());
+      LateErasure proof =
+          new LateErasure(List.of(), List.of(), order.receipt(), placed, Optional.empty(), notice);
+      old.state.requests().ask(old.state.id().shard(), LateErasures.showing(proof), _ -> {});
+    }
   }
 
   private void complete(ConversationId id, long askedThrough) {

@@ -17,6 +17,7 @@ import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.SuccessorSeats;
 import org.chainmail.device.chain.WitnessedLosses;
 import org.chainmail.device.conversation.ActiveConversation;
@@ -27,15 +28,18 @@ import org.chainmail.device.conversation.Successors;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.heads.Kept;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.UserId;
@@ -55,6 +59,7 @@ public final class Restoration implements ActiveConversation.Restorer {
   private final DeviceStore store;
   private final KnownDecrees decrees;
   private final Revocations revocations;
+  private final HeadChecks heads;
   private final OldChainExaminer examiner;
   private final Readiness readiness;
   private final Founder founder;
@@ -77,6 +82,7 @@ public final class Restoration implements ActiveConversation.Restorer {
     this.decrees = decrees;
     this.revocations = revocations;
     examiner = new OldChainExaminer(conversations, steps, store, heads);
+    this.heads = heads;
     this.readiness = readiness;
     this.founder = founder;
     successors = new Successors(decrees, store);
@@ -100,6 +106,9 @@ public final class Restoration implements ActiveConversation.Restorer {
   @Override
   public void review(ActiveConversation old) {
     ConversationId id = old.state.id();
+    if (old.state.view().standing().owed() != null && !WitnessedLosses.of(id, store).complete()) {
+      examiner.examine(id, id); // What is missing may be an order to erase.
+    }
     KnownSuccessor before = KnownSuccessor.of(id, store);
     if (!before.claims().isEmpty()
         && !old.state.view().chain().isEmpty()
@@ -200,7 +209,8 @@ public final class Restoration implements ActiveConversation.Restorer {
       old.outbox().moveTo(conversations.review(known.successor().get()).outbox());
     } else if (lacksSuccessor(known) && preparing.add(id)) {
       // The relay may list one that was founded after an earlier restore.
-      readiness.whenCaughtUp(() -> steps.task(() -> tryToFound(conversations.get(id))).in(0));
+      readiness.whenCaughtUp(
+          () -> heads.kept(id, Long.MAX_VALUE, kept -> onWitnessAsked(id, kept)));
     }
   }
 
@@ -211,9 +221,47 @@ public final class Restoration implements ActiveConversation.Restorer {
         && known.founding().filter(own -> conversations.get(own).state.exists()).isEmpty();
   }
 
+  /** Only the witness may know of a successor that a later restore has lost. */
+  private void onWitnessAsked(ConversationId id, Optional<Kept> answer) {
+    steps.task(() -> preparing.remove(id)).in(RETRY_MILLIS);
+    int shard = decrees.notice(id).map(RestoreNotice::successorShard).orElse(-1);
+    List<Ruling> earlier =
+        answer.orElse(Kept.NOTHING).of(Kind.FOUND).stream()
+            .filter(founding -> founding.receipt().conversation().shard() != shard)
+            .toList();
+    if (!earlier.isEmpty()) {
+      steps.task(() -> revive(conversations.get(id), earlier)).in(0);
+    } else if (answer.isPresent() || !heads.hasWitness()) {
+      steps.task(() -> tryToFound(conversations.get(id))).in(0);
+    }
+  }
+
+  /** The ward goes on from there, so that its messages stay in one history when they come back. */
+  private void revive(ActiveConversation old, List<Ruling> foundings) {
+    boolean seated = false;
+    for (Ruling founding : foundings) {
+      ConversationId next = founding.receipt().conversation();
+      seated |= Seats.usersAddedBy(Control.of(founding.entry())).contains(old.state.user());
+      old.state
+          .requests()
+          .ask(
+              next.shard(),
+              LostEntries.showing(
+                  founding.receipt(),
+                  founding.previous(),
+                  List.of(founding.entry()),
+                  founding.path()),
+              _ -> conversations.get(next).gap.refresh());
+    }
+    KnownSuccessor known = KnownSuccessor.of(old.state.id(), store);
+    if (!seated && lacksSuccessor(known)) {
+      known.judged(List.of(), List.of()).save(old.state.id(), store);
+      old.state.markChanged();
+    }
+  }
+
   private void tryToFound(ActiveConversation old) {
     ConversationState state = old.state;
-    steps.task(() -> preparing.remove(state.id())).in(RETRY_MILLIS);
     if (old.gap.isRolledBack()) {
       // By a node's word, which may be out of date or false.
       old.offerLostEntries();

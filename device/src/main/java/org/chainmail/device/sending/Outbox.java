@@ -27,6 +27,7 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
@@ -47,6 +48,15 @@ public final class Outbox {
 
     /** Sends wait in a restored conversation. */
     void carryOn();
+
+    /** Runs once a restore can no longer undo the entry, if it is of a kind that needs that. */
+    void onceWitnessed(long index, Runnable then);
+
+    /** False while a new successor waits for the witness to know of it. It is then reviewed. */
+    boolean isFoundingWitnessed();
+
+    /** Whether a message may cite these chunks here. If not, the outbox is woken later. */
+    boolean hasFiles(List<Hash> chunks);
   }
 
   /** A node may hear of a new shard a little later than the others. */
@@ -99,7 +109,7 @@ public final class Outbox {
     store = state.store();
     window = services.window();
     task = state.task(this::flush);
-    outcomes = new SendOutcomes(state, task, services.onPosted());
+    outcomes = new SendOutcomes(state, task, events, services.onPosted());
   }
 
   private Sealer sealer() {
@@ -478,11 +488,31 @@ public final class Outbox {
         && !awaitsOlderSends()
         && !awaitsTitle(sends)
         && !gap.isClosed() // A send that left for a closed shard could never move to the successor.
+        && events.isFoundingWitnessed()
         && isListFreshFor(inTurn(sends))
         && window.admits(state.id(), steps.nowMillis())) {
       membershipCheck = 0;
-      launch(sealer().seal(inTurn(sends)));
+      List<Outgoing> ready = untilMissingFile(inTurn(sends));
+      if (sends.isEmpty() || !ready.isEmpty()) {
+        launch(sealer().seal(ready));
+      }
     }
+  }
+
+  /** A run ends with its first file, so later ones can wait. */
+  private List<Outgoing> untilMissingFile(List<Outgoing> sends) {
+    int first =
+        Iterables.indexOf(
+            sends,
+            send ->
+                send.stopReason() == null
+                    && send.intent() instanceof Outgoing.Post post
+                    && !post.chunks().isEmpty());
+    return first < 0
+            || sends.getFirst().stopReason() != null
+            || events.hasFiles(((Outgoing.Post) sends.get(first).intent()).chunks())
+        ? sends
+        : sends.subList(0, first);
   }
 
   /** What is queued from now until the device has caught up goes only if the title still stands. */

@@ -55,14 +55,16 @@ final class SendOutcomes {
 
   private final ConversationState state;
   private final Task task;
+  private final Outbox.Events events;
   private final DeviceStore store;
   private final Wakes.Duties duties;
   private final ListMultimap<SendId, Ticket> tickets = LinkedListMultimap.create();
 
-  SendOutcomes(ConversationState state, Task task, Wakes.Duties duties) {
+  SendOutcomes(ConversationState state, Task task, Outbox.Events events, Wakes.Duties duties) {
     this.duties = duties;
     this.state = state;
     this.task = task;
+    this.events = events;
     store = state.store();
   }
 
@@ -571,10 +573,17 @@ final class SendOutcomes {
   }
 
   private void answerTickets(Outgoing send) {
-    tickets
-        .removeAll(send.id())
-        .forEach(
-            ticket -> state.steps().afterCommit(() -> ticket.watcher.onSettled(send.outcome())));
+    List<Ticket> waiting = tickets.removeAll(send.id());
+    Runnable answer =
+        () ->
+            waiting.forEach(
+                ticket ->
+                    state.steps().afterCommit(() -> ticket.watcher.onSettled(send.outcome())));
+    if (send.intent() instanceof Outgoing.Change && send.outcome() instanceof Outcome.Saved saved) {
+      events.onceWitnessed(saved.index(), answer);
+    } else {
+      answer.run();
+    }
     task.soon();
   }
 }

@@ -108,11 +108,32 @@ public final class ErasureScout {
       return;
     }
     if (ahead.state().access().isMember(state.user()) || ahead.state().head().index() < erased) {
-      throw new BrokenChain(erased, Fault.MISSING_BODY);
+      if (!gap.isClosed() && !state.isRestored()) {
+        throw new BrokenChain(erased, Fault.MISSING_BODY);
+      }
+      reading = true;
+      state.ask(task, RangeFetch.read(state.id(), erased, 1), this::onReadAgain);
+      return;
     }
     // The order may lie past this user's removal. The messages will show as unreadable.
     intake.allowErasure(ahead.state().head().index() + 1, false);
     end();
+  }
+
+  /** A restore may have taken the order since, and with it the erasure or the entry itself. */
+  private void onReadAgain(RelayFrame reply) {
+    reading = false;
+    try {
+      if (reply.hasDelivery()
+          && reply.getDelivery().getEntriesCount() > 0
+          && EntryPage.of(state.id(), reply.getDelivery()).lastErased() == erased) {
+        throw new BrokenChain(erased, Fault.MISSING_BODY);
+      }
+    } catch (BrokenChain broken) {
+      state.brokenLink(broken);
+    }
+    end();
+    gap.fail();
   }
 
   boolean hasEnded() {

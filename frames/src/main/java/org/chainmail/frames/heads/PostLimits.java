@@ -28,5 +28,11 @@ public final class PostLimits {
   /** In the question about one conversation. */
   public static final int REVOKED_DEVICES = 16;
 
+  /** In one report. */
+  public static final int RULINGS = 4;
+
+  /** Of one conversation. An honest relay takes one for each restore. */
+  public static final int SUCCESSORS = 8;
+
   private PostLimits() {}
 }

@@ -13,6 +13,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
@@ -46,6 +47,24 @@ class ForkTest extends Story {
 
     assertThat(compare(alice, bob)).hasOnlyElementsOfType(Comparison.Forked.class);
     awaitEvidence(alice, bob);
+  }
+
+  @Test
+  void aMemberWhoWasAwayIsForkedThoughTheGuiltyKeyHasBeenRevoked() throws IOException {
+    Device carol = hospital.device("carol");
+    ward = create(alice, bob, carol);
+    say(alice, "good morning");
+    awaitTexts(carol, "good morning");
+    RestoreStory.goOffline(carol);
+    relay.fork(ward, bob.user());
+    writeAtOnce();
+    awaitEvidence(alice, bob);
+    Certificate guilty = hospital.node().certificate();
+    hospital.authority().revoke(guilty.subject(), guilty.id());
+
+    carol.resume();
+
+    awaitEvidence(carol);
   }
 
   @Test
@@ -223,14 +242,14 @@ class ForkTest extends Story {
         get(alice.found(NewConversation.ofAdmins("Ward 7", List.of(bob.user(), eve.user()))));
     saved(founding);
     ward = founding.conversation().id();
-    saved(in(alice).remove(bob.user()));
+    inForce(alice, in(alice).remove(bob.user()));
     saved(in(alice).changeMembers(List.of(), List.of(new Control.Seat(bob.user(), true))));
     say(alice, "good morning");
     awaitTexts(bob, "good morning");
     hospital.stopWitness(0);
     relay.fork(ward, bob.user());
-    saved(in(alice).remove(new UserId("nobody")));
-    saved(in(bob).remove(eve.user()));
+    inForce(alice, in(alice).remove(new UserId("nobody")));
+    inForce(bob, in(bob).remove(eve.user()));
     return eve;
   }
 

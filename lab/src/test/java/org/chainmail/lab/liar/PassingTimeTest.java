@@ -36,7 +36,7 @@ class PassingTimeTest extends Story {
     assertThat(status(carol).waitingFor()).contains(Status.Wait.REVOCATION_LIST);
     in(carol).cancel(held.id());
     assertThat(get(held.settled())).isEqualTo(new Outcome.Refused(Refusal.CANCELLED));
-    assertThat(saved(in(carol).remove(bob.user())).index()).isGreaterThan(last);
+    assertThat(inForce(carol, in(carol).remove(bob.user())).index()).isGreaterThan(last);
     assertThat(texts(carol)).endsWith("after two hours");
   }
 

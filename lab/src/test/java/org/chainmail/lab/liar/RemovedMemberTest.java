@@ -71,7 +71,7 @@ class RemovedMemberTest extends Story {
     seat(eve.user(), true);
     seat(CAROL, false);
     Branch before = relay.trunk(ward);
-    saved(in(alice).remove(eve.user()));
+    inForce(alice, in(alice).remove(eve.user()));
     long secret = say(alice, "after the removal").index();
     Branch real = relay.trunk(ward);
     Control.Epoch epoch = (Control.Epoch) Control.of(real.entryAt(secret - 1));
@@ -132,7 +132,7 @@ class RemovedMemberTest extends Story {
     seat(eve.user(), true);
     seat(CAROL, false);
     Access withEve = relay.trunk(ward).state().access();
-    saved(in(alice).remove(eve.user()));
+    inForce(alice, in(alice).remove(eve.user()));
     say(alice, "after the removal");
     Branch real = relay.trunk(ward);
     long removal = real.head() - 2;
@@ -207,7 +207,7 @@ class RemovedMemberTest extends Story {
   }
 
   private Hash removeEveAddCarolAndWrite() {
-    saved(in(alice).remove(eve.user()));
+    inForce(alice, in(alice).remove(eve.user()));
     seat(CAROL, false);
     return epochOf(say(alice, "after the removal").index());
   }

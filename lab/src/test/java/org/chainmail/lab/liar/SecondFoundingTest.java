@@ -34,7 +34,7 @@ class SecondFoundingTest extends Story {
   @Test
   void itProvesNoKey() throws IOException {
     Branch before = relay.trunk(ward);
-    saved(in(alice).remove(eve.user()));
+    inForce(alice, in(alice).remove(eve.user()));
     long index = say(alice, "after the removal").index();
     Control.Epoch secret = (Control.Epoch) Control.of(relay.trunk(ward).entryAt(index - 1));
 
@@ -47,7 +47,8 @@ class SecondFoundingTest extends Story {
 
   @Test
   void itGivesNoTitle() {
-    saved(in(alice).remove(bob.user())); // So that no joiner fetches entry 0 to seal under it.
+    inForce(
+        alice, in(alice).remove(bob.user())); // So that no joiner fetches entry 0 to seal under it.
     EpochKey key = EpochKey.generate(Entropy.SOURCE);
     relay.store(ward, Forger.wrap(ward, key, carolsName.device()));
     Sealing.EpochSecrets secrets =

@@ -103,6 +103,15 @@ abstract class Story {
     }
   }
 
+  /** For a change that the relay saves while no witness is there to record it. */
+  static Outcome.Saved inForce(Device device, Send change) {
+    return (Outcome.Saved)
+        eventually()
+            .until(
+                () -> get(device.outcome(change.id())).orElse(Outcome.PENDING),
+                Outcome.Saved.class::isInstance);
+  }
+
   static Outcome.Saved saved(Send send) {
     Outcome outcome = get(send.settled());
     assertThat(outcome).isInstanceOf(Outcome.Saved.class);

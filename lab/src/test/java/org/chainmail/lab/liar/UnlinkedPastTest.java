@@ -50,7 +50,7 @@ class UnlinkedPastTest extends Story {
     Forger eve = new Forger(hospital.enrol("eve", "eve"));
     saved(in(alice).changeMembers(List.of(), List.of(new Control.Seat(eve.user(), true))));
     Access withEve = relay.trunk(ward).state().access();
-    saved(in(alice).remove(eve.user()));
+    inForce(alice, in(alice).remove(eve.user()));
     var carolsKeys = hospital.enrol("carol", "carol");
     saved(in(alice).add(CAROL));
     say(alice, "after the removal");

@@ -84,4 +84,12 @@ class DisasterWard extends RestorableWard {
     world.runFor(Duration.ofMinutes(1));
     return outcomes.isEmpty() ? Outcome.PENDING : outcomes.getFirst();
   }
+
+  void passDays(int days) {
+    Stream.of(site.authority().machine(), sister.machine(), doctor.machine(), nurse.machine())
+        .forEach(machine -> machine.shiftClock(Duration.ofDays(days).toMillis()));
+    world.runFor(Duration.ofSeconds(30));
+    enrol("porter").revoke(); // Only then does this authority sign a new head.
+    world.runFor(Duration.ofSeconds(30));
+  }
 }

@@ -485,7 +485,9 @@ class FoundAfterRestoresTest extends SimulatedWard {
   void nobodyVouchesForHerOwnSeatByFoundingTheSuccessor() {
     SimulatedDevice agency = restoreWhileOnlyTheNurseDoubtsAnAddition();
 
+    nurse.run(DeviceCore::suspend); // Or it could put her out before her message lands.
     send(agency, "founds the successor");
+    nurse.run(DeviceCore::resume);
     send(nurse, "not for the agency");
 
     assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);

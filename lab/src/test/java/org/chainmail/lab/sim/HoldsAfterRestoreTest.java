@@ -2,11 +2,14 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.content.Content;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,5 +54,52 @@ class HoldsAfterRestoreTest extends DisasterWard {
     assertThat(summaryOn(nurse, newestOn(nurse)).members())
         .containsKey(new UserId("auditor"))
         .doesNotContainKey(keeper.user());
+  }
+
+  @Test
+  void aHoldThatOnlyTheWitnessHasForbidsErasure() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, doctor, nurse);
+    outcomeOf(keeper, new Control.Hold(true));
+    keeper.machine().kill();
+    restore(backup);
+    wake(sister, doctor, nurse);
+
+    assertThat(outcomeOf(sister, new Control.Erase(3))).isEqualTo(ON_HOLD);
+    assertThat(summaryOn(nurse, newestOn(nurse)).charter().held()).isTrue();
+  }
+
+  @Test
+  void membersGiveAHoldToAWitnessThatHasLostItsDisk() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    outcomeOf(keeper, new Control.Hold(true));
+    keeper.machine().kill();
+    for (SimulatedWitness witness : site.witnesses()) {
+      witness.machine().kill();
+      witness.machine().disk().wipe();
+      witness.start();
+    }
+    world.runFor(Duration.ofMinutes(1));
+    doctor.machine().kill();
+    restore(backup);
+    wake(sister, nurse);
+
+    assertThat(outcomeOf(sister, new Control.Erase(3))).isEqualTo(ON_HOLD);
+  }
+
+  @Test
+  void aDeviceErasesNoCopyWhileTheWitnessCannotSayThatThereIsNoHold() {
+    outcomeOf(sister, new Control.Erase(3));
+    passDays(1);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+
+    passDays(16);
+    assertThat(wordsOn(nurse)).containsExactly("evidence");
+
+    site.witnesses().forEach(SimulatedWitness::start);
+    settle();
+    passDays(1);
+    assertThat(wordsOn(nurse)).doesNotContain("evidence");
   }
 }

@@ -46,6 +46,19 @@ class RevokedNodeKeysTest extends DisasterWard {
   }
 
   @Test
+  void aReaderIsStillToldWhatTheRestoreLost() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    send(doctor, "stop dose");
+    doctor.machine().kill();
+    restoreWithNewKeys(backup);
+
+    wake(nurse);
+
+    assertThat(summaryOn(nurse, ward).status().missing()).isPresent();
+  }
+
+  @Test
   void aNewDeviceWritesInALongWardThatHasBeenQuietSince() {
     fill();
     replaceKeys().forEach(site.authority()::revoke);

@@ -143,7 +143,8 @@ final class Screening {
       // The shard checks the rest, against the old chain.
       LateErasure order = LateErasure.decode(shown.getLateErasure().toByteArray());
       requireAuthentic(order.receipt());
-      if (isRevoked.test(order.receipt().node().id())) {
+      // A lost order is taken as any lost entry is. A successor can sign for its own again.
+      if (!order.isInItsPart() && isRevoked.test(order.receipt().node().id())) {
         throw new MalformedException("the key that signed its receipt has been revoked");
       }
       return order.part().shard();

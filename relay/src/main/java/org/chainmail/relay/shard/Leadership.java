@@ -210,14 +210,23 @@ final class Leadership {
             .setAtMillis(services.scheduler().wallMillis())
             .setChunk(chunk);
     return stored(() -> requirePlaceFor(caller.user(), chunk))
-        .thenCompose(_ -> save(caller, chunk.getConversation(), put));
+        .thenCompose(_ -> sequencer.commit(List.of(put.build())))
+        .thenApply(_ -> DONE);
+  }
+
+  /** Then a former member may hold the last copy of a file or a key. */
+  private boolean isClosed() {
+    return services.cluster().mayHaveLostData(shard);
   }
 
   private RelayFrame requirePlaceFor(UserId user, PutChunk chunk) {
-    if (LateOrders.coverAllOf(store, Protos.conversation(chunk.getConversation()))) {
+    ByteString conversation = chunk.getConversation();
+    var _ = isClosed() ? reads.asReader(user, conversation) : reads.asMember(user, conversation);
+    if (LateOrders.coverAllOf(store, Protos.conversation(conversation))) {
       throw new RequestRefused(Failure.Reason.NOT_FOUND, "this part has been erased");
     }
-    if (!store.chunks().hasRoomFor(user)) {
+    // What is handed back is never cited, and only the user's budget bounds it.
+    if ((chunk.getDraft() || !isClosed()) && !store.chunks().hasRoomFor(user)) {
       throw new RequestRefused(
           Failure.Reason.FORBIDDEN,
           "you already have %d chunks here that no message cites".formatted(Limits.UNCITED_CHUNKS));
@@ -246,7 +255,10 @@ final class Leadership {
         op().setDevice(id(caller)).setUser(caller.user().name()).setGrant(grant).build();
     return stored(
             () -> {
-              var _ = reads.asGranter(caller.user(), grant, services.directory());
+              var _ =
+                  isClosed()
+                      ? reads.asReader(caller.user(), conversation)
+                      : reads.asGranter(caller.user(), grant, services.directory());
               return wishingUsers(grant);
             })
         .thenCompose(
@@ -325,8 +337,7 @@ final class Leadership {
     }
     Receipt receipt = Receipt.decode(shown.getReceipt().toByteArray());
     // A closed shard has nothing left to freeze, and its lost hosts' keys are often revoked.
-    if (services.directory().isRevoked(receipt.node().id())
-        && !services.cluster().mayHaveLostData(shard)) {
+    if (services.directory().isRevoked(receipt.node().id()) && !isClosed()) {
       throw new RequestRefused(
           Failure.Reason.MALFORMED, "the key that signed the receipt has been revoked");
     }
@@ -358,7 +369,7 @@ final class Leadership {
                 return CompletableFuture.completedFuture(DONE);
               }
               // After a restore that is expected of every conversation that members hand back.
-              if (!services.cluster().mayHaveLostData(shard)) {
+              if (!isClosed()) {
                 LOG.error(
                     "Freezing {}: this shard lacks entry {}, for which {} gave a receipt",
                     conversation,

@@ -245,6 +245,11 @@ final class Reads {
     return state;
   }
 
+  /** The state of a conversation that a user belongs to, or once did. */
+  ChainState asReader(UserId user, ByteString conversation) {
+    return view(user, conversation).state;
+  }
+
   /** A member may give keys to anyone. A former keeper must still give them to the next. */
   ChainState asGranter(UserId user, Grant grant, DirectoryState directory) {
     ChainState state = view(user, grant.getConversation()).state;

@@ -6,6 +6,7 @@ import org.chainmail.protocol.ChainRules;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Fault;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.History;
 import org.chainmail.protocol.Verdict;
@@ -24,11 +25,27 @@ public sealed interface Extension {
 
   /** Runs the chain's rules over entries whose signatures were checked at the gateway. */
   static Extension of(ChainState state, List<Entry> entries, History history) {
+    return of(state, entries, history, 0);
+  }
+
+  /** Messages before {@code erasedBefore} may lack their bodies. */
+  static Extension of(ChainState state, List<Entry> entries, History history, long erasedBefore) {
     List<Verdict.Extends> steps = new ArrayList<>(entries.size());
     long first = state.head().index() + 1;
     History withRun =
-        index ->
-            index < first ? history.hashAt(index) : steps.get((int) (index - first)).link().hash();
+        new History() {
+          @Override
+          public Hash hashAt(long index) {
+            return index < first
+                ? history.hashAt(index)
+                : steps.get((int) (index - first)).link().hash();
+          }
+
+          @Override
+          public long erasedBefore() {
+            return erasedBefore;
+          }
+        };
     ChainState current = state;
     for (Entry entry : entries) {
       switch (ChainRules.extendUnsigned(current, entry, withRun)) {

@@ -5,7 +5,10 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.LateErasure;
 import org.chainmail.storage.Changes;
 
-/** Successors' orders to erase restored conversations, kept so that readers can check them. */
+/**
+ * Orders to erase restored conversations that their chains lack, kept so that readers can check
+ * them.
+ */
 public final class LateOrders {
   private LateOrders() {}
 
@@ -23,14 +26,19 @@ public final class LateOrders {
       changes.put(Table.LATE_ORDER, key(old), encoded);
     }
     Eraser.order(old, from, Math.min(order.before(), store.summary(old).length()), changes);
-    if (from < order.before() && order.before() >= store.summary(old).length()) {
+    if (from < order.before() && coversAll(store, order)) {
       store.chunks().eraseUncited(old, changes);
     }
   }
 
   /** Whether no body is left there that could name a file. */
   public static boolean coverAllOf(ChainStore store, ConversationId old) {
-    return of(store, old).filter(it -> it.before() >= store.summary(old).length()).isPresent();
+    return of(store, old).filter(order -> coversAll(store, order)).isPresent();
+  }
+
+  /** An order in the part itself may have messages after it, which have yet to come back. */
+  private static boolean coversAll(ChainStore store, LateErasure order) {
+    return !order.isInItsPart() && order.before() >= store.summary(order.part()).length();
   }
 
   /** An order could not erase what the relay lacked. These entries have since been handed back. */

@@ -178,7 +178,7 @@ public final class Transaction {
     ChainRecord chain = chains.edit(conversation.founding());
     JudgedRun fitting = null;
     if (isOpenAt(chain, Protos.headBefore(run.getIndex(), run.getPrevious()))) {
-      fitting = judged.isEmpty() ? judge(conversation, run) : judged.getFirst();
+      fitting = judged.isEmpty() ? judge(conversation, run, 0) : judged.getFirst();
     }
     long bytes = fitting == null ? 0 : land(chain, fitting, push);
     if (fitting == null || bytes == 0) {
@@ -206,7 +206,10 @@ public final class Transaction {
             .setPrevious(Protos.bytes(head.hash()))
             .addAllEntries(lost.getEntriesList().subList((int) held, lost.getEntriesCount()))
             .build();
-    JudgedRun fitting = chain.endsAt(head) ? judge(conversation, rest) : null;
+    JudgedRun fitting =
+        chain.endsAt(head)
+            ? judge(conversation, rest, LateOrders.erasedBefore(store, conversation))
+            : null;
     if (fitting != null && land(chain, fitting, true) > 0) {
       long end = lost.getIndex() + lost.getEntriesCount();
       write(
@@ -216,10 +219,10 @@ public final class Transaction {
   }
 
   /** For a run that is signed for the head. Null if it breaks the rules, or is of another shard. */
-  private @Nullable JudgedRun judge(ConversationId conversation, Append run) {
+  private @Nullable JudgedRun judge(ConversationId conversation, Append run, long erasedBefore) {
     List<Entry> entries = Protos.entries(conversation, run.getEntriesList());
     ChainState state = store.chain(store.conversation(conversation.founding())).state();
-    return Extension.of(state, entries, store.entries(conversation)::hashAt)
+    return Extension.of(state, entries, store.entries(conversation)::hashAt, erasedBefore)
             instanceof Extension.Fits fits
         ? new JudgedRun(run, entries, fits)
         : null;

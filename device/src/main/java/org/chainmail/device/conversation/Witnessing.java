@@ -1,0 +1,193 @@
+package org.chainmail.device.conversation;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.KnownSuccessor;
+import org.chainmail.device.chain.StoredChain;
+import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.heads.Kept;
+import org.chainmail.device.step.Steps;
+import org.chainmail.frames.Protos;
+import org.chainmail.frames.heads.PostLimits;
+import org.chainmail.frames.heads.RosterChange;
+import org.chainmail.frames.heads.Ruling;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Merkle;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.wire.relay.ProvenEntry;
+import org.chainmail.wire.witness.RosterProof;
+
+/**
+ * Has the witness keep what a restore must not undo: removals, demotions and {@linkplain Ruling
+ * rulings}. They take effect once they are saved, but nobody is told that they are done before
+ * this.
+ */
+final class Witnessing {
+  private static final String NOTE = "rulings/";
+  private static final long FIRST_PAUSE_MILLIS = 500;
+  private static final long LONGEST_PAUSE_MILLIS = 8000;
+
+  private final HeadChecks heads;
+  private final ActiveConversations conversations;
+  private final DeviceStore store;
+  private final Multiset<ConversationId> awaited = HashMultiset.create(0);
+
+  /** The indexes of a chain's newest hold and furthest order to erase. 0 stands for none. */
+  private record Newest(long hold, long order) {
+    static Newest of(ConversationId id, DeviceStore store) {
+      return store.note(NOTE + id, in -> new Newest(in.u64(), in.u64())).orElse(new Newest(0, 0));
+    }
+  }
+
+  Witnessing(HeadChecks heads, ActiveConversations conversations, DeviceStore store) {
+    this.heads = heads;
+    this.conversations = conversations;
+    this.store = store;
+  }
+
+  /** For a verified hold or order, so that any member can give it to a witness that lacks it. */
+  void onVerified(StoredEntry stored, ConversationState state) {
+    Newest was = Newest.of(state.id(), store);
+    Control control = Control.of(stored.entry());
+    long hold = control.equals(new Control.Hold(true)) ? stored.index() : was.hold;
+    boolean furthest = control.equals(new Control.Erase(state.view().access().erasedBefore()));
+    store.putNote(
+        NOTE + state.id(),
+        new Encoder().u64(hold).u64(furthest ? stored.index() : was.order).toBytes());
+  }
+
+  List<RosterProof> rulingsAfter(ConversationId id, long index) {
+    Newest newest = Newest.of(id, store);
+    Stream<RosterProof> own =
+        Stream.of(newest.hold, newest.order)
+            .filter(at -> at > Math.max(0, index))
+            .flatMap(at -> proof(id, at).stream());
+    Optional<RosterProof> successor =
+        index >= 0
+            ? Optional.empty()
+            : KnownSuccessor.of(id, store).successor().flatMap(next -> proof(next, 0));
+    return Stream.concat(own, successor.stream()).toList();
+  }
+
+  boolean isAwaitedIn(ConversationId id) {
+    return awaited.contains(id);
+  }
+
+  /** Runs at once for any other entry, and where the hospital has no witness. */
+  void onceKept(ConversationId id, long index, Runnable then) {
+    Entry entry =
+        store.entries(id, index, index).stream().map(StoredEntry::entry).findAny().orElse(null);
+    ConversationId subject = entry == null ? null : subjectOf(entry).orElse(null);
+    if (subject == null || !heads.hasWitness()) {
+      then.run();
+      return;
+    }
+    awaited.add(id);
+    post(
+        id,
+        index,
+        subject,
+        FIRST_PAUSE_MILLIS,
+        () -> {
+          awaited.remove(id);
+          conversations.review(id).state.markChanged();
+          then.run();
+        });
+  }
+
+  private static Optional<ConversationId> subjectOf(Entry entry) {
+    if (entry.header().kind() == Kind.MEMBERS
+        && Control.of(entry) instanceof Control.Members change) {
+      RosterChange read = new RosterChange(entry, Head.NONE, change);
+      return Optional.of(entry.header().conversation())
+          .filter(_ -> !read.removed().isEmpty() || !read.demoted().isEmpty());
+    }
+    return Ruling.subjectOf(entry);
+  }
+
+  private void post(
+      ConversationId id, long index, ConversationId subject, long pause, Runnable then) {
+    RosterProof proof = proof(id, index).orElse(null);
+    Receipt head = conversations.get(subject).state.view().receipt();
+    if (proof == null || head == null) {
+      then.run(); // Only a device that has the old part can name its successor.
+      return;
+    }
+    Entry entry = store.entries(id, index, index).getFirst().entry();
+    boolean ofMembers = entry.header().kind() == Kind.MEMBERS;
+    heads
+        .rounds()
+        .post(
+            head,
+            ofMembers ? List.of(proof.getEntry()) : List.of(),
+            ofMembers ? List.of() : List.of(proof));
+    heads.kept(
+        subject,
+        ofMembers ? index - 1 : Long.MAX_VALUE,
+        answer -> {
+          if (answer.filter(kept -> holds(kept, proof, subject, ofMembers)).isPresent()) {
+            then.run();
+            return;
+          }
+          if (answer.isPresent()) {
+            // The witness takes no receipt whose key has been revoked.
+            conversations.get(id).gap.refresh();
+            conversations.get(subject).gap.refresh();
+          }
+          Steps steps = conversations.get(id).state.steps();
+          steps
+              .task(() -> post(id, index, subject, Math.min(2 * pause, LONGEST_PAUSE_MILLIS), then))
+              .in(steps.jittered(pause));
+        });
+  }
+
+  private static boolean holds(
+      Kept kept, RosterProof proof, ConversationId subject, boolean ofMembers) {
+    if (ofMembers) {
+      Head head = RosterChange.provedBy(proof, subject).head();
+      return kept.removals().stream().anyMatch(removal -> removal.head().equals(head));
+    }
+    Ruling own = Ruling.provedBy(proof, subject);
+    return kept.rulings().stream().anyMatch(ruling -> ruling.covers(own))
+        || kept.of(own.kind()).size() >= PostLimits.SUCCESSORS;
+  }
+
+  private Optional<RosterProof> proof(ConversationId id, long index) {
+    View view = conversations.view(id);
+    Receipt receipt = view == null ? null : view.receipt();
+    if (view == null || receipt == null) {
+      return Optional.empty();
+    }
+    StoredChain chain = new StoredChain(store, view, receipt);
+    return store.entries(id, index, index).stream()
+        .filter(_ -> index >= chain.firstIndex())
+        .map(
+            stored ->
+                RosterProof.newBuilder()
+                    .setReceipt(Protos.bytes(receipt.encode()))
+                    .setEntry(
+                        ProvenEntry.newBuilder()
+                            .setIndex(index)
+                            .setPrevious(Protos.bytes(stored.previous()))
+                            .setEntry(Protos.bytes(stored.entry().encode()))
+                            .addAllPath(
+                                Lists.transform(
+                                    Merkle.path(chain.tree(), index, receipt.head().index() + 1),
+                                    Protos::bytes)))
+                    .build())
+        .findAny();
+  }
+}

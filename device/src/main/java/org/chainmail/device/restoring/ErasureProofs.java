@@ -1,0 +1,124 @@
+package org.chainmail.device.restoring;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Seats;
+import org.chainmail.device.chain.StoredChain;
+import org.chainmail.device.conversation.ActiveConversation;
+import org.chainmail.device.conversation.ActiveConversations;
+import org.chainmail.device.roster.RosterStep;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.Merkle;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.RestoreNotice;
+import org.chainmail.protocol.UserId;
+
+/** Proves an order to erase to a closed shard, whose chain does not hold it. */
+record ErasureProofs(ActiveConversations conversations) {
+  /** {@code foundings} lead from the part to the successor that holds the order. */
+  LateErasure ofSuccessorsOrder(StoredEntry order, List<Entry> foundings, ConversationId part) {
+    ConversationState holder = stateOf(order.entry());
+    StoredChain chain = chainOf(holder);
+    Optional<StoredEntry> release =
+        conversations.get(part).state.view().access().charter().held()
+            ? holder.lastOf(Kind.HOLD, chain.firstIndex(), order.index())
+            : Optional.empty();
+    return new LateErasure(
+        foundings,
+        appointments(order, Lists.transform(foundings, this::stateOf)),
+        chain.receipt(),
+        placed(order, chain),
+        release.map(it -> placed(it, chain)));
+  }
+
+  /** The part's own furthest order, if it is among the entries from an index on. */
+  Optional<LateErasure> ofLostOrder(ConversationState part, long from, RestoreNotice notice) {
+    StoredChain chain = chainOf(part);
+    Control furthest = new Control.Erase(part.view().access().erasedBefore());
+    Optional<StoredEntry> found = part.lastOf(Kind.ERASE, from, part.view().head().index());
+    while (found.isPresent() && !Control.of(found.get().entry()).equals(furthest)) {
+      found = part.lastOf(Kind.ERASE, from, found.get().index() - 1);
+    }
+    return found.map(
+        order ->
+            new LateErasure(
+                List.of(),
+                appointments(order, List.of(part)),
+                chain.receipt(),
+                placed(order, chain),
+                part.lastOf(Kind.HOLD, from, order.index()).map(it -> placed(it, chain)),
+                Optional.of(notice)));
+  }
+
+  /** Under the newest receipt that the device has, since the first one's key may be revoked. */
+  LateErasure renewed(LateErasure proof) {
+    ActiveConversation holder = conversations.get(proof.receipt().conversation());
+    if (proof.isInItsPart()
+        || !holder.state.revocationNews().isRevoked().test(proof.receipt().node().id())) {
+      return proof;
+    }
+    holder.gap.refresh();
+    long index = proof.order().index();
+    return holder.state.entries(index, index).stream()
+        .filter(_ -> index > chainOf(holder.state).firstIndex())
+        .map(order -> ofSuccessorsOrder(order, proof.foundings(), proof.part()))
+        .findAny()
+        .orElse(proof);
+  }
+
+  /** Back from the order: each appointment of whoever made the later one, and the newest policy. */
+  private static List<LateErasure.Placed> appointments(
+      StoredEntry order, List<ConversationState> parts) {
+    List<LateErasure.Placed> found = new ArrayList<>();
+    UserId admin = order.entry().sender().subject();
+    boolean hasPolicy = false;
+    for (ConversationState part : parts.reversed()) {
+      boolean holdsOrder = part.id().equals(order.entry().header().conversation());
+      for (RosterStep step : part.roster().steps().reversed()) {
+        if (holdsOrder && step.index() > order.index()) {
+          continue;
+        }
+        boolean appoints =
+            step.needsAdmin()
+                && Seats.addedBy(step.control()).contains(new Control.Seat(admin, true));
+        boolean policy = !hasPolicy && step.warrant().orElse(null) instanceof RecordsPolicy;
+        admin = appoints ? step.sender() : admin;
+        hasPolicy |= policy;
+        if (appoints || policy) {
+          part.entries(step.index(), step.index())
+              .forEach(stored -> found.addFirst(placed(stored, List.of())));
+        }
+      }
+    }
+    return found;
+  }
+
+  private ConversationState stateOf(Entry entry) {
+    return conversations.get(entry.header().conversation()).state;
+  }
+
+  private static StoredChain chainOf(ConversationState state) {
+    return state.chain(Objects.requireNonNull(state.view().receipt()));
+  }
+
+  private static LateErasure.Placed placed(StoredEntry stored, StoredChain chain) {
+    return placed(
+        stored, Merkle.path(chain.tree(), stored.index(), chain.receipt().head().index() + 1));
+  }
+
+  private static LateErasure.Placed placed(StoredEntry stored, List<Hash> path) {
+    return new LateErasure.Placed(
+        new Head(stored.index() - 1, stored.previous()), stored.entry(), path);
+  }
+}

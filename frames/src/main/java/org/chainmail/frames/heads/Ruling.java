@@ -1,0 +1,82 @@
+package org.chainmail.frames.heads;
+
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.protocol.Trust;
+import org.chainmail.wire.relay.ProvenEntry;
+import org.chainmail.wire.witness.RosterProof;
+
+/**
+ * A saved entry that must outlast a restore, other than a change of members: a legal hold, an order
+ * to erase, or the founding of a restored conversation's successor.
+ *
+ * @param path from the entry to the receipt's root
+ */
+public record Ruling(Head previous, Entry entry, List<Hash> path, Receipt receipt) {
+  /** The conversation that it rules on, which for a founding is the predecessor. */
+  public static Optional<ConversationId> subjectOf(Entry entry) {
+    if (entry.header().kind() == Kind.MESSAGE) {
+      return Optional.empty();
+    }
+    return switch (Control.of(entry)) {
+      case Control.Hold(boolean held) when held -> Optional.of(entry.header().conversation());
+      case Control.Erase _ -> Optional.of(entry.header().conversation());
+      case Control.Found found when found.notice().isPresent() && entry.isFounding() ->
+          found.predecessor().map(Control.Predecessor::conversation);
+      default -> Optional.empty();
+    };
+  }
+
+  /**
+   * Checks no signature.
+   *
+   * @throws MalformedException unless it is a ruling on the conversation, under its receipt
+   */
+  public static Ruling provedBy(RosterProof proof, ConversationId subject) {
+    Receipt receipt = Receipt.decode(proof.getReceipt().toByteArray());
+    ProvenEntry proven = proof.getEntry();
+    Ruling ruling =
+        new Ruling(
+            Protos.headBefore(proven.getIndex(), proven.getPrevious()),
+            Entry.decode(receipt.conversation(), proven.getEntry().toByteArray()),
+            Protos.hashes(proven.getPathList()),
+            receipt);
+    if (!subjectOf(ruling.entry).equals(Optional.of(subject))
+        || !receipt.statement().includes(ruling.head(), ruling.path)) {
+      throw new MalformedException("the entry is not proved to rule on this conversation");
+    }
+    return ruling;
+  }
+
+  public boolean isAuthentic(Trust trust) {
+    return receipt.isAuthentic(trust) && entry.isAuthentic(head(), trust);
+  }
+
+  public Head head() {
+    return entry.headAfter(previous);
+  }
+
+  public Kind kind() {
+    return entry.header().kind();
+  }
+
+  /** Whether it makes the other needless. */
+  public boolean covers(Ruling other) {
+    return kind() == other.kind()
+        && switch (Control.of(entry)) {
+          case Control.Erase(long before) ->
+              before >= ((Control.Erase) Control.of(other.entry)).before();
+          case Control.Hold _ -> previous.index() >= other.previous.index();
+          default -> receipt.conversation().equals(other.receipt.conversation());
+        };
+  }
+}

@@ -1,0 +1,13 @@
+# Messages were unreadable if the key's only holder had left
+
+**Found by.** A model that read the manual's limits. An independent check showed it on real processes.
+
+**How it showed.** After the backup an admin changed the key, wrote and left. Her device handed the messages back, and nobody could read them.
+
+**Cause.** Entries go back without their wraps. Members answer wishes for keys, but a former member hears none, and the relay took no wrap from her.
+
+**Fix.** A device that hands back a founding, an epoch or an addition wraps its keys again for the members, if it made that entry or has left. That debt is stored before the entry goes. A closed shard takes wraps from former members. Having every member do so was rejected: a ward of 400 would store 400 copies.
+
+**Test.** `HandBackTest.aKeyGoesBackThoughItsOnlyHolderHasLeft`.
+
+**What is left.** A key whose only holder is revoked stays lost. That device may be a thief's, and nodes do not admit it.

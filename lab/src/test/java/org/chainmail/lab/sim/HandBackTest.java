@@ -1,0 +1,160 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.client.Payload;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Content;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.frames.Protos;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.liar.Lie;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedNode;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Kind;
+import org.chainmail.wire.relay.Delivery;
+import org.junit.jupiter.api.Test;
+
+/** Whatever a device still holds goes back to a restored relay. */
+class HandBackTest extends DisasterWard {
+  private static final byte[] SCAN = "a scan".getBytes(StandardCharsets.UTF_8);
+
+  @Test
+  void aFileThatWasRefusedIsOfferedAgainEvenAfterARestart() {
+    List<Long> backup = relay.backUp();
+    Hash scan = sendScan(doctor);
+    loseAllSince(backup);
+    List<Runnable> makeRoom = relay.nodes().stream().map(SimulatedNode::fillDisk).toList();
+    resume();
+    doctor.machine().kill();
+    doctor.start();
+    settle();
+
+    makeRoom.forEach(Runnable::run);
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(fetch(nurse, ward, scan)).isEqualTo(SCAN);
+  }
+
+  @Test
+  void aFileGoesBackThoughItsSenderHasLeft() {
+    List<Long> backup = relay.backUp();
+    Hash scan = sendScan(doctor);
+    leave(doctor);
+
+    restore(backup);
+
+    assertThat(fetch(nurse, ward, scan)).isEqualTo(SCAN);
+  }
+
+  @Test
+  void aKeyGoesBackThoughItsOnlyHolderHasLeft() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    change(doctor, new Control.Members(List.of(sister.user()), List.of()));
+    send(doctor, "stop dose");
+    leave(doctor);
+    restore(backup);
+    doctor.machine().kill();
+
+    wake(nurse);
+
+    assertThat(wordsOn(nurse)).containsExactly("stop dose");
+  }
+
+  @Test
+  void messagesGoBackPastOneThatEveryDeviceHasErased() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    send(doctor, "to be erased");
+    send(doctor, "stop dose");
+    change(doctor, new Control.Erase(2));
+    SimulatedDevice tablet = enrol("doctor");
+    settle();
+    doctor.machine().kill();
+
+    restore(backup);
+    wake(nurse);
+
+    assertThat(wordsOn(nurse)).endsWith("stop dose").doesNotContain("to be erased");
+    assertThat(summaryOn(nurse, ward).status().alarms()).isEmpty();
+    assertThat(summaryOn(tablet, ward).status().alarms()).isEmpty();
+  }
+
+  @Test
+  void aMessageThatWaitedThroughARestoreTakesItsFileAlong() {
+    Hash scan = await(doctor, (it, done) -> it.conversation(ward).chunks().put(SCAN, true, done));
+    restore(relay.backUp());
+    doctor.setLie(ServerRole.RELAY, HandBackTest::withoutMessages);
+    doctor.run(
+        it ->
+            it.conversation(ward).send(Payload.ofText("the scan"), citing(scan), SendWatcher.NONE));
+    settle();
+    assertThat(wordsOn(nurse)).containsExactly("the scan");
+
+    change(nurse, new Control.Erase(1));
+
+    assertThat(fetch(nurse, newestOn(nurse), scan)).isEqualTo(SCAN);
+  }
+
+  /** The sender never hears that its message was saved. */
+  private static List<byte[]> withoutMessages(byte[] frame) {
+    Delivery delivery = Lie.parse(frame).getDelivery();
+    boolean isMessage =
+        delivery.getEntriesCount() > 0
+            && Protos.entries(
+                    Protos.conversation(delivery.getConversation()), delivery.getEntriesList())
+                .stream()
+                .anyMatch(entry -> entry.header().kind() == Kind.MESSAGE);
+    return isMessage ? List.of() : List.of(frame);
+  }
+
+  @Test
+  void aRestoreThatTakesAnOrderToEraseInMidReadRaisesNoAlarm() {
+    suspend(nurse, sister);
+    send(doctor, "give dose");
+    List<Long> backup = relay.backUp();
+    change(doctor, new Control.Erase(2));
+    doctor.machine().kill();
+    int[] pages = {0};
+    nurse.setLie(
+        ServerRole.RELAY,
+        frame ->
+            Lie.parse(frame).getDelivery().getEntriesCount() > 0 && pages[0]++ > 0
+                ? List.of()
+                : List.of(frame));
+    wake(nurse);
+
+    relay.nodes().forEach(node -> node.machine().kill());
+    settle();
+    nurse.setLie(ServerRole.RELAY, List::of);
+    loseAllSince(backup);
+
+    assertThat(wordsOn(nurse)).containsExactly("give dose");
+    assertThat(summaryOn(nurse, ward).status().alarms()).isEmpty();
+  }
+
+  private Hash sendScan(SimulatedDevice sender) {
+    Hash scan = await(sender, (it, done) -> it.conversation(ward).chunks().put(SCAN, true, done));
+    post(sender, ward, Content.of("the scan"), citing(scan));
+    return scan;
+  }
+
+  private static SendOptions citing(Hash chunk) {
+    return PATIENT.withChunks(List.of(chunk));
+  }
+
+  private byte[] fetch(SimulatedDevice reader, ConversationId part, Hash chunk) {
+    return await(reader, (it, done) -> it.conversation(part).chunks().get(chunk, done));
+  }
+
+  private void leave(SimulatedDevice member) {
+    change(member, new Control.Members(List.of(member.user()), List.of()));
+  }
+}

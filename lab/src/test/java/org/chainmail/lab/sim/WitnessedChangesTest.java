@@ -1,0 +1,91 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Status;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Content;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
+import org.chainmail.protocol.Control;
+import org.junit.jupiter.api.Test;
+
+/** What a restore must not undo is done only once the witness keeps it. */
+class WitnessedChangesTest extends DisasterWard {
+  @Test
+  void aRemovalIsInForceAtOnceAndDoneOnceAWitnessHasIt() {
+    site.witnesses().forEach(witness -> witness.machine().kill());
+
+    assertThat(outcomeOf(doctor, new Control.Members(List.of(nurse.user()), List.of())))
+        .isEqualTo(Outcome.PENDING);
+    Summary meanwhile = summaryOn(doctor, ward);
+    assertThat(meanwhile.members()).doesNotContainKey(nurse.user());
+    assertThat(meanwhile.status().waitingFor()).contains(Status.Wait.RECORD);
+
+    site.witnesses().forEach(SimulatedWitness::start);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void aRemovalThatWasCalledDoneOutlastsAPowerCutEverywhere() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    Control removal = new Control.Members(List.of(nurse.user()), List.of());
+    doctor.run(it -> it.conversation(ward).change(removal, it.newSendId(), noted()));
+    while (outcomes.isEmpty()) {
+      world.runFor(Duration.ofMillis(1));
+    }
+    doctor.machine().kill();
+    site.witnesses().forEach(witness -> witness.machine().cutPower());
+    site.witnesses().forEach(SimulatedWitness::start);
+    restore(backup);
+    wake(sister, nurse);
+
+    post(sister, Content.of("not for the nurse"));
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(wordsOn(sister)).containsExactly("not for the nurse");
+    assertThat(summaryOn(sister, newestOn(sister)).members()).doesNotContainKey(nurse.user());
+  }
+
+  @Test
+  void aSuccessorThatASecondRestoreLostIsContinuedAndNotReplaced() {
+    List<Long> backup = relay.backUp();
+    restore(backup);
+    suspend(sister, nurse);
+    post(doctor, Content.of("give dose"));
+    doctor.machine().kill();
+    restore(backup);
+    wake(sister, nurse);
+
+    post(nurse, Content.of("stop dose"));
+    world.runFor(Duration.ofMinutes(1));
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(List.of(sister, doctor, nurse))
+        .allSatisfy(it -> assertThat(wordsOn(it)).containsExactly("give dose", "stop dose"));
+  }
+
+  @Test
+  void anOrderToEraseThatOnlyTheWitnessHasGoesBack() {
+    send(doctor, "to be erased");
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    outcomeOf(doctor, new Control.Erase(2));
+    doctor.machine().kill();
+    restore(backup);
+    wake(nurse);
+
+    SimulatedDevice tablet = enrol("sister");
+    settle();
+
+    assertThat(wordsOn(tablet)).doesNotContain("to be erased");
+    assertThat(summaryOn(tablet, ward).head().index()).isEqualTo(1);
+    assertThat(summaryOn(tablet, ward).status().alarms()).isEmpty();
+  }
+}

@@ -9,6 +9,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Overruled;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Spans;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Reading;
 import org.chainmail.cluster.Waiting;
@@ -49,7 +50,8 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
       boolean _ = Waiting.until(action.patience, () -> !device.isOnline() || !hasPendingRemark());
     }
     for (Overruled message : overruled) {
-      Outcome remark = device.outcome(message.remark().remarkId()).join().orElse(Outcome.PENDING);
+      Outcome remark =
+          device.outcome(Citation.remarkOn(message).remarkId()).join().orElse(Outcome.PENDING);
       action.tell(
           "#%d WAS SENT: it had already left when %s. %s To withdraw it, send with --correct %d."
               .formatted(

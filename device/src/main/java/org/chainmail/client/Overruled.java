@@ -1,6 +1,5 @@
 package org.chainmail.client;
 
-import org.chainmail.client.content.Citation;
 import org.chainmail.protocol.Hash;
 
 /**
@@ -8,11 +7,4 @@ import org.chainmail.protocol.Hash;
  *
  * @param stop {@link Refusal#CANCELLED} or {@link Refusal#EXPIRED}
  */
-public record Overruled(SendId id, Refusal stop, long index, Hash hash) {
-  /** What tells its readers so. */
-  public Citation remark() {
-    Citation.Kind kind =
-        stop == Refusal.CANCELLED ? Citation.Kind.CANCELLED : Citation.Kind.EXPIRED;
-    return new Citation(kind, index, hash);
-  }
-}
+public record Overruled(SendId id, Refusal stop, long index, Hash hash) {}

@@ -305,7 +305,7 @@ public final class ConversationCore {
 
   /** False for a remark, which nobody can act on wrongly. */
   private boolean explain(Overruled message) {
-    Citation cited = message.remark();
+    Citation cited = Citation.remarkOn(message);
     Outgoing earlier = parts.store.outgoing(cited.remarkId());
     if (earlier != null && !isWorthRepeating(earlier)) {
       return true;

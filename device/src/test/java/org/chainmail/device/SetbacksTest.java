@@ -12,6 +12,7 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.UnsentChange;
+import org.chainmail.client.content.Citation;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
@@ -89,7 +90,8 @@ class SetbacksTest {
     doctor.reachable = true;
     ward.pass(Duration.ofMinutes(1));
 
-    assertThat(doctor.outcomes.get(went.remark().remarkId())).isInstanceOf(Outcome.Saved.class);
+    assertThat(doctor.outcomes.get(Citation.remarkOn(went).remarkId()))
+        .isInstanceOf(Outcome.Saved.class);
     assertThat(nurse.texts).hasSize(2).doesNotContain("pulse 80");
   }
 

@@ -72,7 +72,8 @@ record DoubtfulMessages(Session session, Unfinished unfinished) implements Devic
                           it ->
                               tellReaders(
                                   message,
-                                  new Overruled(message.id(), stop, index, it.hash()).remark()))));
+                                  Citation.remarkOn(
+                                      new Overruled(message.id(), stop, index, it.hash()))))));
     }
   }
 

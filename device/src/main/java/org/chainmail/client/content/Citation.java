@@ -2,6 +2,8 @@ package org.chainmail.client.content;
 
 import java.util.List;
 import org.chainmail.client.Item;
+import org.chainmail.client.Overruled;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
@@ -29,6 +31,12 @@ public record Citation(Kind kind, long index, Hash hash) {
 
   public static Citation of(Kind kind, Item original) {
     return new Citation(kind, original.index(), original.hash());
+  }
+
+  /** What tells its readers that it went against its author's will. */
+  public static Citation remarkOn(Overruled message) {
+    Kind kind = message.stop() == Refusal.CANCELLED ? Kind.CANCELLED : Kind.EXPIRED;
+    return new Citation(kind, message.index(), message.hash());
   }
 
   /** A sender may cite anything, so readers check before they show a quotation. */

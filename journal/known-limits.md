@@ -68,7 +68,6 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A revocation can be hidden for up to 24 hours if relay and witness both lie | Inherent. It cannot be told from an outage of the authority, and a shorter time stops the hospital's chat sooner |
 | A revoked device's late addition stands if only new devices see it | Inherent, as nothing dates it. A new device that doubted it would doubt every founder who has replaced her phone |
 | A modified device can seat a former keeper, or pass over two heirs | Inherent in effect: that member could pass the history on anyway, and an heir already reads it |
-| A chat that has had a keeper stays covered when the policy narrows | *Not done*, and only after `--chats`. The authority could sign a second policy, with no keeper, for devices to apply in chats |
 | The relay sees who talks to whom, and messages' lengths. A receipt lets its holder follow heads at the witness | The first is inherent in a relay that checks the chain's rules. Padding is *not done*, as devices that are not upgraded could not read a padded body. Neither is a proof of membership at the witness |
 | The authority, the provider, an unused invitation and the page's host can each let someone in | Inherent. Somebody must say who is who, and a browser runs what it is served. The user's other devices give notice |
 
@@ -79,7 +78,6 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A relay and a witness that collude can hide a fork until members compare directly | Inherent. That is the bound of fork consistency |
 | A broken link cannot be proved to others, and an export cannot show that nothing came later | Inherent. The relay signs nothing false in the first, and the second is the future |
 | An extract's dates, title and disowned messages are its exporter's word | Dates are inherent, since no trusted clock dates an entry. Proving the other two with the roster's links is *not done* |
-| The Python verifier does not mark disowned messages | *Not done.* It needs a second implementation of the cut-off. `audit` marks them |
 | In a chain from 0.1.0, a former admin can hide her removal behind a first link | Inherent in what that release signed. It ends with the first linked entry |
 
 ## Erasure on devices

@@ -112,6 +112,8 @@ class Cutoffs:
             for user, _ in change.added:
                 self._unconfirmed.pop(user, None)
                 self._unconfirmed_admins.discard(user)
+            if isinstance(change.warrant, RecordsPolicy) and change.warrant.keeper:
+                self._unconfirmed.pop(change.warrant.keeper, None)
         else:
             self._unconfirmed_admins.update(step.promoted)
         if not upheld or any(user.startswith("@") for user in self._unconfirmed):

@@ -59,7 +59,12 @@ class LostRemoval:
     change: "Members"
 
 
-Warrant = Departures | Vacancy | RecordsPolicy | LostRemoval | Rota
+@dataclass(frozen=True)
+class Exemption:
+    policy: RecordsPolicy
+
+
+Warrant = Departures | Vacancy | RecordsPolicy | LostRemoval | Rota | Exemption
 
 
 @dataclass(frozen=True)
@@ -183,7 +188,7 @@ def _read_members(reader: Reader, may_have_warrant: bool = True) -> Members:
 
 
 def _read_warrant(reader: Reader) -> Warrant:
-    match reader.number(1, 6):
+    match reader.number(1, 7):
         case 0:
             return Departures(_read_revocations(reader, 1))
         case 1:
@@ -197,6 +202,8 @@ def _read_warrant(reader: Reader) -> Warrant:
             if not 1 <= len(services) <= MAX_CARRIED_REVOCATIONS:
                 raise Malformed("a list of services is empty or too long")
             return Vacancy(services)
+        case 6:
+            return Exemption(RecordsPolicy.read(reader))
     conversation, previous = reader.conversation(), reader.head()
     entry = parse(reader.blob(), Entry.read)
     if entry.kind == Kind.MEMBERS and entry.body is not None:

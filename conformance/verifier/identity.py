@@ -94,13 +94,15 @@ class Revocation:
 class RecordsPolicy:
     serial: int
     keeper: str | None
+    covers_chats: bool
     attestation: Attestation
 
     @staticmethod
     def read(reader: Reader) -> "RecordsPolicy":
         start = reader.offset
-        serial, keeper, _chats = reader.u64(), reader.optional(Reader.user), reader.flag()
-        return RecordsPolicy(serial, keeper, Attestation.finish("records-policy", reader, start))
+        serial, keeper, chats = reader.u64(), reader.optional(Reader.user), reader.flag()
+        attestation = Attestation.finish("records-policy", reader, start)
+        return RecordsPolicy(serial, keeper, chats, attestation)
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,19 @@ from typing import NamedTuple
 from . import merkle
 from .charter import Charter
 from .encoding import ZERO, Head, Reader, encode_list, parse, require, tagged_hash, u64
-from .entry import Action, Departures, Entry, Epoch, Erase, Found, Hold, Members, Revoke, Seat
+from .entry import (
+    Action,
+    Departures,
+    Entry,
+    Epoch,
+    Erase,
+    Exemption,
+    Found,
+    Hold,
+    Members,
+    Revoke,
+    Seat,
+)
 from .identity import RecordsPolicy, Revocation
 
 CHECKPOINT_INTERVAL = 1024
@@ -149,6 +161,9 @@ class State:
             guest = keeper is not None and (bool(change.added) or keeper == charter.guest)
             charter.policy = change.warrant.serial
             charter.keeper, charter.keeper_is_guest = keeper, guest
+        elif isinstance(change.warrant, Exemption):
+            charter.policy = change.warrant.policy.serial - 1
+            charter.keeper, charter.keeper_is_guest = None, False
         elif charter.keeper in change.removed:
             charter.keeper, charter.keeper_is_guest = None, False
 

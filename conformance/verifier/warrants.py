@@ -1,6 +1,6 @@
 """The changes of members that need no admin."""
 
-from .entry import Departures, LostRemoval, Members, Seat, Vacancy, Warrant
+from .entry import Departures, Exemption, LostRemoval, Members, Seat, Vacancy, Warrant
 from .identity import RecordsPolicy, Rota
 from .state import State
 
@@ -35,6 +35,16 @@ def _called_for(warrant: Warrant, state: State) -> list[tuple[list[str], list[Se
             dismissed = [charter.guest] if charter.guest and charter.guest != keeper else []
             seated = [(keeper, False)] if keeper and keeper not in members else []
             return [(dismissed, seated)] if serial > charter.policy else []
+        case Exemption(policy):
+            dismissed = [charter.guest] if charter.guest else []
+            due = (
+                policy.serial > charter.policy
+                and not policy.covers_chats
+                and charter.keeper is not None
+                and not charter.held
+                and len(members) - len(dismissed) <= 2
+            )
+            return [(dismissed, [])] if due else []
         case Rota(role, listed):
             roles = sorted(user for user in members if user[0] == "@")
             staying = {*roles, *listed, charter.keeper}

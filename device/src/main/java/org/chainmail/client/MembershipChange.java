@@ -47,7 +47,9 @@ public record MembershipChange(
     /** An admin's order to erase the messages before an index. */
     ERASURE,
     /** The same, for a part from before a restore. */
-    EARLIER_ERASURE
+    EARLIER_ERASURE,
+    /** The records policy no longer covers this chat. */
+    EXEMPTION
   }
 
   public MembershipChange(
@@ -99,6 +101,7 @@ public record MembershipChange(
                   ? "recorded that the hospital no longer has a records keeper"
                   : "recorded that the hospital's records keeper is %s, who can read everything here"
                       .formatted(nameOf.apply(new UserId(detail)));
+          case EXEMPTION -> "recorded that the hospital's records keeper no longer reads chats";
           case ROTA ->
               removed.isEmpty()
                   ? "recorded that the rota changed: it now lists "

@@ -46,6 +46,9 @@ public record Charter(
       return new Charter(
           next.serial(), next.keeper().map(user -> new Keeper(user, guest)), held, restored);
     }
+    if (change.warrant().orElse(null) instanceof Warrant.Exemption(RecordsPolicy next)) {
+      return new Charter(next.serial() - 1, Optional.empty(), held, restored);
+    }
     boolean gone = change.removed().stream().anyMatch(this::isKeeper);
     return gone ? new Charter(policy, Optional.empty(), held, restored) : this;
   }

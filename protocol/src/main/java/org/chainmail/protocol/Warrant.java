@@ -8,7 +8,12 @@ import java.util.stream.Collectors;
  * that it {@linkplain #allows calls for}.
  */
 public sealed interface Warrant
-    permits Warrant.Departures, Warrant.Vacancy, Warrant.LostRemoval, RecordsPolicy, Rota {
+    permits Warrant.Departures,
+        Warrant.Vacancy,
+        Warrant.LostRemoval,
+        Warrant.Exemption,
+        RecordsPolicy,
+        Rota {
   /** The lists of the change are all that it judges. */
   boolean allows(Control.Members change, Access access);
 
@@ -25,8 +30,40 @@ public sealed interface Warrant
       case 3 -> LostRemoval.read(in);
       case 4 -> Rota.read(in);
       case 5 -> Vacancy.readWithServices(in);
+      case 6 -> new Exemption(RecordsPolicy.read(in));
       default -> throw in.malformed("has a warrant of an unknown kind");
     };
+  }
+
+  /**
+   * Takes the records keeper out of a chat, under a policy that covers none. A title is hidden from
+   * the rules, so the same policy may still seat its keeper afterwards, and then for good.
+   */
+  record Exemption(RecordsPolicy policy) implements Warrant {
+    public Control.Members change(Access access) {
+      return new Control.Members(access.charter().guest().stream().toList(), List.of()).under(this);
+    }
+
+    @Override
+    public boolean allows(Control.Members change, Access access) {
+      Charter charter = access.charter();
+      return policy.serial() > charter.policy()
+          && !policy.coversChats()
+          && charter.keeper().isPresent()
+          && !charter.held()
+          && access.members().size() - change.removed().size() <= 2
+          && change.isLike(change(access));
+    }
+
+    @Override
+    public boolean isAuthentic(Trust trust) {
+      return policy.isAuthentic(trust);
+    }
+
+    @Override
+    public Encoder write(Encoder out) {
+      return out.u8(6).raw(policy.encode());
+    }
   }
 
   /** Drops members who have left the hospital. Each departure counts once in a conversation. */

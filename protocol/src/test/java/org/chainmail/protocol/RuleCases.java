@@ -632,6 +632,31 @@ final class RuleCases {
         "a policy keeps its keeper",
         kept.get(),
         c -> c.control(BOB, keeping(3, DAVE).change(withDave)));
+    Supplier<TestChain> pair = () -> kept.get().post(ALICE, remove(CAROL));
+    Control exempting = new Warrant.Exemption(keeping(3, DAVE)).change(withDave);
+    Control coveringChats =
+        new Warrant.Exemption(RecordsPolicy.issue(3, Optional.of(Cast.user(DAVE)), true, AUTHORITY))
+            .change(withDave);
+    valid("a chat is exempted", pair.get(), c -> c.control(BOB, exempting));
+    valid(
+        "the same policy seats its keeper after an exemption",
+        pair.get().post(BOB, exempting),
+        c -> c.control(BOB, keeping(3, DAVE).change(c.state().access())));
+    broken(
+        "a ward of three is exempted",
+        Fault.UNWARRANTED,
+        kept.get(),
+        c -> c.control(BOB, exempting));
+    broken(
+        "a held chat is exempted",
+        Fault.UNWARRANTED,
+        pair.get().post(DAVE, new Control.Hold(true)),
+        c -> c.control(BOB, exempting));
+    broken(
+        "an exemption under a policy that covers chats",
+        Fault.UNWARRANTED,
+        pair.get(),
+        c -> c.control(BOB, coveringChats));
     broken(
         "an admin removes the keeper",
         Fault.REMOVES_KEEPER,

@@ -159,6 +159,12 @@ final class Seating {
     return seat.removed || seat.index < 0 ? Optional.empty() : stored.apply(seat.index);
   }
 
+  private boolean removesOnlyKeepers(
+      Control.Members change, LongFunction<Optional<RosterChange>> stored) {
+    return change.removed().stream()
+        .allMatch(user -> seatedBy(user, stored).filter(by -> by.seatsAsKeeper(user)).isPresent());
+  }
+
   /** As far as seats can show. The signatures in the warrant were checked with the entry's. */
   private boolean isWarranted(
       Control.Members change, Warrant warrant, LongFunction<Optional<RosterChange>> stored) {
@@ -177,10 +183,8 @@ final class Seating {
           change.added().stream()
                   .allMatch(
                       seat -> !seat.admin() && policy.keeper().equals(Optional.of(seat.user())))
-              && change.removed().stream()
-                  .allMatch(
-                      user ->
-                          seatedBy(user, stored).filter(by -> by.seatsAsKeeper(user)).isPresent());
+              && removesOnlyKeepers(change, stored);
+      case Warrant.Exemption _ -> added.isEmpty() && removesOnlyKeepers(change, stored);
       case Rota rota ->
           change.added().stream()
                   .allMatch(

@@ -158,7 +158,12 @@ public final class KeyFinder {
         && !view.standing().isForked()
         && !state.isRestored()
         && !gap.isClosed()
-        && !state.roster().cutoffs().isUnconfirmed(state.user());
+        && !isUnconfirmed();
+  }
+
+  /** Nobody will give it a key until an admin has acted. */
+  private boolean isUnconfirmed() {
+    return state.roster().cutoffs().isUnconfirmed(state.user());
   }
 
   /** For a key that this device made. */
@@ -221,7 +226,7 @@ public final class KeyFinder {
     boolean mayWish =
         wishes == null
             || !missing.keySet().equals(lastWished)
-            || (mayBeMember() && wishes.isReady() && isTurnToRepeat());
+            || (mayBeMember() && !isUnconfirmed() && wishes.isReady() && isTurnToRepeat());
     if (fetching == null && (mayWish || fetchDue)) {
       fetch(missing, mayWish ? olderInTurn(unopened) : List.of(), mayWish);
     }

@@ -95,6 +95,7 @@ public final class MembershipChanges {
             case Warrant.Departures _ -> Cause.DEPARTURE;
             case Warrant.Vacancy _ -> Cause.VACANCY;
             case RecordsPolicy _ -> Cause.RECORDS_POLICY;
+            case Warrant.Exemption _ -> Cause.EXEMPTION;
             case Rota _ -> Cause.ROTA;
             case Warrant.LostRemoval _ -> Cause.RESTORE;
           };

@@ -263,6 +263,10 @@ public final class Cutoffs {
         unconfirmed.remove(seat.user());
         unconfirmedAdmins.remove(seat.user());
       }
+      // A policy seats nobody who is a member, so naming the keeper again must confirm the seat.
+      if (change.warrant().orElse(null) instanceof RecordsPolicy policy) {
+        policy.keeper().ifPresent(unconfirmed::remove);
+      }
       // A device that had no doubt of the role seats its rota unasked, which confirms nobody.
       if (unconfirmed.keySet().stream().anyMatch(UserId::isRole)) {
         step.admitted().forEach(user -> unconfirmed.put(user, step.index()));

@@ -1,7 +1,6 @@
 package org.chainmail.device.sending;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +18,6 @@ import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.RecordsPolicy;
@@ -157,38 +155,18 @@ public record Warrants(
         .orElse(heirs.getFirst());
   }
 
-  /** A conversation that has had a keeper gets the next, whatever it has shrunk to. */
   private Optional<Control> keeper(ConversationState state) {
-    View view = state.view();
-    Charter charter = view.access().charter();
+    Access access = state.view().access();
     return decrees
         .policy()
-        .filter(policy -> policy.serial() > charter.policy())
-        .filter(
-            policy ->
-                policy.keeper().isPresent()
-                    ? policy.coversChats()
-                        || charter.policy() > 0
-                        || charter.keeper().isPresent()
-                        || !isChat(state)
-                    : charter.keeper().isPresent())
-        // A keeper who is the last member holds the only keys, and stays to hand them to the next.
-        .filter(policy -> policy.keeper().isPresent() || !view.chosenMembers().isEmpty())
+        .filter(policy -> policy.serial() > access.charter().policy())
         .filter(_ -> revocations.isCurrent(clock.nowMillis()))
-        .map(policy -> policy.change(view.access()))
+        .flatMap(policy -> Coverage.changeUnder(policy, state))
         .filter(
             change ->
-                view.access().members().size() + change.added().size() - change.removed().size()
+                access.members().size() + change.added().size() - change.removed().size()
                     <= Limits.MEMBERS)
-        .map(change -> carrying(change, view.access()));
-  }
-
-  /** A revoked device cannot open a chat to the keeper by adding a third member. */
-  private static boolean isChat(ConversationState state) {
-    View view = state.view();
-    return view.title().isEmpty()
-        && Sets.difference(view.chosenMembers(), state.roster().cutoffs().unconfirmed()).size()
-            <= 2;
+        .map(change -> carrying(change, access));
   }
 
   /** The plain members of a conversation with a role are those on its rota. */

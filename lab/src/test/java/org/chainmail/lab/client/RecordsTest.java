@@ -95,6 +95,26 @@ class RecordsTest {
   }
 
   @Test
+  void aKeeperOfWardsLeavesTheChatsThatAnEarlierPolicyCovered() {
+    name(keeper, true);
+    Conversation chat = get(ann.chatWith(ben.user()));
+    saved(chat.send("covered"));
+    eventually(() -> summary(ann, chat).charter().isKeeper(keeper.user()));
+
+    name(keeper, false);
+    eventually(() -> !summary(ann, chat).members().containsKey(keeper.user()));
+    Device next = hospital.device("next");
+    Conversation ward = get(ann.create("Ward 7", List.of()));
+    name(next, false);
+    eventually(() -> summary(ann, ward).charter().isKeeper(next.user()));
+    saved(chat.send("private"));
+    assertThat(summary(ann, chat).members()).containsOnlyKeys(ann.user(), ben.user());
+
+    saved(chat.rename("Bed 9"));
+    eventually(() -> summary(ann, chat).charter().isKeeper(next.user()));
+  }
+
+  @Test
   void theKeeperFindsAWardAndExtractsItsDatesWithFilesForAnAudit() throws IOException {
     name(keeper, false);
     Conversation ward = get(ann.create("Renal Unit", List.of(ben.user())));

@@ -72,6 +72,19 @@ class IncompleteRecordsTest extends SimulatedWard {
   }
 
   @Test
+  void aWardOfTwoGetsItsKeeperFromADeviceThatCannotReadItsTitle() {
+    change(sister, removal(nurse.user()));
+    SimulatedDevice keyless = loseEveryKey();
+    UserId keeper = enrol("records").user();
+    site.authority().nameKeeper(Optional.of(keeper), false);
+    settle();
+
+    send(keyless, "give 5 mg");
+
+    assertThat(keyless.view(ward).orElseThrow().access().charter().isKeeper(keeper)).isTrue();
+  }
+
+  @Test
   void aLostKeyUnderWhichNothingWasWrittenBlocksNoExtract() {
     SimulatedDevice keyless = loseEveryKey();
     send(keyless, "give 5 mg");

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.assertj.core.api.Assertions;
 import org.chainmail.client.content.Content;
@@ -15,6 +16,8 @@ import org.chainmail.client.store.View;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.spare.SpareKeys;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedNode;
+import org.chainmail.lab.sim.servers.SimulatedRelay;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
@@ -31,7 +34,8 @@ class LostPhonesTest extends SimulatedWard {
   private final List<SpareKeys.Added> added = new ArrayList<>();
 
   LostPhonesTest() {
-    super(2); // One at which the authority answers devices.
+    super(2);
+    site.openDesk();
   }
 
   @BeforeEach
@@ -119,6 +123,22 @@ class LostPhonesTest extends SimulatedWard {
     switchOff(doctor);
 
     assertThat(readWith(phrase, porter)).containsExactly(HISTORY);
+  }
+
+  @Test
+  void aPhraseThatIsNewerThanTheBackupOpensTheWardAfterARestore() {
+    SimulatedRelay relay = site.relay();
+    List<Long> backup = relay.backUp();
+    SpareKey phrase = newPhrase(sister);
+    relay.nodes().forEach(node -> node.machine().kill());
+    relay.restore(ward.shard(), backup.get(ward.shard()));
+    relay.addShard();
+    relay.nodes().forEach(SimulatedNode::start);
+    site.authority().announceRestore(Map.of(ward.shard(), relay.shardCount() - 1));
+    world.runFor(Duration.ofMinutes(1));
+    switchOff(doctor, nurse);
+
+    assertThat(readWith(phrase, sister)).containsExactly(HISTORY);
   }
 
   @Test

@@ -95,6 +95,30 @@ class RevocationDatingTest extends SimulatedWard {
   @Test
   void aNewDeviceDoubtsAnAdditionThatCameLate() {
     UserId outsider = enrol("outsider").user();
+
+    SimulatedDevice fresh = letAThiefSeat(outsider);
+
+    assertThat(fresh.view(ward).orElseThrow().roster().cutoffs().unconfirmed())
+        .containsExactly(outsider);
+  }
+
+  @Test
+  void anUnconfirmedMemberAsksForNoKeyUntilAnAdminConfirmsThem() {
+    send(sister, "the history");
+    SimulatedDevice outsider = enrol("outsider");
+    var _ = letAThiefSeat(outsider.user());
+    restart(doctor);
+    int asked = outsider.requests();
+
+    world.runFor(Duration.ofMinutes(5));
+    assertThat(outsider.requests()).isEqualTo(asked);
+
+    change(doctor, seating(outsider.user()));
+    assertThat(messagesOn(outsider)).singleElement().matches(it -> it.content().isPresent());
+  }
+
+  /** Gives a device that is new to the ward, and is the first of a member's to see that. */
+  private SimulatedDevice letAThiefSeat(UserId outsider) {
     switchOff(doctor, nurse);
     settle();
     List<Runnable> undoings =
@@ -115,9 +139,7 @@ class RevocationDatingTest extends SimulatedWard {
     settle();
 
     restart(fresh);
-
-    assertThat(fresh.view(ward).orElseThrow().roster().cutoffs().unconfirmed())
-        .containsExactly(outsider);
+    return fresh;
   }
 
   private static Control seating(UserId user) {

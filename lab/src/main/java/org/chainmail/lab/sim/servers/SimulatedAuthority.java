@@ -134,10 +134,15 @@ public final class SimulatedAuthority {
   }
 
   public void nameKeeper(Optional<UserId> keeper) {
+    nameKeeper(keeper, true);
+  }
+
+  public void nameKeeper(Optional<UserId> keeper, boolean coversChats) {
     keeperSince.put(world.millis(), keeper);
     Optional<RecordsPolicy> old = directory.decrees().policy();
     RecordsPolicy next =
-        RecordsPolicy.issue(old.map(RecordsPolicy::serial).orElse(0L) + 1, keeper, true, key);
+        RecordsPolicy.issue(
+            old.map(RecordsPolicy::serial).orElse(0L) + 1, keeper, coversChats, key);
     decree(
         Decreed.newBuilder().setRecordsPolicy(Protos.bytes(next.encode())),
         old.map(RecordsPolicy::id),

@@ -32,6 +32,13 @@ public record SimulatedServers(
     return new SimulatedServers(world, network, authority, relay, witnesses);
   }
 
+  /** For a run in which devices must be able to ask the authority, whatever its seed drew. */
+  public void openDesk() {
+    if (authority.machine().process() == null) {
+      SimulatedDesk.open(authority, network);
+    }
+  }
+
   @Override
   public String toString() {
     return "%d nodes, %d shards, %d witnesses"

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.known.KnownIssue;
@@ -101,6 +103,27 @@ class ReadingAfterRestoreTest extends DisasterWard {
     assertThat(tablet.view(ward).orElseThrow().standing().alarms())
         .as("alarms on a new device")
         .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what the first device to return is served")
+  void anErasedMessageIsNotServedAgain() {
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+    tablet.machine().kill();
+    send(doctor, "to be erased");
+    List<Long> backup = relay.backUp();
+    assertThat(outcomeOf(doctor, new Control.Erase(2))).isInstanceOf(Outcome.Saved.class);
+    Stream.of(sister, doctor, nurse).forEach(device -> device.machine().kill());
+    restore(backup);
+
+    tablet.start();
+    settle();
+
+    assertThat(messagesOn(tablet))
+        .map(Message::legibility)
+        .as("what the first device to return is served")
+        .doesNotContain(Message.Legibility.READABLE);
   }
 
   /** The witness loses its disk too, so only members can say what came before the revocation. */

@@ -6,14 +6,38 @@ import java.time.Duration;
 import java.util.List;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
 
-/** Only a revoked device added the agency nurse, so she gets no key until an admin acts. */
-class UnconfirmedMemberTest extends DisasterWard {
+/** The doctor's phone is revoked, nobody saw its last entries arrive, and no witness can say. */
+class UnwitnessedLastEntriesTest extends DisasterWard {
+  @Test
+  @KnownIssue(failsAt = "whether an honest message is disowned")
+  void anHonestLastMessageStandsThoughTheWitnessHasLostItsDiskSince() {
+    suspend(sister, nurse);
+    send(doctor, "stop dose");
+    doctor.machine().kill();
+    doctor.revoke();
+    world.runFor(Duration.ofHours(2));
+    for (SimulatedWitness witness : site.witnesses()) {
+      witness.machine().kill();
+      witness.machine().disk().wipe();
+      witness.start();
+    }
+    enrol("porter").revoke(); // Only then does this authority sign a new head.
+    settle();
+
+    wake(sister, nurse);
+
+    assertThat(held(nurse, "stop dose").disowned())
+        .as("whether an honest message is disowned")
+        .isFalse();
+  }
+
   @Test
   @KnownIssue(failsAt = "requests of a colleague with nothing to do")
-  void herColleaguesFallIdleWhileSheWaits() {
+  void colleaguesFallIdleWhileAnUnconfirmedMemberWaitsForHerKey() {
     SimulatedDevice agency = enrol("agency");
     suspend(sister, nurse);
     site.witnesses().forEach(witness -> witness.machine().kill());

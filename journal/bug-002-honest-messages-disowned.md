@@ -15,6 +15,8 @@ A device whose doubt was posted while the witness was down withdraws it.
 **Wrong guess.** That a new device need ask only while the revocation is unrecorded. The first test showed the intruder's own device recording it, which by the rules doubts nothing.
 So a device also asks when no earlier member has vouched for a revoked device's changes of members.
 
+The first form also asked only about the first 16 devices until they were dated, so with more of them and no witness a ward would have stood still. Reading it again showed that.
+
 **Test.** `RevocationDatingTest`.
 
 **Cost.** New fields between devices, witnesses and nodes, and a second connection from each node to each witness. The witness stores a few heads for each revocation and conversation.

@@ -4,8 +4,10 @@
 
 **Cause.** It joined at a checkpoint, and only members verified the roster, since only they send and grant. But the roster also holds the cut-offs and the titles.
 
-**Fix.** Every device that joins at a checkpoint verifies the roster, and is not caught up while that is under way.
+**Fix.** Every device that joins at a checkpoint verifies the roster.
 
 **Test.** `IncompleteRecordsTest.aFormerMemberWhoJoinsAtACheckpointSeesWhatIsDisowned`.
 
-**Cost.** Catching up with a long ward on a new device includes fetching its changes of members.
+**Cost.** A former member's new device fetches a long ward's changes of members.
+
+**Left.** On any device that has just joined, a read in the moment before the roster is verified shows old messages without their marks. Its status says that it waits for the roster.

@@ -3,6 +3,7 @@ package org.chainmail.device.conversation;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,8 @@ final class RevocationDating {
     if (!undated.isEmpty() && !asking && !mayGrow && retries.isReady()) {
       patientUntilMillis =
           Math.min(patientUntilMillis, state.steps().nowMillis() + PATIENCE_MILLIS);
-      ask(Maps.toMap(Iterables.limit(undated, PostLimits.REVOKED_DEVICES), chain::lastSeq));
+      Set<Hash> awaitedFirst = Sets.union(state.roster().awaited(chain), undated);
+      ask(Maps.toMap(Iterables.limit(awaitedFirst, PostLimits.REVOKED_DEVICES), chain::lastSeq));
     }
     return asking || !undated.isEmpty();
   }
@@ -87,15 +89,26 @@ final class RevocationDating {
         ImmutableSet.copyOf(lastSeqs.keySet()),
         datings -> {
           asking = false;
-          lastSeqs.forEach((device, seq) -> take(device, seq, datings));
-          retries.fail();
-          // The next of a long list need not wait.
-          if (!lastSeqs.keySet().stream()
-              .anyMatch(state.roster().undated(state.view().chain())::contains)) {
-            retries.reset();
-          }
+          onAnswer(lastSeqs, datings);
           task.soon();
         });
+  }
+
+  private void onAnswer(Map<Hash, Long> asked, List<Dating> datings) {
+    ChainState chain = state.view().chain();
+    asked.forEach((device, seq) -> take(device, seq, datings));
+    if (datings.isEmpty()) { // A witness that is away is not waited for again over the rest.
+      for (Hash device : List.copyOf(state.roster().awaited(chain))) {
+        take(device, chain.lastSeq(device), datings);
+      }
+    }
+    Set<Hash> left =
+        state.view().awaitsDating() ? state.roster().awaited(chain) : state.roster().undated(chain);
+    if (asked.keySet().stream().anyMatch(left::contains)) {
+      retries.fail();
+    } else {
+      retries.reset(); // The next of a long list need not wait.
+    }
   }
 
   private void take(Hash device, long askedSeq, List<Dating> datings) {

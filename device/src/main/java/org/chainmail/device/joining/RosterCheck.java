@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RosterCheck {
   private static final int ADMINS_TRIED = 3;
-  private static final int FAILURES_AWAITED = 3;
 
   /** With so many removals, a roster's entries come to over 100 KB. */
   private static final long MANY_CLOSINGS = 256;
@@ -85,14 +84,6 @@ public final class RosterCheck {
   /** For a former member too, since the roster says which old messages are disowned. */
   public static boolean isNeeded(ConversationState state) {
     return !state.view().roster().isVerified() && !state.view().standing().isForked();
-  }
-
-  /** Whether it is likely to end soon, so that an answer which depends on it should wait. */
-  public boolean isUnderWay() {
-    return isNeeded(state)
-        && state.relay().isOnline()
-        && failures.failures() < FAILURES_AWAITED
-        && (!linksWhole || !admins.isEmpty() || (asking && wholeChain == null));
   }
 
   /** False while there is nothing to do. */

@@ -68,7 +68,7 @@ public final class Safekeeping {
     this.keepers = keepers;
     this.directory = directory;
     this.grants = grants;
-    retries = new Backoff(task, 2000, 60_000);
+    retries = new Backoff(task, 2000, 900_000);
   }
 
   /** There is a new key, or a new keeper, or the relay may have lost what it was given. */

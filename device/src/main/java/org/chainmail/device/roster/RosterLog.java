@@ -1,6 +1,7 @@
 package org.chainmail.device.roster;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -245,10 +246,15 @@ public final class RosterLog {
    * Whether nothing may be shown, sent or granted until the witness has had its chance to answer.
    */
   public boolean awaitsDating(ChainState chain) {
+    return !awaited(chain).isEmpty();
+  }
+
+  /** Those of the {@link #undated} for which the device has not done waiting. */
+  public Set<Hash> awaited(ChainState chain) {
     Set<Hash> devices = undated(chain);
-    return !devices.isEmpty()
-        && devices.stream()
-            .anyMatch(device -> sightings.dated(device).awaited() < chain.lastSeq(device));
+    return devices.isEmpty()
+        ? devices
+        : Sets.filter(devices, device -> sightings.dated(device).awaited() < chain.lastSeq(device));
   }
 
   /** Whoever a thief seats can record the revocation first, with a claim that doubts nothing. */

@@ -3,8 +3,11 @@ package org.chainmail.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Message;
+import org.chainmail.client.Outcome;
+import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -58,6 +61,26 @@ class RevocationDatingTest extends SimulatedWard {
 
     assertStand(doctor, 1);
     assertStand(nurse, 1);
+  }
+
+  @Test
+  void moreRevocationsThanOneQuestionHoldsStopNoChatWhileTheWitnessIsDown() {
+    switchOff(doctor);
+    List<SimulatedDevice> phones = new ArrayList<>();
+    for (int i = 0; i <= PostLimits.REVOKED_DEVICES; i++) {
+      phones.add(enrol("nurse"));
+      settle();
+      writeAndDie(phones.getLast(), "from another phone");
+    }
+    phones.forEach(SimulatedDevice::revoke);
+    settle();
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    restart(doctor);
+    outcomes.clear();
+
+    send(doctor, "give dose");
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
   }
 
   @Test
@@ -147,6 +170,7 @@ class RevocationDatingTest extends SimulatedWard {
   }
 
   private void writeAndDie(SimulatedDevice device, String text) {
+    outcomes.clear();
     beginSending(device, text);
     world.runUntil(() -> !outcomes.isEmpty(), Duration.ofMinutes(1));
     switchOff(device);

@@ -17,6 +17,8 @@ So a device also asks when no earlier member has vouched for a revoked device's 
 
 The first form also asked only about the first 16 devices until they were dated, so with more of them and no witness a ward would have stood still. Reading it again showed that.
 
+At first every node answered the witness. The simulation then showed a relay that was cut off from the authority vouching for a thief's message to a witness that asked late. Only a node that knows of the revocation answers now.
+
 **Test.** `RevocationDatingTest`.
 
 **Cost.** New fields between devices, witnesses and nodes, and a second connection from each node to each witness. The witness stores a few heads for each revocation and conversation.

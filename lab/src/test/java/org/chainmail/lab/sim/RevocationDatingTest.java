@@ -46,6 +46,23 @@ class RevocationDatingTest extends SimulatedWard {
   }
 
   @Test
+  void aNodeThatHasNotHeardOfTheRevocationVouchesForNothing() {
+    switchOff(doctor, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    List<Runnable> undoings = cutTheRelayFromTheAuthority();
+    revoke(sister);
+    writeAndDie(sister, "give 50 mg");
+    site.witnesses().forEach(SimulatedWitness::start);
+    settle();
+    undoings.forEach(Runnable::run);
+    settle();
+
+    restart(doctor);
+
+    assertThat(messagesOn(doctor)).singleElement().matches(Message::disowned);
+  }
+
+  @Test
   void aDoubtFromWhileTheWitnessWasDownIsWithdrawn() {
     switchOff(doctor, nurse);
     writeAndDie(sister, "stop the heparin");
@@ -144,10 +161,7 @@ class RevocationDatingTest extends SimulatedWard {
   private SimulatedDevice letAThiefSeat(UserId outsider) {
     switchOff(doctor, nurse);
     settle();
-    List<Runnable> undoings =
-        site.relay().nodes().stream()
-            .map(node -> site.authority().machine().cutWayTo(node.machine()))
-            .toList();
+    List<Runnable> undoings = cutTheRelayFromTheAuthority();
     var chain = sister.view(ward).orElseThrow().chain();
     switchOff(sister);
     SimulatedDevice fresh = enrol("doctor");
@@ -163,6 +177,12 @@ class RevocationDatingTest extends SimulatedWard {
 
     restart(fresh);
     return fresh;
+  }
+
+  private List<Runnable> cutTheRelayFromTheAuthority() {
+    return site.relay().nodes().stream()
+        .map(node -> site.authority().machine().cutWayTo(node.machine()))
+        .toList();
   }
 
   private static Control seating(UserId user) {

@@ -100,23 +100,17 @@ public final class LastHeadsTeller {
     };
   }
 
-  /**
-   * A node that has not heard of the revocation may take more from the device, so it answers once.
-   */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void answer(Connection witness, Revocation revocation) {
     tell(witness, revocation);
-    loop.schedule(
-        () -> {
-          if (directory.isRevoked(revocation.certificate())) {
-            tell(witness, revocation);
-          }
-        },
-        SETTLED_MILLIS,
-        TimeUnit.MILLISECONDS);
+    loop.schedule(() -> tell(witness, revocation), SETTLED_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** A node that has not heard of the revocation may have gone on serving the device. */
   private void tell(Connection witness, Revocation revocation) {
+    if (!directory.isRevoked(revocation.certificate())) {
+      return;
+    }
     for (List<LastHeads.Item> some :
         Lists.partition(headsFor.apply(revocation), LastHeadsFrames.MOST_ITEMS)) {
       witness.send(LastHeadsFrames.encode(LastHeads.newBuilder().addAllItems(some).build()));

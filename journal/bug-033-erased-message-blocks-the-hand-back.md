@@ -10,4 +10,4 @@
 
 **Test.** `HandBackTest.messagesGoBackPastOneThatEveryDeviceHasErased`.
 
-**Cost.** A new form of that proof. It still fails if the order's author became an admin as an heir after the backup.
+**Cost.** A new form of that proof.

@@ -6,7 +6,7 @@
 
 **Cause.** The hand-back ignored the relay's answers, and noted itself as done. A shard took chunks only from members.
 
-**Fix.** A conversation in which anything is refused goes on a stored list, and is tried again: after 2 s, doubling to ten minutes, and on each connection. That covers entries, orders, keys and files. A closed shard takes chunks from former members, and does not count them against the limit on uncited ones.
+**Fix.** A conversation in which anything is refused goes on a stored list, and is tried again: after 2 s, doubling to ten minutes, and whenever the device connects or hears from the authority. That covers entries, orders, keys and files. A closed shard takes chunks from former members, and does not count them against the limit on uncited ones.
 
 **Test.** `HandBackTest.aFileThatWasRefusedIsOfferedAgainEvenAfterARestart` and `aFileGoesBackThoughItsSenderHasLeft`.
 

@@ -6,4 +6,6 @@
 
 **Fix.** Each part that is printed counts: one that lacks entries, or could not catch up, gives 4.
 
+**Test.** None in the suite. It was checked on real processes.
+
 **Cost.** If entries are lost for good, reading that ward's whole history gives 4 for good. `--last` does not, once it stays within the newest part.

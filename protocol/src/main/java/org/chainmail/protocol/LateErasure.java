@@ -116,23 +116,42 @@ public record LateErasure(
         if (change.warrant().orElse(null) instanceof RecordsPolicy policy
             && policy.serial() > old.access().charter().policy()) {
           policy.keeper().ifPresent(keepers::add);
-        } else if (step.isFrom(admins, old.access())) {
-          change.added().stream()
-              .filter(Control.Seat::admin)
-              .forEach(seat -> admins.add(seat.user()));
+        } else {
+          follow(step, change, admins, old.access());
         }
       }
     }
     // Any member can found a successor with herself as its admin.
     if (!order.isFrom(admins, old.access())) {
       return Optional.of(
-          "it must come from an admin of that part, or from one whom they appointed");
+          "it must come from an admin of that part, from one whom they appointed, or from their heir");
     }
     if (old.access().charter().held() && !isReleased(keepers, old, trust)) {
       return Optional.of(
           "a legal hold stood at the restore, and the keeper must lift it in the newest part");
     }
     return Optional.empty();
+  }
+
+  /**
+   * An heir counts only once every admin is shown to have gone, by their word or the authority's.
+   */
+  private static void follow(Placed step, Control.Members change, Set<UserId> admins, Access old) {
+    Warrant warrant = change.warrant().orElse(null);
+    if (warrant instanceof Warrant.Departures gone) {
+      gone.departures().stream()
+          .filter(old::awaitsDeparture)
+          .forEach(departure -> admins.remove(departure.subject()));
+    } else if (warrant instanceof Warrant.Vacancy) {
+      if (admins.isEmpty()) {
+        change.added().stream().map(Control.Seat::user).filter(old::isMember).forEach(admins::add);
+      }
+    } else if (warrant == null && step.isFrom(admins, old)) {
+      change.removed().forEach(admins::remove);
+      for (Control.Seat seat : change.added()) {
+        var _ = seat.admin() ? admins.add(seat.user()) : admins.remove(seat.user());
+      }
+    }
   }
 
   private boolean leadsToReceipt(Trust trust) {

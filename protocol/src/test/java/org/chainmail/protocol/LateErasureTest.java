@@ -41,6 +41,15 @@ class LateErasureTest {
   }
 
   @Test
+  void aMemberWhoCallsHerselfHeirBesideAnAdminErasesNothing() {
+    TestChain usurped = successorOf(old, List.of(new Control.Seat(Cast.user(BOB), false)));
+    usurped.post(BOB, new Warrant.Vacancy().change(Cast.user(BOB)));
+
+    assertThat(flaw(order(BOB, -1, usurped)))
+        .hasValueSatisfying(it -> assertThat(it).contains("an admin of that part"));
+  }
+
+  @Test
   void aRelayThatSignsForAPlainMembersOrderErasesNothing() {
     TestChain next = successorOf(old, TRUE_SEATS);
     LateErasure sound = order(ALICE, -1, next);

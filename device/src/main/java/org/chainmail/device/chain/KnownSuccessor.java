@@ -68,6 +68,11 @@ public record KnownSuccessor(
             });
   }
 
+  /** Whether the device has met no founding that continues it, sound or not. */
+  public boolean isOpen() {
+    return successor.isEmpty() && claims.isEmpty() && !refuted;
+  }
+
   /** The successor first, and then those that it has displaced. */
   public List<ConversationId> sound() {
     return Stream.concat(successor.stream(), displaced.stream()).toList();

@@ -263,6 +263,11 @@ public final class ActiveConversation
     }
   }
 
+  @Override
+  public void onReceiptRenewed() {
+    device.findings().heads().rounds().announce(state.id());
+  }
+
   /**
    * Whether the one successor that the relay allows has the wrong members or admins. If it leaves
    * this user out, all that the device sees is that its own founding is turned away.
@@ -287,6 +292,9 @@ public final class ActiveConversation
   public void inspect() {
     if (device.sending().warrants().areDue(state)) {
       outbox().inspect();
+    } else if (device.sending().warrants().needSuccessor(state) && !state.hasPendingSends()) {
+      // It has the successor founded as any send does, and is then dropped.
+      outbox().enqueueOwn(new Control.Voided());
     }
   }
 

@@ -242,18 +242,7 @@ public final class HeadFindings implements Chains {
 
   @Override
   public void renewReceipt(ConversationId conversation) {
-    ActiveConversation active = conversations.get(conversation);
-    long ticket = active.gap.refresh();
-    active.waiters.until(
-        () -> {
-          if (!active.gap.isAnswered(ticket)) {
-            return active.state.view().standing().isForked();
-          }
-          if (!isRevoked(Objects.requireNonNull(active.state.view().receipt()).node().id())) {
-            heads.rounds().announce(conversation);
-          }
-          return true;
-        });
+    conversations.get(conversation).gap.refresh();
   }
 
   @Override

@@ -45,6 +45,9 @@ public final class Intake {
 
     /** The view now ends with these entries, and the receipt is for the last. */
     void onVerified(List<StoredEntry> entries, Receipt receipt, long previousIndex);
+
+    /** The head's receipt has taken the place of one whose key was revoked. */
+    void onReceiptRenewed();
   }
 
   private final ConversationState state;
@@ -209,6 +212,7 @@ public final class Intake {
         state.showReceipt();
       } else if (covered == head && hasRevokedReceipt()) {
         state.put(state.view().withChain(state.view().chain(), receipt));
+        events.onReceiptRenewed();
       }
     } else if (delivery.getIndex() <= head + 1) {
       extend(

@@ -23,6 +23,7 @@ import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.RestoreNotice;
 import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
 
 /** Proves an order to erase to a closed shard, whose chain does not hold it. */
 record ErasureProofs(ActiveConversations conversations) {
@@ -77,21 +78,26 @@ record ErasureProofs(ActiveConversations conversations) {
         .orElse(proof);
   }
 
-  /** Back from the order: each appointment of whoever made the later one, and the newest policy. */
+  /**
+   * Back from the order: each appointment of whoever made the later one, and the newest policy.
+   * Before an heir's it takes every change of members, to show that no admin was left.
+   */
   private static List<LateErasure.Placed> appointments(
       StoredEntry order, List<ConversationState> parts) {
     List<LateErasure.Placed> found = new ArrayList<>();
     UserId admin = order.entry().sender().subject();
     boolean hasPolicy = false;
+    boolean inherited = false;
     for (ConversationState part : parts.reversed()) {
       boolean holdsOrder = part.id().equals(order.entry().header().conversation());
       for (RosterStep step : part.roster().steps().reversed()) {
         if (holdsOrder && step.index() > order.index()) {
           continue;
         }
+        boolean seats = Seats.addedBy(step.control()).contains(new Control.Seat(admin, true));
+        inherited |= seats && step.warrant().orElse(null) instanceof Warrant.Vacancy;
         boolean appoints =
-            step.needsAdmin()
-                && Seats.addedBy(step.control()).contains(new Control.Seat(admin, true));
+            inherited ? step.control() instanceof Control.Members : seats && step.needsAdmin();
         boolean policy = !hasPolicy && step.warrant().orElse(null) instanceof RecordsPolicy;
         admin = appoints ? step.sender() : admin;
         hasPolicy |= policy;

@@ -215,9 +215,7 @@ public final class Restoration implements ActiveConversation.Restorer {
   }
 
   private boolean lacksSuccessor(KnownSuccessor known) {
-    return known.successor().isEmpty()
-        && known.claims().isEmpty()
-        && !known.refuted()
+    return known.isOpen()
         && known.founding().filter(own -> conversations.get(own).state.exists()).isEmpty();
   }
 

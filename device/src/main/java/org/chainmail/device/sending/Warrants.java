@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.LostRights;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
@@ -50,6 +51,16 @@ public record Warrants(
         && !nodes.isClosed(state.id().shard())
         && !state.isRestored()
         && due(state, _ -> List.of()).flatMap(Supplier::get).isPresent();
+  }
+
+  /** Whether a restored conversation needs a successor now, because its keeper has to change. */
+  public boolean needSuccessor(ConversationState state) {
+    return state.isRestored()
+        && state.isMember()
+        && state.view().isTrusted()
+        && !state.roster().cutoffs().isUnconfirmed(state.user())
+        && KnownSuccessor.of(state.id(), state.store()).isOpen()
+        && keeper(state).isPresent();
   }
 
   /** The first that is due. It gives no entry while it waits for the directory, or for an admin. */

@@ -1,5 +1,6 @@
 package org.chainmail.device.wards;
 
+import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.sending.Warrants;
@@ -25,7 +26,8 @@ public record WarrantSweep(Warrants warrants, ActiveConversations conversations,
   public void visit(ConversationId id, Runnable then) {
     whenListIsCurrent(
         () -> {
-          if (warrants.areDue(conversations.get(id).state)) {
+          ConversationState state = conversations.get(id).state;
+          if (warrants.areDue(state) || warrants.needSuccessor(state)) {
             steps.task(() -> inspect(id, then)).in(steps.chance().nextLong(MOST_PAUSE_MILLIS));
           } else {
             then.run();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
@@ -101,5 +102,18 @@ class HoldsAfterRestoreTest extends DisasterWard {
     settle();
     passDays(1);
     assertThat(wordsOn(nurse)).doesNotContain("evidence");
+  }
+
+  @Test
+  void aNewKeeperIsSeatedInAWardInWhichNobodyHasWrittenSince() {
+    restore(relay.backUp());
+    SimulatedDevice auditor = enrol("auditor");
+
+    site.authority().nameKeeper(Optional.of(auditor.user()));
+    world.runFor(Duration.ofMinutes(3));
+
+    Summary newest = summaryOn(nurse, newestOn(nurse));
+    assertThat(newest.members()).containsKey(auditor.user()).doesNotContainKey(keeper.user());
+    assertThat(summaryOn(auditor, newest.id()).title()).isEqualTo("Ward 7");
   }
 }

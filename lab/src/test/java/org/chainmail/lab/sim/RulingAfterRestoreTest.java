@@ -27,7 +27,6 @@ class RulingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "what a new device is served")
   void anHeirErasesTheOldPart() {
     send(doctor, "past its time");
     long index = held(doctor, "past its time").index();

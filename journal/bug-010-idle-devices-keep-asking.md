@@ -1,10 +1,12 @@
-# Devices never fall idle while a member waits for a key
+# Devices never fell idle while a member waited for a key
 
-**Found by** the simulation, in seed 6009653 of 0.3.0. It is still open.
+**Found by** the simulation, in seed 6009653 of 0.3.0.
 
 **Cause.** A member who had been added again got no key, and asked for it every 30 s. Each request made the colleagues' devices look up the revocations, and then grant nothing.
 A thief's role was still seated in that ward, so we take it that she was unconfirmed.
 
-**Test.** `UnwitnessedLastEntriesTest.colleaguesFallIdleWhileAnUnconfirmedMemberWaitsForHerKey`, which is expected to fail.
+**Fix.** A device whose user is unconfirmed does not repeat its request.
 
-**What a fix needs.** A device could skip the lookup for someone whom it holds unconfirmed. Nothing is lost or delayed meanwhile.
+**Test.** `UnwitnessedLastEntriesTest.colleaguesFallIdleWhileAnUnconfirmedMemberWaitsForHerKey`, which failed before the fix. The seed itself had stopped showing it, since other changes alter what a seed draws.
+
+**Cost.** None known.

@@ -36,7 +36,6 @@ class UnwitnessedLastEntriesTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "requests of a colleague with nothing to do")
   void colleaguesFallIdleWhileAnUnconfirmedMemberWaitsForHerKey() {
     SimulatedDevice agency = enrol("agency");
     suspend(sister, nurse);

@@ -11,3 +11,5 @@
 **Still open.** A snapshot that holds memory or is from the last 0.2 s, and witnesses that were rolled back too. The first two need each receipt to wait for a witness, which was not tried.
 
 **Cost.** A restart of a majority and `cluster init` need every witness. Failovers and single restarts do not.
+
+**A regression,** found by an independent check by a model: a dead replica that had been vouched for counted as restarted, so with its zone and the witness down one restart stopped the shard. It no longer counts (`RolledBackTest.norDoesOneThatRestartsBesideADeadReplicaWhichItShuns`).

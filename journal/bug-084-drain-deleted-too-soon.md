@@ -9,3 +9,5 @@
 **Test.** `LargeBacklogTest.aDrainedReplicaIsDeletedOnlyOnceItsSuccessorHoldsEverything`, which failed before the fix.
 
 **Cost.** A drain takes as long as the copy does.
+
+**A regression,** found by an independent check by a model: if the old node was dead and its successor crashed just after becoming a voter, the move could neither end nor be called off. It now ends as soon as the dropped voter is down (`GrowAndRepairTest.deadNodeIsReplacedThoughItsSuccessorStallsOnceItIsAVoter`).

@@ -91,6 +91,7 @@ final class StatusView {
             .toList();
     boolean held =
         reports.leader(group).isEmpty()
+            && up.stream().allMatch(node -> reports.of(node, group).getWaitsFor().isEmpty())
             && up.size() >= Groups.majority(placement.getVotersCount())
             && up.stream()
                 .map(node -> reports.of(node, group))

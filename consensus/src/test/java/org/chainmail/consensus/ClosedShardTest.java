@@ -15,6 +15,7 @@ import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Disk;
+import org.chainmail.consensus.storage.ReplicaStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,11 +66,26 @@ class ClosedShardTest {
     }
   }
 
-  @Test
-  void backupsThatAreGivenOneAtATimeToAnEmptyShardAreKept() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupsThatAreGivenOneAtATimeToAnEmptyShardAreKept(boolean restoredBefore)
+      throws IOException {
     try (TestCluster cluster = new TestCluster(folder, 0).create(4, 1)) {
       List<TestNode> stores = cluster.hostsOf(0, cluster.awaitSettled());
       cluster.commit(0, "stop dose");
+      if (restoredBefore) {
+        resumed = true;
+        stores.forEach(TestNode::crash);
+        for (TestNode store : stores) {
+          store.outside = outside;
+          Path shard = store.data.resolve("shard-0");
+          Disk.write(
+              shard.resolve("state"),
+              ReplicaStore.readState(shard).toBuilder().setRefilling(true).build());
+        }
+        stores.forEach(TestNode::start);
+        assertThat(cluster.awaitSettled().getShards(0).getMayHaveLostData()).isTrue();
+      }
       stores.forEach(this::backUp);
       long term = termOf(cluster);
       for (TestNode store : stores) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ClusterStatus;
 import org.chainmail.consensus.admin.Init;
@@ -82,6 +83,26 @@ class GrowAndRepairTest {
       Path damaged = Files.createDirectory(former.data.resolve("shard-0.damaged"));
       former.start();
       await().until(() -> !Files.exists(damaged));
+    }
+  }
+
+  @Test
+  void deadNodeIsReplacedThoughItsSuccessorStallsOnceItIsAVoter() throws IOException {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(folder, 0).create(4, 1)) {
+      cluster.commit(0, "admit");
+      List<TestNode> hosts = cluster.hostsOf(0, cluster.awaitSettled());
+      TestNode successor = cluster.without(hosts.toArray(TestNode[]::new)).getFirst();
+      TestNode dead = hosts.getLast();
+      successor.beforeApplying = released::join;
+      try {
+        dead.crash();
+        run(cluster, ClusterCommand.newBuilder().setDrainNode(dead.name()));
+        await().until(() -> shardsOn(cluster.anyUp().status(), dead) == 0);
+      } finally {
+        released.complete(null);
+      }
+      cluster.awaitAgreement(0, cluster.without(dead), List.of("admit"));
     }
   }
 

@@ -20,6 +20,7 @@ import org.chainmail.consensus.admin.ShardStatus;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Positions;
+import org.chainmail.consensus.storage.ReplicaStore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,20 @@ class RolledBackTest {
     cluster.nodes.getFirst().crash();
     cluster.nodes.getFirst().start();
     assertThat(closed()).containsExactly(false);
+  }
+
+  @Test
+  void norDoesOneThatRestartsBesideADeadReplicaWhichItShuns() {
+    closedAfterStart();
+    TestNode restarted = cluster.nodes.get(0);
+    Path holder = cluster.nodes.get(1).data.resolve("shard-0");
+    cluster.nodes.get(2).crash();
+    await().until(() -> ReplicaStore.readState(holder).containsPledges(restarted.name()));
+    answers = false;
+    restarted.crash();
+    restarted.start();
+    cluster.commit(0, "stop dose");
+    cluster.awaitAgreement(0, cluster.nodes.subList(0, 2), List.of("admit", "stop dose"));
   }
 
   @Test

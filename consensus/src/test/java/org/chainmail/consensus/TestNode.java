@@ -43,6 +43,7 @@ final class TestNode implements Cluster.Listener {
   final Map<Integer, ListMachine> machines = new ConcurrentHashMap<>();
   private final long snapshotEveryBytes;
   volatile OutsideRecord outside = OutsideRecord.NONE;
+  volatile Runnable beforeApplying = () -> {};
   volatile long floorBytes;
   volatile LongSupplier freeBytes = () -> Long.MAX_VALUE;
   volatile MeterRegistry meters;
@@ -78,6 +79,7 @@ final class TestNode implements Cluster.Listener {
     starting.start(
         (shard, folder, replica) -> {
           ListMachine machine = new ListMachine(folder, replica);
+          machine.beforeApplying = beforeApplying;
           machines.put(shard, machine);
           return machine;
         },

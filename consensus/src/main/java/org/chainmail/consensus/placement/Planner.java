@@ -130,7 +130,10 @@ public final class Planner {
           group,
           placement.toBuilder()
               .clearVoters()
-              .addAllVoters(placement.getTargetList())
+              .addAllVoters(
+                  arrival.getVotersCount() > 0
+                      ? arrival.getVotersList()
+                      : placement.getTargetList())
               .setVotersIndex(arrival.getIndex())
               .clearTarget()
               .clearInvited());

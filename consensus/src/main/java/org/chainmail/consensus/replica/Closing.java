@@ -85,13 +85,29 @@ final class Closing {
    */
   boolean mayJoin(Collection<ProbeReply> replies) throws HistoryChanged {
     offer = Positions.START;
-    if (context.isClosed()
-        || replies.stream().noneMatch(ProbeReply::hasGoneOnFrom)
+    if (context.isClosed()) {
+      return mayJoinThoughClosed(replies);
+    }
+    if (replies.stream().noneMatch(ProbeReply::hasGoneOnFrom)
         || Positions.reaches(bestClosedAt(replies), store.last())) {
       return true;
     }
     if (replies.stream().anyMatch(reply -> reply.hasGoneOnFrom() && reply.getSettled())) {
       throw HistoryChanged.diverged("the shard was closed and resumed without what it holds");
+    }
+    offer = store.last();
+    return false;
+  }
+
+  /**
+   * A backup from after an earlier restore is closed already, but an empty shard is not its own.
+   */
+  private boolean mayJoinThoughClosed(Collection<ProbeReply> replies) {
+    if (store.state().getClosedAt().equals(Positions.START)
+        || !bestClosedAt(replies).equals(Positions.START)
+        || replies.stream().noneMatch(ProbeReply::hasGoneOnFrom)
+        || replies.stream().anyMatch(reply -> reply.hasGoneOnFrom() && reply.getSettled())) {
+      return true;
     }
     offer = store.last();
     return false;
@@ -176,11 +192,16 @@ final class Closing {
     return context.isClosed() && !Positions.reaches(store.state().getClosedAt(), store.last());
   }
 
-  /** An earlier release did not note where it closed a shard, so nothing can be compared. */
+  /**
+   * An earlier release did not note where it closed a shard, so nothing can be compared. A shard
+   * that closed empty always gives way, since its notice may be an earlier restore's, and devices
+   * still hold all that it does.
+   */
   private boolean isSettled() {
     return context.group() == Groups.META
         || !store.state().hasClosedAt()
-        || context.services().outside().successorOf(context.group()).isPresent();
+        || (!store.state().getClosedAt().equals(Positions.START)
+            && context.services().outside().successorOf(context.group()).isPresent());
   }
 
   private static Position bestClosedAt(Collection<ProbeReply> replies) {

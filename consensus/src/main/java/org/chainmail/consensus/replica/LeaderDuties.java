@@ -97,14 +97,16 @@ final class LeaderDuties {
             .equals(node.getCurrentConf().getPeerSet())) {
       return; // A change is under way, or has not reached this disk.
     }
+    Arrival.Builder arrived =
+        Arrival.newBuilder().setPlacementVersion(placement.getVersion()).setIndex(latest.index());
     if (Set.copyOf(voters.getNodesList()).equals(Set.copyOf(wanted))) {
-      if (newcomersHold(latest.index(), placement)) {
-        arrival =
-            Arrival.newBuilder()
-                .setPlacementVersion(placement.getVersion())
-                .setIndex(latest.index())
-                .build();
+      if (newcomersHold(latest.index(), placement) || hasLostLeaver(placement, voters)) {
+        arrival = arrived.build();
       }
+    } else if (isCalledOff(placement)
+        && hasLostLeaver(placement, voters)
+        && !node.isOutdated(latest)) {
+      arrival = arrived.addAllVoters(voters.getNodesList()).build();
     } else if ((Groups.isMoving(placement) || node.isOutdated(latest))
         && mayAdmit(wanted, voters)) {
       log.info("{} is changing its voters from {} to {}", context, voters.getNodesList(), wanted);
@@ -116,6 +118,16 @@ final class LeaderDuties {
             changingVoters = false;
           });
     }
+  }
+
+  private static boolean isCalledOff(Placement placement) {
+    return placement.getTargetList().equals(placement.getVotersList());
+  }
+
+  /** A voter that the log has dropped is down, so the move can only go forward. */
+  private boolean hasLostLeaver(Placement placement, Voters voters) {
+    return placement.getVotersList().stream()
+        .anyMatch(other -> !voters.getNodesList().contains(other) && !reports.isUp(other));
   }
 
   /** The old replica is deleted on arrival, and the others can commit a change by themselves. */

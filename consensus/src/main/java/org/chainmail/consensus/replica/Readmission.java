@@ -201,19 +201,19 @@ final class Readmission {
     probing = false;
     awaitsWitnesses = false;
     ProbeReply own = describeTo(context.self());
+    Optional<Floor> unaided =
+        ReturnRule.floor(new Answers(context.self(), placement, own, replies));
+    Map<String, ProbeReply> counted =
+        unaided.isPresent() ? replies : withAbandoned(placement, replies);
     Floor found =
-        ReturnRule.floor(new Answers(context.self(), placement, own, replies))
-            .or(
-                () ->
-                    ReturnRule.floor(
-                        new Answers(
-                            context.self(), placement, own, withAbandoned(placement, replies))))
+        unaided
+            .or(() -> ReturnRule.floor(new Answers(context.self(), placement, own, counted)))
             .orElse(null);
     if (found == null || serving || !closing.mayJoin(replies.values())) {
       return;
     }
     boolean lost = found.lost();
-    if (!context.isClosed() && mayBeRolledBack(found, placement, replies)) {
+    if (!context.isClosed() && mayBeRolledBack(found, placement, counted)) {
       awaitsWitnesses = committed.isEmpty();
       if (awaitsWitnesses) {
         return;
@@ -251,12 +251,17 @@ final class Readmission {
   private boolean mayBeRolledBack(
       Floor found, Placement placement, Map<String, ProbeReply> replies) {
     List<String> voters = placement.getVotersList();
-    long serving =
-        voters.stream().filter(node -> replies.getOrDefault(node, EMPTY_DISK).getServing()).count();
+    // A voter that is silent has been vouched for, by replicas that hold all that it was told.
+    long restarted =
+        1
+            + voters.stream()
+                .map(replies::get)
+                .filter(reply -> reply != null && !reply.getServing())
+                .count();
     return !Positions.reaches(found.position(), floor)
         && context.group() != Groups.META
         && voters.contains(context.self())
-        && voters.size() - serving >= Groups.majority(voters.size());
+        && restarted >= Groups.majority(voters.size());
   }
 
   /**

@@ -9,3 +9,5 @@
 **Test.** `RevocationDatingTest.anUnconfirmedMemberAsksForNoKeyUntilAnAdminConfirmsThem`.
 
 **Cost.** None.
+
+`UnwitnessedLastEntriesTest.colleaguesFallIdleWhileAnUnconfirmedMemberWaitsForHerKey` shows the colleagues' side: each request made their devices look up the revocations. It failed before the fix.

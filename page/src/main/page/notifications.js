@@ -143,5 +143,7 @@ export function pageTitle() {
   const all = [...state.conversations.values()];
   if (all.some(({ alarm }) => alarm)) return "⚠ Tampering detected · Chainmail";
   const unread = all.filter((summary) => unreadIn(summary) > 0).length;
-  return `${unread > 0 ? `(${unread}) ` : ""}${state.me.name && `${state.me.name} · `}Chainmail`;
+  // A browser keeps titles in its history, on disk.
+  const name = host.isShared?.() ? "" : state.me.name;
+  return `${unread > 0 ? `(${unread}) ` : ""}${name && `${name} · `}Chainmail`;
 }

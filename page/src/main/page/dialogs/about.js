@@ -128,6 +128,7 @@ function rename(open) {
         <label class="field"
           >Name of the ward or group
           <input
+            autocomplete="off"
             autofocus
             required
             maxlength="100"

@@ -96,6 +96,7 @@ function ownCode({ text, qr }) {
     ${qr.length > 0 ? html`<svg class="qr" width=${qr.length * Math.floor(QR_PX / qr.length)} role="img" aria-label="Your code as a QR symbol" viewBox="0 0 ${qr.length} ${qr.length}">${svg`<path d=${squares} />`}</svg>` : nothing}
     <div class="buttons">
       <input
+        autocomplete="off"
         class="code"
         readonly
         aria-label="Your code"

@@ -36,6 +36,7 @@ export function newConversation() {
           <label class="field"
             >Name of the ward or group
             <input
+              autocomplete="off"
               maxlength="100"
               placeholder="Optional with one person"
               ?required=${ward}

@@ -30,6 +30,7 @@ export function onCall() {
         <label class="search">
           ${icon("search")}
           <input
+            autocomplete="off"
             type="search"
             autofocus
             placeholder="Find a role"

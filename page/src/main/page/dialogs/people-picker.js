@@ -27,6 +27,7 @@ export class PeoplePicker {
       <label class="search">
         ${icon("search")}
         <input
+          autocomplete="off"
           type="search"
           autofocus
           placeholder="Find a colleague"

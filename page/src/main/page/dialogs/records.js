@@ -24,6 +24,7 @@ export function records() {
     html`<label class="search">
       ${icon("search")}
       <input
+        autocomplete="off"
         type="search"
         placeholder=${label}
         aria-label=${label}
@@ -75,6 +76,7 @@ function extract(id, title) {
     html`<label class="field">
       ${label}
       <input
+        autocomplete="off"
         type="date"
         required
         min=${end === "to" ? days.from : nothing}

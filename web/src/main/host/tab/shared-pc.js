@@ -14,6 +14,8 @@ const IDLE_MS = 5 * 60_000;
 /** Longer than the worker takes to end a stay. */
 const ENDED_MS = 5000;
 const TICK_MS = 2000;
+/** In sessionStorage: the stay that this tab showed before it was reloaded. */
+const SHOWN = "stay";
 
 const otherTabs = new BroadcastChannel("shared-pc");
 /** The name of the sign-in that this tab shows. */
@@ -55,6 +57,9 @@ function onActivity() {
 export function watchStay(name, expiresAt) {
   if (stay) return;
   stay = name;
+  // Reloading ends the worker only in the tab that holds it.
+  if (sessionStorage.getItem(SHOWN) === name) return void end(false);
+  sessionStorage.setItem(SHOWN, name);
   activeAt = Date.now();
   otherTabs.onmessage = ({ data }) => {
     if (data !== "ending") return void (activeAt = Date.now());

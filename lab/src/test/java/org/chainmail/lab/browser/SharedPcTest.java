@@ -129,6 +129,30 @@ class SharedPcTest extends BrowserTest {
   }
 
   @Test
+  void reloadingASecondTabLocksItToo() {
+    Tab second = pc.another(site.address()).open("Triage");
+
+    second.page().reload();
+
+    assertThat(second.find("h1")).hasText("Chainmail is locked");
+    assertThat(pc.find("h1")).hasText("Chainmail is locked");
+  }
+
+  @Test
+  void theBrowserIsGivenNoNameAndNoFieldToSave() {
+    assertThat(pc.page()).hasTitle("Chainmail");
+    for (String dialog : List.of("New conversation", "Members and export")) {
+      pc.press(dialog);
+      assertThat(pc.find("dialog")).isVisible();
+      assertThat(
+              pc.find(
+                  ":is(input, textarea):not([autocomplete=off], [type=file], [type=checkbox], [type=radio])"))
+          .hasCount(0);
+      pc.keys("Escape");
+    }
+  }
+
+  @Test
   void anInvitationIsNotSpentAtIt() throws IOException {
     URI invitation = invitation();
     pc.page().navigate(invitation.toString());

@@ -6,4 +6,4 @@
 
 **Not done.** `bench` still counts a message as lost only if a later one was shown, or the relay lacks it. One that never arrives at the end of a run is a latency of "never".
 
-**Test.** None of its own.
+**Test.** `ViolationsTest.changeThatNeverEndsIsAViolationAndOneThatIsRefusedIsNot`.

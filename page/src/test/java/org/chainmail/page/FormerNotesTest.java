@@ -2,6 +2,7 @@ package org.chainmail.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -56,6 +57,7 @@ class FormerNotesTest extends WritingTest {
 
     nurse.restart();
     sendAgain(id(1), Map.of());
+    hospital.pass(Duration.ofSeconds(5));
 
     assertThat(doctor.texts()).containsExactly("[urgent] [file scan, 3 bytes] for bed 4");
   }

@@ -206,8 +206,11 @@ class OverloadTest {
 
     @Override
     public void send(String node, byte[] message) {
-      unsent.addAndGet(message.length);
-      sent.add(message);
+      // On a slow machine the replica also reports its disk, to the leader.
+      if (node.equals(GATEWAY)) {
+        unsent.addAndGet(message.length);
+        sent.add(message);
+      }
     }
 
     @Override

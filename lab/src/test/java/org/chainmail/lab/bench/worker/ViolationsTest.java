@@ -28,6 +28,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.bench.control.Fates;
+import org.chainmail.lab.bench.control.Figures;
 import org.chainmail.lab.bench.control.Landing;
 import org.chainmail.lab.bench.control.OpenedEpoch;
 import org.chainmail.lab.bench.control.RunPlan;
@@ -224,6 +225,21 @@ class ViolationsTest {
     showChange(101, stage.landings.removedBy(change));
     replacements.checkLandings(stage.landings.known());
     assertThat(violations()).isEqualTo(Map.of("order_disagreements", 1L));
+  }
+
+  @Test
+  void changeThatNeverEndsIsAViolationAndOneThatIsRefusedIsNot() {
+    Replacements replacements = new Replacements(stage, fleet);
+    fleet.suspend();
+    stage.stop();
+    List<Event.Replace> own = stage.script.own(Event.Replace.class);
+    own.stream()
+        .skip(1)
+        .forEach(it -> replacements.settle(it, new Outcome.Refused(Refusal.EXPIRED)));
+
+    replacements.writeTo(Fates.newBuilder(), new Figures());
+
+    assertThat(violations()).isEqualTo(Map.of("unfinished_changes", 1L));
   }
 
   @Test

@@ -6,7 +6,7 @@
 
 **Cause.** `ConversationFinder` skipped the catch-up for a conversation that the user had written in.
 
-**Fix.** It catches that conversation up first, and looks the title up afresh if it has changed. If that takes over 5 s, the send is queued under a `TitleCheck`: it waits until the device has caught up, and is refused if the conversation was renamed.
+**Fix.** It catches that conversation up first, and looks the title up afresh if it has changed. If that takes over 5 s, the send is queued under a `TitleCheck`: it waits until the device has caught up, and is refused if the conversation was renamed. That check was [later moved onto each send](bug-new-title-check-on-the-conversation.md).
 
 **Test.** `OutboxIT.aTitleDoesNotLeadIntoAConversationThatHasLostIt`, and `SetbacksTest.aSendThatWentByTitleInAnOutageGoesOnlyIfTheTitleStands`.
 

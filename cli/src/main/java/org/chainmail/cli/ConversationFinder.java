@@ -118,16 +118,21 @@ final class ConversationFinder {
         && !Successors.isStopped(known.getFirst())
         && hasWrittenIn(known.getFirst())) {
       Summary last = known.getFirst();
-      if (startsId(name, last.id()) || keepsTitle(last, writes)) {
-        return device.conversation(last.id());
+      Optional<Conversation> same =
+          startsId(name, last.id())
+              ? Optional.of(device.conversation(last.id()))
+              : unlessRenamed(last, writes);
+      if (same.isPresent()) {
+        return same.get();
       }
       known = matching(name);
     }
     // The one that is meant may be a conversation that this device has yet to hear of.
+    boolean caughtUp = true;
     if (known.isEmpty() || (writes && known.size() == 1)) {
       action.await(device.catchUp());
     } else {
-      boolean _ = DeviceAction.finishes(device.catchUp(), action.patience);
+      caughtUp = DeviceAction.finishes(device.catchUp(), action.patience);
     }
     Optional<Duty> role =
         isUnclaimed(name) && device.isOnline() ? roleNamed(name) : Optional.empty();
@@ -154,7 +159,10 @@ final class ConversationFinder {
           """
               .formatted(name, Joiner.on(", ").join(found.members().keySet()), found.id()));
     }
-    return device.conversation(found.id());
+    Conversation conversation = device.conversation(found.id());
+    return writes && !caughtUp && found.title().equals(name)
+        ? conversation.requiringTitle(name)
+        : conversation;
   }
 
   /** The user's own with a role, and if they are on its rota, each caller's. */
@@ -173,7 +181,8 @@ final class ConversationFinder {
   }
 
   /** Another conversation may have taken the title since the device last heard. */
-  private boolean keepsTitle(Summary last, boolean writes) throws InterruptedException {
+  private Optional<Conversation> unlessRenamed(Summary last, boolean writes)
+      throws InterruptedException {
     Conversation conversation = device.conversation(last.id());
     try {
       // A send can wait for the check, so it need not use up its patience here.
@@ -181,15 +190,13 @@ final class ConversationFinder {
           ? DeviceAction.finishes(conversation.catchUp(), Comparators.min(action.patience, BRIEFLY))
           : action.catchesUp(conversation)) {
         Summary now = conversation.summary().get();
-        return now.title().equals(last.title()) && !Successors.isStopped(now);
+        return Optional.of(conversation)
+            .filter(_ -> now.title().equals(last.title()) && !Successors.isStopped(now));
       }
     } catch (ExecutionException _) {
-      return false; // The relay no longer has it for this user.
+      return Optional.empty(); // The relay no longer has it for this user.
     }
-    if (writes) {
-      conversation.requireTitle();
-    }
-    return true;
+    return Optional.of(writes ? conversation.requiringTitle(last.title()) : conversation);
   }
 
   /** Whether no conversation that the user has taken part in or read has that name. */

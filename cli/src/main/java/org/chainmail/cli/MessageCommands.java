@@ -32,7 +32,7 @@ final class MessageCommands {
     int run(Device device) throws Exception {
       Conversation conversation = findToWrite(device, name);
       Message urgent = messageIn(device, conversation);
-      Send send = Messages.acknowledge(device, urgent);
+      Send send = Messages.acknowledge(device, conversation, urgent);
       int status = report(send, send.await(patience));
       Messages.cautionsAbout(this, device, urgent).forEach(this::tell);
       return conclude(conversation, status);

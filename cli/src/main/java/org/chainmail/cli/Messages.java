@@ -71,12 +71,12 @@ final class Messages {
         .completed(message);
   }
 
-  static Send acknowledge(Device device, Message message) {
+  static Send acknowledge(Device device, Conversation named, Message message) {
     if (completed(device, message).content().filter(Content::urgent).isEmpty()
         || message.author().equals(device.user())) {
       throw new CommandFailure("#" + message.index() + " is not someone else's urgent message.");
     }
-    return device.acknowledge(message);
+    return named.acknowledge(message);
   }
 
   /** What {@code read} would say of a message that does not stand, and nothing of one that does. */

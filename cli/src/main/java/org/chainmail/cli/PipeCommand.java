@@ -154,11 +154,11 @@ final class PipeCommand extends DeviceAction {
     switch (required(request.op(), "op")) {
       case "send" ->
           answerOnceSettled(device, request, send(device, named(device, request), request));
-      case "acknowledge" ->
-          answerOnceSettled(
-              device,
-              request,
-              Messages.acknowledge(device, messageIn(named(device, request), request)));
+      case "acknowledge" -> {
+        Conversation named = named(device, request);
+        answerOnceSettled(
+            device, request, Messages.acknowledge(device, named, messageIn(named, request)));
+      }
       case "found" -> answerOnceSettled(device, request, found(device, request));
       case "members" ->
           answerOnceSettled(device, request, changeMembers(newestPart(device, request), request));

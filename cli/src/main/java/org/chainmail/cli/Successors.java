@@ -49,10 +49,7 @@ final class Successors {
     return Stream.iterate(
             Optional.of(first),
             Optional::isPresent,
-            last ->
-                last.flatMap(DeviceAction::stored)
-                    .flatMap(Summary::successor)
-                    .map(device::conversation))
+            last -> last.flatMap(DeviceAction::stored).flatMap(Summary::successor).map(first::part))
         .map(Optional::orElseThrow)
         .toList();
   }
@@ -72,7 +69,7 @@ final class Successors {
   static Optional<Conversation> before(Device device, Conversation next) {
     return DeviceAction.stored(next)
         .flatMap(summary -> summary.charter().restored())
-        .map(restored -> device.conversation(restored.predecessor()))
+        .map(restored -> next.part(restored.predecessor()))
         .filter(
             old ->
                 DeviceAction.stored(old)

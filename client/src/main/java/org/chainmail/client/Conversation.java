@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Carrier;
+import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.OutgoingFile;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.host.CoreThread;
@@ -39,10 +40,16 @@ public final class Conversation
     implements Carrier<Send, CompletableFuture<Attachment>, CompletableFuture<byte[]>> {
   private final CoreThread thread;
   private final ConversationId id;
+  private final @Nullable String requiredTitle;
 
   Conversation(CoreThread thread, ConversationId id) {
+    this(thread, id, null);
+  }
+
+  private Conversation(CoreThread thread, ConversationId id, @Nullable String requiredTitle) {
     this.thread = thread;
     this.id = id;
+    this.requiredTitle = requiredTitle;
   }
 
   public ConversationId id() {
@@ -66,11 +73,25 @@ public final class Conversation
   }
 
   /**
-   * For a caller that chose this conversation by its title, and could not catch up. What it queues
-   * until the device has caught up is refused if the conversation was renamed meanwhile.
+   * For a caller that chose this conversation by its title, and could not catch up. What is queued
+   * through the handle that this gives waits until the device has, and is refused if the
+   * conversation then has another title.
    */
-  public void requireTitle() {
-    thread.tell(core -> core.conversation(id).requireTitle());
+  public Conversation requiringTitle(String title) {
+    return new Conversation(thread, id, title);
+  }
+
+  /** Another part of its history, which {@linkplain #requiringTitle requires} the same title. */
+  public Conversation part(ConversationId other) {
+    return new Conversation(thread, other, requiredTitle);
+  }
+
+  /** As {@link Device#acknowledge}, for a message of any part of this conversation. */
+  public Send acknowledge(Message urgent) {
+    return part(urgent.conversation())
+        .issue(
+            Citation.of(Citation.Kind.ACKNOWLEDGEMENT, urgent).remarkId(),
+            (core, _, watcher) -> core.acknowledge(urgent, watcher));
   }
 
   /** Stops trying a pending send. The chain decides, so it may still turn out saved. */
@@ -295,7 +316,16 @@ public final class Conversation
 
   private Send issue(SendId send, Send.Command<ConversationCore> command) {
     return new Send(
-        thread, send, id, (core, _, watcher) -> command.run(core.conversation(id), send, watcher));
+        thread,
+        send,
+        id,
+        (core, _, watcher) -> {
+          ConversationCore conversation = core.conversation(id);
+          command.run(conversation, send, watcher);
+          if (requiredTitle != null) {
+            conversation.requireTitle(send, requiredTitle);
+          }
+        });
   }
 
   @Override

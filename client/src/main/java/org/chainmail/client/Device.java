@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.chainmail.client.content.Citation;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.client.host.CoreThread;
 import org.chainmail.client.host.NettyHost;
@@ -194,13 +193,7 @@ public final class Device implements AutoCloseable {
    * Says that the user has read an urgent message. It is sent once, however often it is asked for.
    */
   public Send acknowledge(Message urgent) {
-    SendId remark = Citation.of(Citation.Kind.ACKNOWLEDGEMENT, urgent).remarkId();
-    ConversationId id = urgent.conversation();
-    return new Send(
-        thread,
-        remark,
-        id,
-        (core, _, watcher) -> core.conversation(id).acknowledge(urgent, watcher));
+    return conversation(urgent.conversation()).acknowledge(urgent);
   }
 
   /** Where a send stands, even one from before a restart. Empty if it was never queued here. */

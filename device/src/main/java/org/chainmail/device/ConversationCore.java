@@ -211,9 +211,9 @@ public final class ConversationCore {
     active().outbox().enqueue(send, intent, SendOptions.DEFAULT.expiry(), watcher);
   }
 
-  /** What is queued before the device has next caught up goes only if the title still stands. */
-  public void requireTitle() {
-    active().outbox().requireTitle();
+  /** The send, which was queued in this step, goes only if the conversation has that title. */
+  public void requireTitle(SendId send, String title) {
+    holding(send).outbox().requireTitle(send, title);
   }
 
   public void cancel(SendId send) {

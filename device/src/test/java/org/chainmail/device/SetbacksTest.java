@@ -59,8 +59,9 @@ class SetbacksTest {
                   .rename("Gone", doctor.core.newSendId(), SendWatcher.NONE));
       ward.settle();
     }
-    nurse.step(() -> nurse.core.conversation(id).requireTitle());
+    String title = nurse.call(core -> core.conversation(id).summary().orElseThrow().title());
     SendId insulin = nurse.send(id, "insulin");
+    nurse.step(() -> nurse.core.conversation(id).requireTitle(insulin, title));
 
     nurse.reachable = true;
     ward.pass(Duration.ofMinutes(1));

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
@@ -192,18 +193,24 @@ final class Rows {
 
   /** None are listed if they are far back or not on this device, and the warning still stands. */
   private Shown.Crossing crossing(Message message) {
-    List<Long> unseen =
-        message.overtakenBy().isPresent()
+    List<Long> unseen = message.crossed() ? source.crossedBy.apply(message) : List.of();
+    // The author's own later words are always quoted, since they may withdraw these.
+    List<Long> own =
+        message.overtakenBy().isPresent() && !(message.crossed() && unseen.isEmpty())
             ? List.of(message.overtakenBy().getAsLong())
-            : source.crossedBy.apply(message);
+            : List.of();
     List<Message> latest =
-        unseen.subList(Math.max(0, unseen.size() - CROSSED_QUOTED), unseen.size()).stream()
+        Stream.concat(
+                own.stream(), unseen.stream().skip(Math.max(0, unseen.size() - CROSSED_QUOTED)))
+            .distinct()
+            .sorted()
             .flatMap(index -> quotable(index).stream())
             .toList();
+    int count = unseen.size() + (unseen.containsAll(own) ? 0 : 1);
     long listedFrom =
         unseen.isEmpty() ? 0 : Math.max(source.oldest, unseen.getLast() - CROSSED_REACH + 1);
     boolean atLeast = message.letter().filter(it -> it.firstUnseen() < listedFrom).isPresent();
-    return new Shown.Crossing(unseen.size(), atLeast, latest.stream().map(excerpts::of).toList());
+    return new Shown.Crossing(count, atLeast, latest.stream().map(excerpts::of).toList());
   }
 
   private Optional<Message> quotable(long index) {

@@ -23,11 +23,15 @@ public final class Titles {
 
   /** Whether the conversation has a title now, be it one that this device cannot read. */
   public static boolean hasOne(ConversationState state) {
+    return !state.view().title().isEmpty() || isLocked(state);
+  }
+
+  /** Whether this device lacks the key to the title that it has now. */
+  public static boolean isLocked(ConversationState state) {
     View view = state.view();
-    return !view.title().isEmpty()
-        || view.rename()
-            .map(last -> !view.keyring().has(last.epoch()))
-            .orElseGet(() -> isFirstLocked(state));
+    return view.rename()
+        .map(last -> !view.keyring().has(last.epoch()))
+        .orElseGet(() -> view.title().isEmpty() && isFirstLocked(state));
   }
 
   private static Optional<Keyring.Founding> stored(ConversationState state) {

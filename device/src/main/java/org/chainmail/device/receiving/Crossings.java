@@ -28,6 +28,7 @@ public final class Crossings {
   record Found(boolean crossed, OptionalLong overtakenBy) {}
 
   private final ConversationState state;
+  private final LastWords lastWords;
 
   /** Every entry from this index on has been looked at. */
   private long knownFrom = Long.MAX_VALUE;
@@ -40,6 +41,7 @@ public final class Crossings {
 
   public Crossings(ConversationState state) {
     this.state = state;
+    lastWords = new LastWords(state, this::counts);
   }
 
   /** Every message from this index on will be given to {@link #of}, in order. */
@@ -57,19 +59,23 @@ public final class Crossings {
             && (letter.filter(it -> it.missedBeforeRestore() || !it.skipped().isEmpty()).isPresent()
                 || followsAnother(author, seen(stored.entry(), letter)));
     OptionalLong overtakenBy =
-        crossed || letter.isEmpty() || letter.get().isFromFeed()
+        letter.isEmpty() || letter.get().isFromFeed()
             ? OptionalLong.empty()
-            : writtenLaterElsewhere(stored.entry(), letter.get());
+            : writtenLaterElsewhere(stored, letter.get(), crossed);
     note(stored);
+    lastWords.note(stored);
     return new Found(crossed, overtakenBy);
   }
 
-  /** For a message that is not crossed, so that all since what it had seen is its author's own. */
-  private OptionalLong writtenLaterElsewhere(Entry entry, Letter letter) {
-    long other =
+  /** Unless it is crossed, all since what it had seen is its author's own. */
+  private OptionalLong writtenLaterElsewhere(StoredEntry message, Letter letter, boolean crossed) {
+    Entry entry = message.entry();
+    long seen = seen(entry, Optional.of(letter));
+    long lastElsewhere =
         entry.header().device().equals(lastDevice) ? lastMessageFromAnotherDevice : lastMessage;
+    long other = crossed ? lastWords.elsewhereBefore(message, seen) : lastElsewhere;
     boolean isLater =
-        other > seen(entry, Optional.of(letter))
+        other > seen
             && state.entries(other, other).stream()
                 .flatMap(stored -> ItemReader.open(state.view(), stored.entry()).stream())
                 .anyMatch(later -> later.writtenAtMillis() > letter.writtenAtMillis());

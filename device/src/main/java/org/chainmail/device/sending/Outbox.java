@@ -22,6 +22,7 @@ import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.KeyFinder;
+import org.chainmail.device.keys.Titles;
 import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
@@ -515,25 +516,38 @@ public final class Outbox {
         : sends.subList(0, first);
   }
 
-  /** What is queued from now until the device has caught up goes only if the title still stands. */
-  public void requireTitle() {
-    TitleCheck.require(state);
+  /** The send, which was queued in this step, goes only if the conversation has that title. */
+  public void requireTitle(SendId id, String title) {
+    Outgoing send = store.outgoing(id);
+    if (send != null && send.isPending() && !(knowsTitle() && hasTitle(title))) {
+      TitleCheck.require(send, title, store);
+    }
+  }
+
+  private boolean knowsTitle() {
+    return gap.isCurrent() && !gap.isClosed() && !state.isRestored() && !Titles.isLocked(state);
+  }
+
+  private boolean hasTitle(String title) {
+    return state.view().title().equals(title);
   }
 
   private boolean awaitsTitle(List<Outgoing> sends) {
-    if (sends.isEmpty() || !TitleCheck.isDue(state)) {
-      return false;
+    boolean stopped = false;
+    for (Outgoing send : sends) {
+      String title = TitleCheck.dueFor(send, store).orElse(null);
+      if (title != null && !knowsTitle()) {
+        task.in(OTHER_PARTS_MILLIS);
+        return true;
+      }
+      if (title != null && !hasTitle(title)) {
+        stopped |= outcomes.stop(send, Refusal.RENAMED);
+      }
     }
-    if (!gap.isCurrent()) {
-      task.in(OTHER_PARTS_MILLIS);
-      return true;
+    if (stopped) {
+      task.soon();
     }
-    if (TitleCheck.passes(state)) {
-      return false;
-    }
-    outcomes.stopForNewTitle();
-    task.soon();
-    return true;
+    return stopped;
   }
 
   /** None may overtake those that have yet to move here after a restore. */

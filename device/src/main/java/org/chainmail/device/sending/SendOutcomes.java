@@ -157,19 +157,6 @@ final class SendOutcomes {
     }
   }
 
-  /** The device's own remarks and changes go on, since no title chose their conversation. */
-  void stopForNewTitle() {
-    for (Outgoing send : allPending()) {
-      boolean harmless =
-          send.intent() instanceof Outgoing.Post
-              ? warnsReaders(send)
-              : send.expiresAtMillis() - send.writtenAtMillis() == OWN_EXPIRY.toMillis();
-      if (!harmless) {
-        stop(send, Refusal.RENAMED);
-      }
-    }
-  }
-
   /** For a change that the device makes by itself. */
   void queue(Control control) {
     long now = state.steps().wallMillis();

@@ -1,49 +1,45 @@
 package org.chainmail.device.sending;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Optional;
-import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.roster.RosterStep;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.protocol.Encoder;
 
 /**
- * For sends whose author chose the conversation by its title while the device could not catch up.
- * Another conversation may have taken that title, as when a bed gets a new patient.
+ * The title that a send was addressed to, if its device could not catch up at the time. Another
+ * conversation may have taken that title, as when a bed gets a new patient. It is kept under the
+ * send's id, so it follows the send into a successor.
  */
 final class TitleCheck {
-  private static final String NOTE = "title-check/";
+  private static final String TITLE = "addressed-to/";
+
+  /** No send that expires later has a title, which spares nearly every send a look-up. */
+  private static final String LAST_EXPIRY = "addressed-until";
 
   private TitleCheck() {}
 
-  static void require(ConversationState state) {
-    if (!isDue(state)) {
-      keep(state, Optional.of(lastRename(state)));
+  static void require(Outgoing send, String title, DeviceStore store) {
+    store.putNote(noteOf(send), new Encoder().blob(title.getBytes(UTF_8)).toBytes());
+    if (send.expiresAtMillis() > lastExpiry(store)) {
+      store.putNote(LAST_EXPIRY, new Encoder().u64(send.expiresAtMillis()).toBytes());
     }
   }
 
-  static boolean isDue(ConversationState state) {
-    return expected(state).isPresent();
+  /** Empty too once it has left the device, or has stopped. */
+  static Optional<String> dueFor(Outgoing send, DeviceStore store) {
+    return send.exposed() || send.stopReason() != null || send.expiresAtMillis() > lastExpiry(store)
+        ? Optional.empty()
+        : store.note(noteOf(send), in -> new String(in.blob(), UTF_8));
   }
 
-  /** Ends the check, on a view that is current. True if there has been no new title since. */
-  static boolean passes(ConversationState state) {
-    boolean same = expected(state).equals(Optional.of(lastRename(state)));
-    keep(state, Optional.empty());
-    return same;
+  /** A remark that is made again has the same id, but is addressed afresh. */
+  private static String noteOf(Outgoing send) {
+    return TITLE + send.id() + "/" + send.expiresAtMillis();
   }
 
-  private static long lastRename(ConversationState state) {
-    return state.view().roster().lastRename().map(RosterStep::index).orElse(0L);
-  }
-
-  private static Optional<Long> expected(ConversationState state) {
-    return state
-        .store()
-        .note(NOTE + state.id(), in -> in.optional(it -> it.u64()))
-        .flatMap(it -> it);
-  }
-
-  private static void keep(ConversationState state, Optional<Long> rename) {
-    Encoder out = new Encoder().optional(rename, (index, to) -> to.u64(index));
-    state.store().putNote(NOTE + state.id(), out.toBytes());
+  private static long lastExpiry(DeviceStore store) {
+    return store.note(LAST_EXPIRY, in -> in.u64()).orElse(Long.MIN_VALUE);
   }
 }

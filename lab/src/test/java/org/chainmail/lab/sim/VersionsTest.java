@@ -90,6 +90,25 @@ class VersionsTest extends RestorableWard {
   }
 
   @Test
+  void theyAreMarkedThoughTheyAlsoCrossSomeoneElses() {
+    SimulatedDevice phone = enrol("doctor");
+    post(phone, Content.of("good morning"));
+    phone.run(DeviceCore::suspend);
+    post(phone, Content.of("give X"));
+    post(doctor, Content.of("ignore that"));
+    post(sister, Content.of("lunch?"));
+    phone.run(DeviceCore::resume);
+    settle();
+
+    Message late = held(nurse, "give X");
+    assertThat(late.crossed()).isTrue();
+    assertThat(late.overtakenBy()).hasValue(held(nurse, "ignore that").index());
+    Optional<Message> alone =
+        now(nurse, it -> it.conversation(ward).history().messageAt(late.index()));
+    assertThat(alone.orElseThrow().overtakenBy()).isEqualTo(late.overtakenBy());
+  }
+
+  @Test
   void aCorrectionThatWouldKeepAnErasedFileIsRefused() {
     post(doctor, Content.of("care plna").with(file("plan")));
     Message first = held(doctor, "care plna");

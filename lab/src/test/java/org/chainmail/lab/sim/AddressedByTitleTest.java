@@ -1,0 +1,95 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Payload;
+import org.chainmail.client.Refusal;
+import org.chainmail.client.SendId;
+import org.chainmail.client.content.Content;
+import org.chainmail.device.ConversationCore;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.SendWatcher;
+import org.junit.jupiter.api.Test;
+
+/** A send goes only into a conversation that still has the title that it was addressed to. */
+class AddressedByTitleTest extends RestorableWard {
+  AddressedByTitleTest() {
+    super(1);
+  }
+
+  @Test
+  void itIsRefusedThoughTheDeviceFetchedTheNewTitleBeforeItWasQueued() {
+    rename();
+    sendByTitle();
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.RENAMED));
+    assertThat(texts()).isEmpty();
+  }
+
+  @Test
+  void itIsRefusedInASuccessor() {
+    nurse.run(DeviceCore::suspend);
+    rename();
+    sendByTitle();
+    restoreAndResume();
+
+    assertThat(outcomes).contains(new Outcome.Refused(Refusal.RENAMED));
+    assertThat(texts()).containsExactly("we go on");
+  }
+
+  @Test
+  void itGoesOnInASuccessorThatKeepsTheTitle() {
+    nurse.run(DeviceCore::suspend);
+    sendByTitle();
+    restoreAndResume();
+
+    assertThat(texts()).containsExactly("we go on", "insulin");
+  }
+
+  @Test
+  void aSendByIdThatWaitsBesideItIsSaved() {
+    nurse.run(DeviceCore::suspend);
+    rename();
+    sendByTitle();
+    post(nurse, Content.of("stop the infusion"));
+    nurse.run(DeviceCore::resume);
+    settle();
+
+    assertThat(texts()).containsExactly("stop the infusion");
+  }
+
+  private void restoreAndResume() {
+    restoreAndGoOn();
+    nurse.run(DeviceCore::resume);
+    settle();
+    settle();
+  }
+
+  private void rename() {
+    doctor.run(it -> it.conversation(ward).rename("Gone", it.newSendId(), SendWatcher.NONE));
+    settle();
+  }
+
+  private void sendByTitle() {
+    SendWatcher watcher =
+        new SendWatcher() {
+          @Override
+          public void onSettled(Outcome outcome) {
+            outcomes.add(outcome);
+          }
+        };
+    nurse.run(
+        it -> {
+          ConversationCore conversation = it.conversation(ward);
+          SendId send = conversation.send(Payload.ofText("insulin"), PATIENT, watcher);
+          conversation.requireTitle(send, "Ward 7");
+        });
+    settle();
+  }
+
+  private List<String> texts() {
+    return held(doctor).stream().map(it -> words(it)).toList();
+  }
+}

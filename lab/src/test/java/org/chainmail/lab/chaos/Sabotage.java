@@ -36,9 +36,11 @@ enum Sabotage {
     switch (this) {
       case RECEIPT_BEFORE_COMMIT ->
           rewrite(classes, "org.chainmail.consensus.RaftCluster", "start", makeMachinesEager());
-      case RETURNING_REPLICA_RULE_OFF ->
-          rewrite(
-              classes, "org.chainmail.consensus.replica.ReturnRule", "allAnswered", returnTrue());
+      case RETURNING_REPLICA_RULE_OFF -> {
+        rewrite(classes, "org.chainmail.consensus.replica.ReturnRule", "allAnswered", answer(true));
+        // A leader that had time to lodge its position with the witness would get the shard closed.
+        rewrite(classes, "org.chainmail.consensus.replica.Readmission", "isBehind", answer(false));
+      }
       case DEDUPLICATION_OFF -> {
         rewrite(classes, "org.chainmail.protocol.ChainRules", "headerFault", allowRepeatedSeqs());
         rewrite(classes, "org.chainmail.relay.shard.Sequencer", "route", forgetLastSeq());
@@ -69,9 +71,10 @@ enum Sabotage {
     };
   }
 
-  private static CodeTransform returnTrue() {
+  private static CodeTransform answer(boolean always) {
     CodeTransform dropBody = (_, _) -> {};
-    return dropBody.andThen(CodeTransform.endHandler(code -> code.iconst_1().ireturn()));
+    return dropBody.andThen(
+        CodeTransform.endHandler(code -> code.loadConstant(always ? 1 : 0).ireturn()));
   }
 
   private static CodeTransform returnEmpty() {

@@ -10,4 +10,6 @@
 
 **Test.** `RevokedNodeKeysTest.aNewDeviceWritesInALongWardThatHasBeenQuietSince` and `aQuietWardGetsAReceiptFromAKeyInGoodStanding`.
 
-**Cost.** One read for each such conversation that somebody uses. A sweep over all of them was rejected, since every device would make it at once.
+**Cost.** One read for each such conversation that somebody uses.
+
+**What is left.** A ward stays unconfirmed until a colleague opens it too, and two devices compare as incomparable until both have caught up. A sweep after each revocation would close that.

@@ -51,7 +51,7 @@ export function standingPanel(open, { standing, waitingFor, restored }) {
   return html`
     ${standing.state === "broken" ? broken(open, standing.index) : nothing}
     ${standing.state === "withheld" ? withheld(standing.index) : nothing}
-    ${waitingFor.includes("SUCCESSOR") ? closedByRelay(open) : nothing}
+    ${waitingFor.includes("SUCCESSOR") ? closedByRelay(open, waitingFor.includes("OPERATOR")) : nothing}
     ${restored && !open.summary.goesOnIn && !waitingFor.includes("SUCCESSOR") ? afterRestore() : nothing}
     ${open.summary.unchecked > 0 ? unchecked(open.summary.unchecked) : nothing}
     ${waitingFor.includes("KEY") ? keys() : nothing}
@@ -215,17 +215,20 @@ function continuation(open) {
   return html`<button class="button" @click=${carryOn}>Continue in a new conversation</button>`;
 }
 
-/** @param {OpenConversation} open */
-const closedByRelay = (open) => html`
+/**
+ * @param {OpenConversation} open
+ * @param {boolean} awaitsOperator a closed shard's conversations are not continued by hand
+ */
+const closedByRelay = (open, awaitsOperator) => html`
   <div class="panel caution" role="alert">
     ${icon("clock")}
     <div>
       <h3>This conversation cannot take new messages.</h3>
       <p>
         The servers may have lost some of it in a failure. It goes on once IT has
-        finished restoring them, or an admin can continue it in a new conversation. If it cannot wait, phone.
+        finished restoring them${awaitsOperator ? "" : ", or an admin can continue it in a new conversation"}. If it cannot wait, phone.
       </p>
-      <div class="buttons">${continuation(open)}</div>
+      <div class="buttons">${awaitsOperator && !open.successor ? nothing : continuation(open)}</div>
     </div>
   </div>
 `;

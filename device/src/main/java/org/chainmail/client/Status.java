@@ -69,6 +69,7 @@ public record Status(
     ROSTER("the history of who was added and removed to be verified"),
     REVOCATION_LIST("a current list of revoked devices"),
     DISK_SPACE("room on the relay's disks"),
+    OPERATOR("the operator to run 'chainmail cluster resume', since its shard is closed"),
     SUCCESSOR(
         "the operator to announce a restore, or failing that an admin to continue the conversation in a successor, because the relay says that it may lack saved entries and takes no more");
 

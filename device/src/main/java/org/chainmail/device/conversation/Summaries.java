@@ -168,6 +168,9 @@ public record Summaries(
     if (successors.noticeFor(view).isPresent() ? conversation.hasFalseSuccessor() : closed) {
       waits.add(Status.Wait.SUCCESSOR);
     }
+    if (nodes.isClosed(state.id().shard()) && !state.isRestored() && !view.standing().isForked()) {
+      waits.add(Status.Wait.OPERATOR);
+    }
     return Collections.unmodifiableSet(waits);
   }
 }

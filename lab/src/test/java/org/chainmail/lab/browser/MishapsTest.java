@@ -12,6 +12,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Send;
 import org.chainmail.client.SendOptions;
+import org.chainmail.lab.liar.Branch;
 import org.chainmail.lab.liar.Lies;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Test;
 /** Troubles that are not tampering. Each is explained, and none raises an alarm. */
 class MishapsTest extends LyingRelayTest {
   @Test
-  void aConversationThatTheRelayMayHaveLostPartOfIsClosedAndCanBeContinued() {
+  void aConversationThatTheRelayMayHaveLostPartOfIsClosedUntilTheOperatorResumes() {
     Tab priya = browse(nurse).open("Ward 7");
     assertThat(priya.message("platelets")).isVisible();
     nurse.goOffline();
@@ -36,7 +37,17 @@ class MishapsTest extends LyingRelayTest {
     assertThat(priya.line("Ward 7")).containsText("Closed after a server failure");
     assertThat(priya.find(".alarm, .banner")).hasCount(0);
     priya.screenshot("lost-data");
+    assertThat(priya.find(".panel.caution button")).hasCount(0);
+  }
 
+  @Test
+  void aConversationThatTheRelayHasRolledBackCanBeContinued() {
+    Tab priya = browse(nurse).open("Ward 7");
+    assertThat(priya.message("platelets")).isVisible();
+
+    rollBackTheNursesMessage();
+
+    assertThat(priya.find(".closed")).containsText("This conversation is closed");
     priya.press("Continue in a new conversation");
     priya.send("Carrying on here");
     assertThat(priya.message("Carrying on")).containsText("Saved as #1");
@@ -51,9 +62,7 @@ class MishapsTest extends LyingRelayTest {
             List.of(new Control.Seat(nurse.device().user(), true)),
             Optional.of(new Control.Predecessor(ward, head, Hash.ZERO)));
     awaitSaved(doctor.device().found(claim).join());
-    hospital.relay().tamper(nurse.device().user(), this::closingTheWardsShard);
-    nurse.goOffline();
-    nurse.comeBack();
+    rollBackTheNursesMessage();
     nurse.device().catchUp().join();
     Tab priya = browse(nurse);
     assertThat(priya.line("Not the ward")).isVisible();
@@ -155,6 +164,13 @@ class MishapsTest extends LyingRelayTest {
     assertThat(tomas.saved("Give 50 mg")).containsText("Its sender cancelled this, but too late");
     assertThat(priya.find(".unsaved")).hasCount(0);
     tomas.screenshot("went-anyway-reader");
+  }
+
+  private void rollBackTheNursesMessage() {
+    Branch backup = hospital.relay().trunk(ward);
+    awaitSaved(nurse.device().conversation(ward).send("Stop the infusion"));
+    hospital.relay().show(backup);
+    nurse.device().conversation(ward).catchUp().join();
   }
 
   private RelayFrame closingTheWardsShard(RelayFrame frame) {

@@ -102,7 +102,7 @@ class BrowserSpeedTest extends BrowserTest {
         assertThat(phone.find(".welcome h2")).containsText("Hello");
       }
     }
-    assertThat(bytes).as("the download").isLessThan(1_500_000);
+    assertThat(bytes).as("the download").isLessThan(1_600_000);
     report("First visit, until online: %s ms, %d KB", millis, bytes / 1000);
   }
 

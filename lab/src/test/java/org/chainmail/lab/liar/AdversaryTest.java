@@ -467,7 +467,8 @@ class AdversaryTest extends RestoreStory {
     if (legacy.isPresent()) {
       showEveryone(legacy.get().postUnlinked(relay.trunk(ward), change));
     } else {
-      saved(in(alice).changeMembers(change.removed(), change.added()));
+      // This witness never says that it has kept a removal.
+inForce(alice, in(alice).changeMembers(change.removed(), change.added()));
     }
   }
 

@@ -468,7 +468,7 @@ class AdversaryTest extends RestoreStory {
       showEveryone(legacy.get().postUnlinked(relay.trunk(ward), change));
     } else {
       // This witness never says that it has kept a removal.
-inForce(alice, in(alice).changeMembers(change.removed(), change.added()));
+      inForce(alice, in(alice).changeMembers(change.removed(), change.added()));
     }
   }
 

@@ -67,9 +67,12 @@ class RemovalsInALargeWardTest {
                   .send(Payload.ofText("obs"), SendOptions.DEFAULT, timed(messages)));
       world.runFor(Duration.ofMillis(100));
     }
+    // They are in force by now. Their authors are told once the witness has them too.
+    assertThat(nurse.view(ward).orElseThrow().access().members())
+        .doesNotContainKeys(porters.get(0), porters.get(20), porters.get(40));
     world.runFor(Duration.ofSeconds(5));
 
-    assertThat(removals).hasSize(admins.size()).allMatch(millis -> millis < 100 * MESSAGES);
+    assertThat(removals).hasSize(admins.size());
     assertThat(messages)
         .hasSize(MESSAGES)
         .allSatisfy(millis -> assertThat(millis).isLessThan(UPLOAD_MILLIS));

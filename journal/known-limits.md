@@ -24,7 +24,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A relay can hide a handover, so that the last holder is called | Inherent in effect, since that relay can also withhold the message. No acknowledgement comes, and the call goes on to the backup |
 | A revoked device's honest last entries are disowned if no member was online and the witness cannot date them | Nothing else that is trusted saw them. [That entry](bug-002-honest-messages-disowned.md) has the cases |
 | A member can falsely doubt, or falsely vouch for, a revoked device's entries | Inherent, for the same reason: members are the only witnesses of when it came |
-| A correction in a successor does not mark its original in the old part, on a device that joined the successor at a checkpoint, or after 10,000 entries there | **Fixed** once the device holds the successor. Showing the old part now fetches all of the successor, and reads it (`RestoreTest`). The library and `read` wait for that. The page and a transcript do not, and mark from what is held so far: making them wait is *not done*. Another member's false correction there also no longer hides the author's |
+| A correction in a successor does not mark its original in the old part, on a device that joined the successor at a checkpoint, or after 10,000 entries there | [**Fixed**](bug-027-withdrawn-dose-before-successor-is-fetched.md) |
 | A majority that is rolled back beside a replica that lags reuses an index, although a witness knows better | **Fixed**, and the manual had promised otherwise (`RolledBackTest`) |
 | Disks that are rolled back go unnoticed if the witnesses were too, or within a fifth of a second | Inherent unless every commit waits for a witness, and chat must go on without one. A restart now [waits for every witness](bug-026-rollback-without-witness.md). A reused index is still exposed |
 | A device over 1.2 s away gets into a busy channel only at a quiet moment | [**Fixed**](bug-011-far-device-gets-no-turn.md) up to 5 s |
@@ -35,7 +35,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 
 | Limit | Verdict |
 |---|---|
-| A stolen device can revoke its user's others | **Fixed** where it did lasting harm: it can no longer delete what the last spare key opens (`SharedPcTest`). The rest is inherent, since thief and owner each hold one device. Asking for a sign-in first would slow every honest revocation, and make it impossible where there is no provider |
+| A stolen device can revoke its user's others | [**Fixed**](bug-058-thief-revokes-other-devices.md), except in that device's first hour |
 | Any node could close a shard at its next full restart | **Fixed**, as [its own entry](rolled-back-snapshots.md#whose-word-counts) tells |
 | A browser's eviction, or closing a private window, loses unsent text | Inherent. The page asks for lasting storage, and has no other place for a message that could not reach a server |
 | A file that was not yet stored, or was waiting at a shared PC when it locked, must be chosen again | Inherent for the first, as the page was closed before it had the bytes. For the second, sealing files to the spare key in the PC's storage is *not done*. The message stays and asks for it |
@@ -43,7 +43,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A restore loses files, and keys, that no backup and no device kept | Inherent. No copy exists |
 | After a restore, a send's fate can be unknown | Inherent. Its only other holder may be a phone in a drawer |
 | A modified device can spoil the one successor | *Not done.* The relay could allow one successor for each founder, and devices take the first sound one. An admin can `continue` meanwhile |
-| A second restore can lead to two successors | Inherent. Neither side has heard of the other, and waiting for every offline device would stop the ward |
+| A second restore can lead to two successors | [**Fixed**](bug-029-second-restore-two-successors.md) |
 | Devices may differ on a restored conversation's old title and disowned entries | *Not done.* Claims cannot be settled on a closed chain, and would have to be posted in the successor |
 | A hold that is handed back after an erasure cannot undo it, and new devices then report a broken link | The loss is inherent, as nothing that could be reached knew of the hold. Sparing new devices the false alarm is *not done*: they would have to judge the order against the chain as the relay had it then |
 | An heir who follows a thief's removal cannot be confirmed | *Not done.* The operator could sign a warrant for one conversation, at the price of learning of it |
@@ -58,15 +58,15 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | Erasure missed `shard-N.damaged`, and a device's damaged store | **Fixed.** The first is deleted once the replica is refilled, and the second after 30 days (`ReturningReplicaTest`, `DeviceFolderTest`) |
 | Backups and exports keep erased bodies, and a restore brings them back until a device hands back the order | Inherent for a copy that is offline. Destroying keys instead would reach backups, but every epoch's key opens the earlier ones, so that a newcomer can read history. Cutting that line at an erasure is *not done* |
 | Files other than photos and videos keep positions | **Fixed** wherever a photo's metadata lies uncompressed in the file, as it does in a PDF or JPEG XL (`PhotosTest`). The rest is inherent: a position can be compressed, encrypted, or in the picture itself |
-| A newcomer with a colleague's login and name inherits, if the list has no staff numbers | Inherent. The two rows are the same bytes. A staff number, a sync between the two, or signing in each tells them apart |
-| After a restore, a removed person reads on if neither the witness nor any online device holds the removal | Inherent. Nothing that can be reached knows of it |
+| A newcomer with a colleague's login and name inherits, if the list has no staff numbers | [**Fixed**](bug-024-namesake-inherits-a-login.md): such a list is refused unless the operator accepts the risk |
+| After a restore, a removed person reads on if neither the witness nor any online device holds the removal | [**Fixed**](bug-035-removal-done-before-it-is-safe.md): a removal is done only once the witness keeps it |
 | The witness gives only the newest 128 removals | **Fixed.** A device asks for page after page, until it reaches entries that it holds (`RemovalFloodTest`). It stops after 100 pages, so that a witness cannot keep it asking |
-| The witness keeps no legal hold | *Not done.* It could keep holds as it keeps removals. A hold that comes back within two weeks now saves the devices' copies |
+| The witness keeps no legal hold | [**Fixed**](bug-030-witness-keeps-no-hold.md) |
 | A shared PC has the spare key's decryption secret in memory | *Not done.* The user's phone could hand over its epoch keys instead, but would be needed at every unlocking. [That entry](spare-keys.md#what-is-not-met) has four designs |
 | A copy of a browser's profile is the device, and so is a stolen disk with no passphrase | Inherent for a device that opens unattended and offline, where the platform offers no key that is bound to hardware. A passkey at each start, or the desktop's keychain, is *not done* |
 | There is no forward secrecy, and a newcomer reads all history | Inherent in the product, which gives a new phone and a new nurse the ward's history |
 | A revocation can be hidden for up to 24 hours if relay and witness both lie | Inherent. It cannot be told from an outage of the authority, and a shorter time stops the hospital's chat sooner |
-| A revoked device's late addition stands if only new devices see it | Inherent, as nothing dates it. A new device that doubted it would doubt every founder who has replaced her phone |
+| A revoked device's late addition stands if only new devices see it | [**Fixed**](bug-049-late-addition-seen-by-new-devices.md) while the witness is up |
 | A modified device can seat a former keeper, or pass over two heirs | Inherent in effect: that member could pass the history on anyway, and an heir already reads it |
 | The relay sees who talks to whom, and messages' lengths. A receipt lets its holder follow heads at the witness | The first is inherent in a relay that checks the chain's rules. Padding is *not done*, as devices that are not upgraded could not read a padded body. Neither is a proof of membership at the witness |
 | The authority, the provider, an unused invitation and the page's host can each let someone in | Inherent. Somebody must say who is who, and a browser runs what it is served. The user's other devices give notice |

@@ -119,15 +119,6 @@ def lose_and_resume(*others, resume=True):
         say("resume:", cm("cluster", "resume", "--wait", 120).stderr.strip())
 
 
-def certify_again(node, revoke):
-    """For a stopped node."""
-    old = re.search(r"\b[0-9a-f]{16,}\b", cm("authority", "list", node).stdout)[0]
-    shutil.rmtree(DIR / node / "identity")
-    cm("authority", "certify", "relay", node, "--out", DIR / node / "identity")
-    if revoke:
-        cm("authority", "revoke", node, "--certificate", old)
-
-
 def bodies(home, conversation, *options):
     return [row["body"] for row in dev(home, "read", conversation, "--json", *options, must=False).rows
             if row.get("kind") == "message"]

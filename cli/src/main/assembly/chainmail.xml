@@ -49,6 +49,7 @@
         <include>conformance/**</include>
         <include>frames/src/main/protobuf/**</include>
         <include>journal/**</include>
+        <include>known-issues/**</include>
         <include>lab/fault-schedule.tsv</include>
       </includes>
       <excludes>

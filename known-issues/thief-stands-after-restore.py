@@ -24,4 +24,4 @@ assert until(revoked, 60)
 time.sleep(10)  # The witness's dating is open for 8 s.
 say(dev("ben", "read", ward, must=False).text)
 rows = [it for it in read("ben", ward) if it.get("body") == "give 500 mg"]
-verdict(all(it.get("disowned") for it in rows), "Ben, who knew of the revocation, to be shown the thief's order as disowned or not at all", rows)
+verdict(all(it.get("disowned") for it in rows), "Ben, who knew of the revocation, to be shown the thief's order as disowned or not at all", rows, at_times=True)

@@ -1,0 +1,17 @@
+# What the fixes since 0.3.0 cost
+
+```sh
+./chainmail bench workloads/short-shift.json --scale 0.1 --history-cap 2000 --light --no-rehearsal --victim n1 --kill-at 55
+```
+
+That is 15,004 devices and 4,010 saves a second, on three nodes, with one killed. The machine had 32 AMD EPYC cores, and ran the generator too. The two commits ran in turn.
+**`bench` called every run spoiled**, since the host took a tenth of the CPU for 6 to 20 s of each. So these show no large cost, and no gain either.
+
+| Commit | Delivery p50, ms | p99 | Longest stall | Relay cores | Violations |
+|---|---|---|---|---|---|
+| `c3f85444` | 30.0, 29.7, 30.0 | 615, 760, 736 | 408, 387, 340 | 4.32, 4.32, 4.31 | 0 |
+| `4285cb7c` | 30.8, 29.6, 29.1 | 459, 408, 666 | 207, 152, 268 | 4.22, 4.16, 4.02 | 0 |
+
+The p99 is mostly the two seconds after the kill. In the first pair the victim seems not to have led the shard. `--light` leaves out full devices, so the cost on a real device's store is not in these figures.
+
+A browser's first download grew to just over 1.5 MB, so its test now allows 1.6. Each bug's own entry has what its fix costs in availability and in formats.

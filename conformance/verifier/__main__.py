@@ -16,7 +16,11 @@ def _report(file: bytes, trust: Trust) -> int:
         fork = evidence.verify(file, trust)
         print(f"forked: {fork.conversation.hex()}, at or before index {fork.at_or_before}")
         return 5
-    history = export.verify(file, trust)
+    _print(export.verify(file, trust))
+    return 0
+
+
+def _print(history: export.History) -> None:
     conversation = history.statement.conversation
     last = history.first + len(history.entries) - 1
     print(f"sound: {conversation.hex()}, indexes {history.first} to {last}, from {history.author}")
@@ -27,7 +31,8 @@ def _report(file: bytes, trust: Trust) -> int:
             if history.first + index in history.disowned:
                 note += " (DISOWNED: from a revoked device, or someone whom only that admitted)"
             print(history.first + index, entry.sender.subject + note, json.dumps(text))
-    return 0
+    if history.successor:
+        _print(history.successor)
 
 
 def main() -> int:

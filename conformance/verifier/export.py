@@ -14,6 +14,7 @@ from .signatures import is_signed
 from .state import CHECKPOINT_INTERVAL, MAX_BASE_LAG, Member, State
 
 MAGIC = b"CMEX"
+WHOLE, CONTINUED = 2, 6
 
 
 class Disclosed(IntEnum):
@@ -43,6 +44,7 @@ class History:
     disclosures: list[Disclosure]
     disowned: frozenset[int]
     first: int = 0
+    successor: "History | None" = None
 
 
 def _read_correction(reader: Reader, has_part: bool) -> tuple[int, int, bytes | None]:
@@ -82,7 +84,13 @@ class Extent:
 def verify(file: bytes, trust: Trust) -> History:
     reader = Reader(file)
     reader.expect(MAGIC)
-    receipt, endorsement, listed, extent = parse(reader.blob(), _read_preamble)
+    return _verify_part(reader, trust, None)
+
+
+def _verify_part(reader: Reader, trust: Trust, before: tuple[bytes, bytes] | None) -> History:
+    """A later part is given the conversation and the exporter's key of the one before it."""
+    preamble = reader.blob()
+    receipt, endorsement, listed, extent = parse(preamble, _read_preamble)
     statement = receipt.verify(trust)
     endorsement.verify(statement, "head", trust.authority, Role.DEVICE)
     entries, disclosures = [], []
@@ -96,7 +104,11 @@ def verify(file: bytes, trust: Trust) -> History:
             disclosures.append(listed.get(entries[-1].epoch, Disclosure()))
         if extent:
             _chunks = reader.many(Reader.blob)
-    if listed is None:
+    successor = None
+    if preamble[0] == CONTINUED:
+        own = statement.conversation, endorsement.signer.signing_key
+        successor = _verify_part(reader, trust, own)
+    elif listed is None:
         digest = sha256(reader.since(0))
         signed = is_signed(endorsement.signer.signing_key, "export", digest, reader.blob())
         require(signed, "it was changed after its exporter signed it")
@@ -104,6 +116,11 @@ def verify(file: bytes, trust: Trust) -> History:
 
     steps = _replay(state, entries, trust)
     author = endorsement.signer.subject
+    if before:
+        restored = state.charter.restored
+        cited = restored[0] if restored else None
+        follows = (cited, endorsement.signer.signing_key) == before
+        require(follows and preamble[0] in (WHOLE, CONTINUED), "a later part is of another history")
     if extent:
         last, size = extent.last, statement.head.position + 1
         roots = merkle.proved_roots(last.hash, last.position, size, extent.path)
@@ -121,7 +138,7 @@ def verify(file: bytes, trust: Trust) -> History:
     require(replayed == statement, "the receipt is for another history")
     cutoffs = Cutoffs(steps)
     disowned = frozenset(at for at, entry in enumerate(entries) if cutoffs.disowns(entry, at))
-    return History(statement, author, entries, disclosures, disowned)
+    return History(statement, author, entries, disclosures, disowned, successor=successor)
 
 
 def _read_preamble(
@@ -129,10 +146,11 @@ def _read_preamble(
 ) -> tuple[Receipt, BatchSignature, dict[bytes, Disclosure] | None, Extent | None]:
     """Only version 1 lists epoch keys, which are given here by their commitments."""
     version = reader.take(1)[0]
-    require(version in (1, 2, 3, 4, 5), "the export is of an unknown version")
+    require(version in (1, 2, 3, 4, 5, 6), "the export is of an unknown version")
     receipt, endorsement = Receipt.read(reader), BatchSignature.read_endorsement(reader)
     if version > 1:
-        return receipt, endorsement, None, Extent.read(reader, version) if version >= 3 else None
+        extent = None if version in (WHOLE, CONTINUED) else Extent.read(reader, version)
+        return receipt, endorsement, None, extent
     keys = reader.many(Reader.blob)
     listed = {tagged_hash("epoch-key", key): Disclosure(Disclosed.EPOCH_KEY, key) for key in keys}
     return receipt, endorsement, listed, None

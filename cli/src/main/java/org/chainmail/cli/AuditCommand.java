@@ -1,16 +1,23 @@
 package org.chainmail.cli;
 
+import com.google.common.collect.Maps;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.roster.RosterHistory;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
@@ -45,11 +52,15 @@ final class AuditCommand extends Action {
   @Override
   public Integer call() throws IOException {
     Audit audit = trust.load(this::tell);
-    RosterHistory roster = new RosterHistory(Access.NONE);
+    Map<ConversationId, RosterHistory> rosters = new HashMap<>();
+    Function<Entry, RosterHistory> rosterOf =
+        entry ->
+            rosters.computeIfAbsent(
+                entry.header().conversation(), _ -> new RosterHistory(Access.NONE));
     AuditedMessages.Survey survey = new AuditedMessages.Survey();
     Audit.Reader firstPass =
         (head, entry, disclosure) -> {
-          roster.addVerified(entry, head);
+          rosterOf.apply(entry).addVerified(entry, head);
           if (messages) {
             survey.add(head, entry, disclosure);
           }
@@ -86,14 +97,21 @@ final class AuditCommand extends Action {
         report.conclude(revoked);
         yield Exit.DONE;
       }
-      case Audit.SoundExport(SignedHead signed, ChainState state) -> {
+      case Audit.SoundExport sound -> {
         if (messages) {
+          Map<ConversationId, Cutoffs> cutoffs =
+              Map.copyOf(Maps.transformValues(rosters, RosterHistory::cutoffs));
           // A second pass, so that nothing unproved is printed.
           AuditedMessages all =
-              new AuditedMessages(survey, roster.cutoffs()::disowns, Optional.empty());
+              new AuditedMessages(
+                  survey,
+                  (entry, index) ->
+                      Objects.requireNonNull(cutoffs.get(entry.header().conversation()))
+                          .disowns(entry, index),
+                  Optional.empty());
           check(audit, (head, entry, disclosure) -> printMessage(head, entry, disclosure, all));
         }
-        report(signed, state.head(), revoked);
+        sound.parts().forEach(part -> report(part.head(), part.state().head(), revoked));
         yield Exit.DONE;
       }
     };
@@ -120,7 +138,15 @@ final class AuditCommand extends Action {
   }
 
   private void printMessage(Head head, Entry entry, Disclosure disclosure, AuditedMessages all) {
-    if (entry.header().kind() == Kind.MESSAGE) {
+    if (entry.header().kind() == Kind.FOUND
+        && Control.of(entry) instanceof Control.Found found
+        && found.notice().isPresent()) {
+      ConversationId part = entry.header().conversation();
+      ConversationId old = found.predecessor().orElseThrow().conversation();
+      print(
+          "--- Part %s, which continues %s after a restore".formatted(part, old),
+          new JsonObject().put("part", part).put("continues", old));
+    } else if (entry.header().kind() == Kind.MESSAGE) {
       AuditedMessages.Line line = all.lineOf(head, entry, disclosure);
       print("%d  %s: %s".formatted(head.index(), line.byline(), line.words()), line.fields());
     }

@@ -2,6 +2,8 @@ package org.chainmail.cli;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +16,9 @@ import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Caveats;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.Corrections;
 import org.chainmail.client.crypto.MessageBody;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
@@ -42,8 +46,10 @@ final class AuditedMessages {
   /** The first pass. */
   static final class Survey {
     private final List<Row> bearingOnEarlier = new ArrayList<>();
+    private final Set<ConversationId> parts = new LinkedHashSet<>();
 
     void add(Head head, Entry entry, Disclosure disclosure) {
+      parts.add(entry.header().conversation());
       if (entry.header().kind() == Kind.MESSAGE
           && citationIn(MessageBody.open(disclosure, entry))
               .filter(
@@ -73,13 +79,17 @@ final class AuditedMessages {
     marks = extent.flatMap(Extent::marks).map(Set::copyOf);
     extent.ifPresent(
         range -> range.correctedLater().forEach(it -> correctedLater.put(it.index(), it)));
-    Map<Long, Message> later = new HashMap<>();
+    Map<Hash, Message> later = new LinkedHashMap<>();
     for (Row row : survey.bearingOnEarlier) {
       Message message = message(row);
-      later.put(message.index(), message);
+      later.put(message.hash(), message);
       citationIn(message.letter()).ifPresent(cited -> authors.put(cited.hash(), Optional.empty()));
     }
-    annotations = new Annotations(index -> Optional.ofNullable(later.get(index)));
+    annotations =
+        new Annotations(
+            new Corrections(
+                List.copyOf(survey.parts), cited -> Optional.ofNullable(later.get(cited.hash()))),
+            _ -> Optional.empty());
     later.values().forEach(annotations::add);
   }
 
@@ -96,8 +106,10 @@ final class AuditedMessages {
             && (marks.isPresent()
                 ? isMarked(message, Extent.Mark.Kind.MAY_BE_CORRECTED)
                 : annotations.mayBeCorrected(message));
+    Optional<Message> standing = annotations.successorOf(message);
     JsonObject fields =
         new JsonObject()
+            .put("conversation", message.conversation())
             .put("index", head.index())
             .put("hash", head.hash())
             .put("sender", message.author())
@@ -107,11 +119,18 @@ final class AuditedMessages {
                 "corrected_by",
                 later
                     .map(Extent.Correction::by)
-                    .or(() -> annotations.successorOf(message).map(Message::index))
+                    .or(() -> standing.map(Message::index))
                     .orElse(null))
             .put("disowned", message.disowned())
             .put("proved", text.isPresent() && !hearsay && !message.disowned());
-    later.flatMap(Extent.Correction::part).ifPresent(part -> fields.put("corrected_in", part));
+    later
+        .map(Extent.Correction::part)
+        .orElseGet(
+            () ->
+                standing
+                    .map(Message::conversation)
+                    .filter(part -> !part.equals(message.conversation())))
+        .ifPresent(part -> fields.put("corrected_in", part));
     List<String> caveats = new ArrayList<>(Caveats.of(message, annotations, Wording::time));
     caveats.remove(Caveats.MAY_BE_CORRECTED);
     if (isUnsure) {

@@ -104,7 +104,12 @@ public final class ConversationHistory implements MessageSource {
   }
 
   public ExportParts export(boolean discloseKeys) {
-    return new ExportParts(this::active, parts.services, discloseKeys);
+    return new ExportParts(
+        id,
+        parts.conversations,
+        new ConversationCore(id, parts)::catchUp,
+        parts.services,
+        discloseKeys);
   }
 
   @Override

@@ -14,10 +14,11 @@ public final class Exports {
   private Exports() {}
 
   /**
-   * Fetches and verifies whatever the device lacks. It blocks, so never call it from a listener.
+   * Fetches and verifies whatever the device lacks, and goes on into the parts that follow a
+   * restore. It blocks, so never call it from a listener.
    *
    * @param discloseKeys whether to include what opens the messages in the file, and no others
-   * @return the head through which it was written
+   * @return the head through which the first part was written
    */
   public static SignedHead write(
       Device device, ConversationId id, boolean discloseKeys, OutputStream out) throws IOException {

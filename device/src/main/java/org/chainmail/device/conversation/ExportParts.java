@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.chainmail.client.Summary;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.Sealing;
@@ -21,9 +21,11 @@ import org.chainmail.device.chain.Chain;
 import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.evidence.Disclosure;
 import org.chainmail.protocol.evidence.ExportWriter;
@@ -32,29 +34,43 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A conversation's whole history, as a file that {@link org.chainmail.protocol.evidence.Audit}
- * checks offline. Whatever the device lacks is fetched and verified.
+ * checks offline. Whatever the device lacks is fetched and verified. After a restore the later
+ * parts follow, since they may correct it.
  */
 public final class ExportParts implements Parts {
 
   private static final int PAGE_ENTRIES = 1024;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  private final Supplier<ActiveConversation> conversation;
+  private final ActiveConversations conversations;
+  private final Consumer<Callback<Summary>> catchUp;
   private final DeviceServices device;
   private final Signer signer;
   private final boolean discloseKeys;
   private final ByteArrayOutputStream written = new ByteArrayOutputStream();
   private final Set<Hash> retired = new HashSet<>();
+  private ConversationId id;
+  private Optional<ConversationId> successor = Optional.empty();
+  private @Nullable Receipt first;
   private @Nullable Boolean level;
   private @Nullable Chain chain;
   private @Nullable ExportWriter file;
   private Map<Hash, EpochKey> keys = Map.of();
   private long next;
 
-  /** {@code discloseKeys} includes what opens the messages in the file, and no others. */
+  /**
+   * @param catchUp brings this part and every later one up to date
+   * @param discloseKeys includes what opens the messages in the file, and no others
+   */
   public ExportParts(
-      Supplier<ActiveConversation> conversation, DeviceServices device, boolean discloseKeys) {
-    this.conversation = conversation;
+      ConversationId id,
+      ActiveConversations conversations,
+      Consumer<Callback<Summary>> catchUp,
+      DeviceServices device,
+      boolean discloseKeys) {
+    this.id = id;
+    this.conversations = conversations;
+    this.catchUp = catchUp;
     this.device = device;
     signer = device.sending().signer();
     this.discloseKeys = discloseKeys;
@@ -66,25 +82,26 @@ public final class ExportParts implements Parts {
     return chain != null && next > chain.receipt().head().index();
   }
 
-  /** The head through which it was written. */
+  /** The head through which its first part was written. */
   public SignedHead head() {
-    return SignedHead.sign(Objects.requireNonNull(chain).receipt(), signer);
+    return SignedHead.sign(Objects.requireNonNull(first), signer);
   }
 
   @Override
   public void next(Callback<byte[]> part) {
-    ActiveConversation active = conversation.get();
+    ActiveConversation active = conversations.get(id);
     Callback<byte[]> caller = device.shared().steps().deferred(part);
     if (level == null) {
       isLevel(
-          active,
           caller.from(
               isLevel -> {
                 level = isLevel;
                 return new byte[0];
               }));
     } else if (chain == null) {
-      chain = device.findings().heads().chain(active.state.id());
+      chain = device.findings().heads().chain(id);
+      first = first == null && chain != null ? chain.receipt() : first;
+      successor = active.summary().successor();
       // Older epochs' keys come with the entries that opened them.
       active.timeline().entries(0, 1, caller.from(_ -> new byte[0]));
     } else {
@@ -102,16 +119,17 @@ public final class ExportParts implements Parts {
   }
 
   /** Whether the device has all that the relay has, and nothing is amiss. */
-  private void isLevel(ActiveConversation active, Callback<Boolean> result) {
-    Consumer<Boolean> first = device.shared().steps().within(PATIENCE, false, result::accept);
+  private void isLevel(Callback<Boolean> result) {
+    Consumer<Boolean> once = device.shared().steps().within(PATIENCE, false, result::accept);
     if (device.shared().relay().isOnline()) {
-      active.whenCaughtUp(
-          Callback.of(
-              it -> first.accept(it.status().missing().isEmpty() && !it.status().isStopped()),
-              _ -> first.accept(false)));
+      catchUp.accept(Callback.of(it -> once.accept(isInOrder(it)), _ -> once.accept(false)));
     } else {
-      first.accept(false);
+      once.accept(false);
     }
+  }
+
+  private static boolean isInOrder(Summary part) {
+    return part.status().missing().isEmpty() && !part.status().isStopped();
   }
 
   private void write(List<StoredEntry> page, Chain through, Callback<byte[]> part) {
@@ -120,12 +138,15 @@ public final class ExportParts implements Parts {
       return;
     }
     try {
-      file = file == null ? new ExportWriter(through.receipt(), signer, written) : file;
+      file = file == null ? ExportWriter.inParts(signer, written) : file;
+      if (next == 0) {
+        file.beginPart(through.receipt(), successor.isPresent());
+      }
       for (Iterator<StoredEntry> each = page.iterator(); each.hasNext() && !isWhole(); next++) {
         Entry entry = each.next().entry();
         if (entry.isErased() && next >= through.access().erasedBefore()) {
           part.fail(
-              next < conversation.get().state.erasedBefore()
+              next < conversations.get(id).state.erasedBefore()
                   ? "a later part ordered messages here erased, which an export cannot show: make an extract"
                   : "the relay gives message %d without its body, and any order to erase it lies after all that you may read, so an export would not pass an audit: ask a present member for one, or make a transcript"
                       .formatted(next));
@@ -133,7 +154,12 @@ public final class ExportParts implements Parts {
         }
         file.add(entry, disclosure(entry, through));
       }
-      if (isWhole()) {
+      if (isWhole() && successor.isPresent()) {
+        id = successor.get();
+        level = Boolean.TRUE.equals(level) && isInOrder(conversations.get(id).summary());
+        chain = null;
+        next = 0;
+      } else if (isWhole()) {
         file.finish();
       }
     } catch (IOException e) {

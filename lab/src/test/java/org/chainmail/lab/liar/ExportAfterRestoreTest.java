@@ -13,13 +13,12 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Exports;
 import org.chainmail.client.crypto.MessageBody;
-import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.protocol.evidence.Audit;
 import org.junit.jupiter.api.Test;
 
 /** A dose from before a restore is corrected after it. Nobody lies. */
 class ExportAfterRestoreTest extends RestoreStory {
   @Test
-  @KnownIssue(failsAt = "what the auditor reads")
   void anExportOfTheOldPartShowsThatTheDoseWasWithdrawn() throws IOException {
     long index = say(alice, "10 mg").index();
     Message dose = Item.messagesIn(get(in(alice).from(index, 1))).getFirst();
@@ -39,5 +38,12 @@ class ExportAfterRestoreTest extends RestoreStory {
 
     assertThat(texts).contains("10 mg");
     assertThat(texts).as("what the auditor reads").contains("5 mg");
+    byte[] whole = file.toByteArray();
+    Audit audit = get(alice.audit());
+    for (int length = 0; length < whole.length; length++) {
+      assertThat(audit.check(new ByteArrayInputStream(whole, 0, length)))
+          .as("its first %d bytes", length)
+          .isInstanceOf(Audit.Invalid.class);
+    }
   }
 }

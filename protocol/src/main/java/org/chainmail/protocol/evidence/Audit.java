@@ -3,6 +3,7 @@ package org.chainmail.protocol.evidence;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -39,8 +40,22 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
   /** The relay signed two histories. */
   public record ProvenFork(Evidence evidence) implements Finding {}
 
-  /** Every entry is signed, linked and within the rules, and a receipt covers the last. */
-  public record SoundExport(SignedHead head, ChainState state) implements Finding {}
+  /**
+   * Every entry is signed, linked and within the rules, and a receipt covers the last.
+   *
+   * @param successor the same for the part in which it went on after a restore
+   */
+  public record SoundExport(SignedHead head, ChainState state, Optional<SoundExport> successor)
+      implements Finding {
+    /** This part and the later ones. */
+    public List<SoundExport> parts() {
+      List<SoundExport> parts = new ArrayList<>();
+      for (SoundExport part = this; part != null; part = part.successor.orElse(null)) {
+        parts.add(part);
+      }
+      return parts;
+    }
+  }
 
   /** The same for a range of entries, none of which is left out. A message may lack its body. */
   public record SoundExtract(SignedHead head, Extent extent) implements Finding {}
@@ -48,7 +63,10 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
   /** The file proves nothing. The reason is a clause that follows "because". */
   public record Invalid(String reason) implements Finding {}
 
-  /** Sees an export's entries as they pass. They are proved only by a sound finding. */
+  /**
+   * Sees an export's entries as they pass, part after part. They are proved only by a sound
+   * finding.
+   */
   public interface Reader {
     void onEntry(Head head, Entry entry, Disclosure disclosure);
 
@@ -72,7 +90,8 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
     Collection<Certificate> nodes =
         switch (finding) {
           case ProvenFork fork -> fork.evidence().nodes();
-          case SoundExport sound -> List.of(sound.head().receipt().node());
+          case SoundExport sound ->
+              sound.parts().stream().map(part -> part.head().receipt().node()).distinct().toList();
           case SoundExtract sound -> List.of(sound.head().receipt().node());
           case Invalid _ -> List.of();
         };
@@ -98,6 +117,35 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
   }
 
   private Finding checkExport(ExportReader export, Reader reader) throws IOException {
+    List<SoundExport> parts = new ArrayList<>();
+    do {
+      Finding finding = checkPart(export, reader);
+      if (finding instanceof SoundExtract) {
+        export.finish(trust);
+      }
+      if (!(finding instanceof SoundExport part)) {
+        return finding;
+      }
+      if (!parts.isEmpty() && !continues(part.state(), parts.getLast().state())) {
+        return new Invalid("a later part does not continue the one before it");
+      }
+      parts.add(part);
+    } while (export.nextPart());
+    export.finish(trust);
+    return parts.reversed().stream()
+        .reduce((next, part) -> new SoundExport(part.head(), part.state(), Optional.of(next)))
+        .orElseThrow();
+  }
+
+  private static boolean continues(ChainState next, ChainState old) {
+    return next.access()
+        .charter()
+        .restored()
+        .filter(it -> it.predecessor().equals(old.conversation()))
+        .isPresent();
+  }
+
+  private Finding checkPart(ExportReader export, Reader reader) throws IOException {
     Statement claimed = export.head().statement();
     if (!export.head().isAuthentic(trust)) {
       return new Invalid("its head is not signed by a relay node and a device of this authority");
@@ -126,10 +174,9 @@ public record Audit(Trust trust, Predicate<Hash> revoked) {
     if (!covered) {
       return new Invalid("its entries are not the ones that its receipt covers");
     }
-    export.finish(trust);
     return extent.isPresent()
         ? new SoundExtract(export.head(), extent.get())
-        : new SoundExport(export.head(), state);
+        : new SoundExport(export.head(), state, Optional.empty());
   }
 
   private static Invalid broken(long index, Fault fault) {

@@ -27,6 +27,10 @@ final class ExportReader {
   static final byte[] MAGIC = "CMEX".getBytes(StandardCharsets.US_ASCII);
   static final int VERSION = 2;
   static final int EXTRACT_VERSION = 5;
+
+  /** As {@link #VERSION}, but the successor's opening follows in place of the signature. */
+  static final int CONTINUED_VERSION = 6;
+
   private static final int MOST_CHUNKS = 128;
 
   /** It lists epoch keys in its opening, and has no disclosures and no closing signature. */
@@ -39,7 +43,7 @@ final class ExportReader {
   private final MessageDigest read = Hash.newSha256();
   private final DataInputStream in;
   private final Map<Hash, Disclosure> listedKeys = new HashMap<>();
-  private final SignedHead head;
+  private SignedHead head;
   private int version;
   private Optional<Extent> extent = Optional.empty();
 
@@ -52,7 +56,7 @@ final class ExportReader {
 
   private SignedHead readOpening(Decoder opening) {
     version = opening.u8();
-    if (version < FIRST_VERSION || version > EXTRACT_VERSION) {
+    if (version < FIRST_VERSION || version > CONTINUED_VERSION) {
       throw opening.malformed("has format version " + version + ", which this release cannot read");
     }
     SignedHead signed = SignedHead.read(opening);
@@ -61,10 +65,24 @@ final class ExportReader {
         listedKeys.put(Purpose.EPOCH_KEY.hash(key), new Disclosure(Disclosure.Kind.EPOCH_KEY, key));
       }
     }
-    if (version >= FIRST_EXTRACT_VERSION) {
+    if (version >= FIRST_EXTRACT_VERSION && version <= EXTRACT_VERSION) {
       extent = Optional.of(Extent.read(opening, version));
     }
     return signed;
+  }
+
+  /** Call it after a part's last entry. False if no part follows. */
+  boolean nextPart() throws IOException {
+    if (version != CONTINUED_VERSION) {
+      return false;
+    }
+    SignedHead next = Decoder.whole(readBlock(), "export", this::readOpening);
+    if ((version != VERSION && version != CONTINUED_VERSION)
+        || !next.member().equals(head.member())) {
+      throw new MalformedException("a later part is from another export");
+    }
+    head = next;
+    return true;
   }
 
   Optional<Extent> extent() {
@@ -97,7 +115,7 @@ final class ExportReader {
     return chunks;
   }
 
-  /** Call it after the last entry. */
+  /** Call it after the last part. */
   void finish(Trust trust) throws IOException {
     if (version != FIRST_VERSION) {
       Hash digest = Hash.of(read.digest());

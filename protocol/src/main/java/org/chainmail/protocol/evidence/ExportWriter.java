@@ -28,15 +28,34 @@ public final class ExportWriter {
   public ExportWriter(
       Receipt receipt, Optional<Extent> extent, Signer exporter, OutputStream target)
       throws IOException {
-    this.exporter = exporter;
-    extract = extent.isPresent();
-    out = new DataOutputStream(new DigestOutputStream(target, written));
-    out.write(ExportReader.MAGIC);
-    SignedHead head = SignedHead.sign(receipt, exporter);
+    this(extent.isPresent(), exporter, target);
     Encoder opening =
-        head.write(new Encoder().u8(extract ? ExportReader.EXTRACT_VERSION : ExportReader.VERSION));
+        opening(extract ? ExportReader.EXTRACT_VERSION : ExportReader.VERSION, receipt);
     extent.ifPresent(it -> it.write(opening));
     writeBlock(opening.toBytes());
+  }
+
+  private ExportWriter(boolean extract, Signer exporter, OutputStream target) throws IOException {
+    this.exporter = exporter;
+    this.extract = extract;
+    out = new DataOutputStream(new DigestOutputStream(target, written));
+    out.write(ExportReader.MAGIC);
+  }
+
+  /** For a history that restores may have divided. Each part starts with {@link #beginPart}. */
+  public static ExportWriter inParts(Signer exporter, OutputStream target) throws IOException {
+    return new ExportWriter(false, exporter, target);
+  }
+
+  /** {@code continued} says that its successor will follow it. */
+  public void beginPart(Receipt receipt, boolean continued) throws IOException {
+    writeBlock(
+        opening(continued ? ExportReader.CONTINUED_VERSION : ExportReader.VERSION, receipt)
+            .toBytes());
+  }
+
+  private Encoder opening(int version, Receipt receipt) {
+    return SignedHead.sign(receipt, exporter).write(new Encoder().u8(version));
   }
 
   public void add(Entry entry, Disclosure disclosure) throws IOException {

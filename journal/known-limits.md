@@ -29,7 +29,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | Disks that are rolled back go unnoticed if the witnesses were too, or within a fifth of a second | Inherent unless every commit waits for a witness, and chat must go on without one. A restart now [waits for every witness](bug-026-rollback-without-witness.md). A reused index is still exposed |
 | A device over 1.2 s away gets into a busy channel only at a quiet moment | [**Fixed**](bug-011-far-device-gets-no-turn.md) up to 5 s |
 | A forward jump of the clock expires a send early | Inherent after a restart, when only the wall clock says how long the device was off. The refusal is true |
-| A listener can miss a call in a crash. One id posts once only on one device, for 30 days | Inherent for the first: a call and a commit cannot be one step, and `follow` repeats instead. Longer memory of ids is *not done* |
+| A listener can miss a call in a crash. One id posts once only on one device | Inherent for the first: a call and a commit cannot be one step, and `follow` repeats instead. Longer memory of ids is *not done* |
 
 ## What is lost
 

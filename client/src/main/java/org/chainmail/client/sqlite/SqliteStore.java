@@ -5,7 +5,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * encrypted under the folder's data key.
  */
 public final class SqliteStore implements DeviceStore {
-  private static final Duration SAVED_SENDS_KEPT = Duration.ofDays(30);
+
   private static final String FILE_IDENTITY = "birthmark";
   private static final int PENDING = 0;
   private static final int SAVED = 1;
@@ -55,8 +54,6 @@ public final class SqliteStore implements DeviceStore {
   private final Map<String, Optional<byte[]>> notes = new Recent<>(NOTES_CACHED);
   private Transaction transaction = Transaction.NONE;
   private long dataVersion;
-  private int savedInTransaction;
-  private long lastWrittenMillis;
 
   /** Creates the file, for its owner only, if there is none. */
   public SqliteStore(Path file, byte[] dataKey) throws IOException {
@@ -77,9 +74,7 @@ public final class SqliteStore implements DeviceStore {
 
   @Override
   public void commit() {
-    if (savedInTransaction > 0) {
-      forgetOldSends();
-    }
+
     if (transaction == Transaction.OPEN) {
       db.run("COMMIT");
     }
@@ -214,21 +209,6 @@ public final class SqliteStore implements DeviceStore {
             state,
             send.writtenAtMillis(),
             key.lock(StoredLayouts.encode(send), id));
-    if (state == SAVED) {
-      savedInTransaction++;
-      lastWrittenMillis = send.writtenAtMillis();
-    }
-  }
-
-  /** Looks only at the oldest few, which is more than are added, so it is cheap and keeps up. */
-  private void forgetOldSends() {
-    db().run(
-            "DELETE FROM sends WHERE number IN (SELECT number FROM sends WHERE +state = ? ORDER BY"
-                + " number LIMIT ?) AND written < ?",
-            SAVED,
-            2 * savedInTransaction,
-            lastWrittenMillis - SAVED_SENDS_KEPT.toMillis());
-    savedInTransaction = 0;
   }
 
   @Override

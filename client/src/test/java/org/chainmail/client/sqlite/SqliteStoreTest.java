@@ -250,7 +250,7 @@ class SqliteStoreTest {
   }
 
   @Test
-  void savedSendsAreForgottenAfterAMonthAndRefusedOnesAreNot() throws IOException {
+  void noSendIsForgottenHoweverLateAnotherIsDated() throws IOException {
     Outcome saved = new Outcome.Saved(5, Hash.ZERO, receipt(1));
     Outgoing refused = send("refused", 0).settled(new Outcome.Refused(Refusal.EXPIRED));
     Outgoing old = send("old", 0).settled(saved);
@@ -261,7 +261,7 @@ class SqliteStoreTest {
           .forEach(store::put);
 
       store.commit();
-      assertThat(store.outgoing(old.id())).isNull();
+      assertThat(store.outgoing(old.id()).outcome()).usingRecursiveComparison().isEqualTo(saved);
       assertThat(store.outgoing(recent.id()).outcome()).usingRecursiveComparison().isEqualTo(saved);
       assertThat(store.setbacks(ward)).containsExactly(refused);
     }

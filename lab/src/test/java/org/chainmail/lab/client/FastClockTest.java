@@ -13,7 +13,6 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceFolder;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.ConversationId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -23,7 +22,6 @@ class FastClockTest {
   @RegisterExtension final Hospital hospital = new Hospital();
 
   @Test
-  @KnownIssue(failsAt = "what one id has posted")
   void aClockThatWasAMonthFastDoesNotMakeAnIdPostAgain(@TempDir Path home) throws IOException {
     DeviceFolder.create(home, hospital.enrol("ann"));
     SendOptions once = SendOptions.DEFAULT.withId(SendId.random());

@@ -117,7 +117,8 @@ public record Verifier(
     }
   }
 
-  private Comparison judge(Receipt own, Receipt other, Optional<PrefixProof> proof) {
+  /** Freezes the conversation if the verdict is a fork. */
+  public Comparison judge(Receipt own, Receipt other, Optional<PrefixProof> proof) {
     Comparison comparison = Comparison.of(own, other, proof);
     if (comparison instanceof Comparison.Forked(Evidence evidence)
         && evidence.flaw(trust, revocations::isRevoked).isEmpty()) {

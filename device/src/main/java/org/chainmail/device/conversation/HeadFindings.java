@@ -180,8 +180,9 @@ public final class HeadFindings implements Chains {
           if (state.view().head().index() < receipt.head().index()) {
             return state.view().standing().isForked();
           }
-          if (receipt.head().index() < state.view().origin().joined().size() - 1
-              || !Verifier.fits(state, receipt)) {
+          if (receipt.head().index() < state.view().origin().joined().size() - 1) {
+            conversation.intake.oweProof(receipt);
+          } else if (!Verifier.fits(state, receipt)) {
             verifier.seekEvidence(state, receipt);
           } else if (member.subject().equals(state.user())) {
             corroborate(state, receipt.head(), member.subject());
@@ -255,6 +256,11 @@ public final class HeadFindings implements Chains {
     if (conversation.state.isRestored()) {
       WitnessedLosses.onHeardOf(receipt.conversation(), through, store);
     }
+  }
+
+  @Override
+  public void unproved(Receipt receipt) {
+    conversations.review(receipt.conversation()).intake.oweProof(receipt);
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.chainmail.device.joining.RosterCheck;
 import org.chainmail.device.link.RelayConnection;
 import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.receiving.Intake;
+import org.chainmail.device.receiving.ProofDebt;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.sending.Warrants;
 import org.chainmail.device.step.Steps;
@@ -87,11 +88,15 @@ public record Summaries(
     Optional<Confirmation> confirmation = heads.confirmation(view.id());
     Optional<Status.Missing> missing =
         Optional.ofNullable(standing.owed())
-            .filter(owed -> owed.through() > head && !standing.isForked())
+            .filter(
+                owed ->
+                    owed.through() > head
+                        || ProofDebt.arisesFor(owed.receipt(), conversation.state))
+            .filter(_ -> !standing.isForked())
             .map(
                 owed ->
                     new Status.Missing(
-                        head + 1,
+                        Math.min(head + 1, owed.through()),
                         owed.through(),
                         owed.sinceMillis(),
                         now - owed.sinceMillis() >= Intake.OVERDUE_MILLIS));

@@ -39,6 +39,9 @@ public interface Chains {
    */
   void behind(Receipt receipt, long through);
 
+  /** The relay has not proved that this head, from before the checkpoint, is on the chain. */
+  default void unproved(Receipt receipt) {}
+
   /** The key that signed the chain's receipt is revoked, so the relay must sign for it again. */
   default void renewReceipt(ConversationId conversation) {}
 

@@ -81,6 +81,9 @@ record Comparer(
       case Comparison.Incomparable(Obstacle obstacle) -> {
         confirmations.withdraw(conversation);
         alarm(obstacle, theirs, chain);
+        if (obstacle == Obstacle.JOINED_LATER && index < chain.firstIndex()) {
+          chains.unproved(theirs.receipt());
+        }
       }
     }
     if (index > chain.receipt().head().index()) {

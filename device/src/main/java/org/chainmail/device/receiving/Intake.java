@@ -63,6 +63,7 @@ public final class Intake {
   private long orderedErasure;
   private long unexplainedErasure = -1;
   private boolean warnedOverdue;
+  private @Nullable ProofDebt proofDebt;
 
   /** Pushes from further ahead, by first index, so that a busy conversation can be caught. */
   private final NavigableMap<Long, Delivery> early = new TreeMap<>();
@@ -138,6 +139,21 @@ public final class Intake {
     gap.hint(through);
   }
 
+  /**
+   * An authentic receipt lies before the checkpoint. Nobody would show it again, so it goes first.
+   */
+  public void oweProof(Receipt receipt) {
+    Standing.Owed owed = state.view().standing().owed();
+    if (ProofDebt.arisesFor(receipt, state)
+        && (owed == null || !ProofDebt.arisesFor(owed.receipt(), state))) {
+      long since = owed == null ? state.steps().wallMillis() : owed.sinceMillis();
+      setDebt(new Standing.Owed(receipt, receipt.head().index(), since));
+      task.soon();
+    } else {
+      verifier.seekEvidence(state, receipt);
+    }
+  }
+
   private void reviewDebt() {
     Standing.Owed owed = state.view().standing().owed();
     if (owed == null) {
@@ -148,7 +164,7 @@ public final class Intake {
     long untilOverdue = owed.sinceMillis() + OVERDUE_MILLIS - state.steps().wallMillis();
     if (!verifier.canOwe(state, receipt)) {
       setDebt(null);
-    } else if (head >= owed.through()) {
+    } else if (head >= owed.through() && !lacksProofOf(receipt)) {
       setDebt(null);
       if (receipt.head().index() <= head && !Verifier.fits(state, receipt)) {
         verifier.seekEvidence(state, receipt);
@@ -161,9 +177,17 @@ public final class Intake {
     }
   }
 
+  private boolean lacksProofOf(Receipt receipt) {
+    if (!ProofDebt.arisesFor(receipt, state) || state.view().standing().isForked()) {
+      return false;
+    }
+    proofDebt = proofDebt == null ? new ProofDebt(state, task, verifier) : proofDebt;
+    return !proofDebt.isPaid(receipt);
+  }
+
   private void payOff(int entries) {
     Standing.Owed owed = state.view().standing().owed();
-    if (owed != null) {
+    if (owed != null && owed.through() > state.view().head().index() - entries) {
       long now = state.steps().wallMillis();
       long since = Math.max(owed.sinceMillis(), now - OVERDUE_MILLIS);
       long credited = Math.min(now, since + entries * MILLIS_PER_ENTRY);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.chainmail.client.Device;
 import org.chainmail.client.Status;
 import org.chainmail.lab.known.KnownIssue;
@@ -20,7 +21,6 @@ class DoubtfulComparisonTest extends Story {
   }
 
   @Test
-  @KnownIssue(failsAt = "the state of the joiner")
   void aForkFromBeforeAJoinersCheckpointIsNotPassedOverForWantOfAProof() throws IOException {
     relay.fork(ward, bob.user());
     say(bob, "stop dose");
@@ -34,9 +34,10 @@ class DoubtfulComparisonTest extends Story {
 
     compare(joiner, bob);
 
-    assertThat(status(joiner).state())
-        .as("the state of the joiner")
-        .isIn(Status.State.FORKED, Status.State.BROKEN_LINK, Status.State.BEHIND);
+    assertThat(status(joiner).state()).as("the state of the joiner").isEqualTo(Status.State.BEHIND);
+
+    relay.tamper(alice.user(), UnaryOperator.identity());
+    awaitState(Status.State.FORKED, joiner);
   }
 
   @Test

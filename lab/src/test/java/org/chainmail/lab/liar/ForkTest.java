@@ -118,7 +118,7 @@ class ForkTest extends Story {
       assertThat(compare(bob, carol))
           .containsOnly(new Comparison.Incomparable(Obstacle.JOINED_LATER));
       awaitState(Status.State.BEHIND, bob);
-      assertThat(status(carol).state()).isEqualTo(Status.State.UNCONFIRMED);
+      assertThat(status(carol).state()).isEqualTo(Status.State.BEHIND);
     }
   }
 

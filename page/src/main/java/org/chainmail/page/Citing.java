@@ -3,6 +3,7 @@ package org.chainmail.page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
@@ -11,6 +12,7 @@ import org.chainmail.client.content.Latest;
 import org.chainmail.client.text.Legible;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.protocol.ConversationId;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the messages that the page names, as they now stand, and makes corrections of them. */
 record Citing(Session session, Readings readings, Unfinished unfinished, People people) {
@@ -52,7 +54,7 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
                   excerpts(message).of(standing),
                   Legible.text(words),
                   next.urgent(),
-                  Excerpts.fileOf(next),
+                  fileToCome(part, latest, next),
                   latest.isSettled() && session.isOnline()));
         });
   }
@@ -65,10 +67,24 @@ record Citing(Session session, Readings readings, Unfinished unfinished, People 
   }
 
   private List<Content> uploading(ConversationCore conversation) {
+    return moving(conversation).map(message -> message.content().awaitingItsFile()).toList();
+  }
+
+  private Stream<WaitingMessage> moving(ConversationCore conversation) {
     return unfinished.messagesOf(conversation).stream()
-        .filter(message -> message.state() instanceof WaitingMessage.Moving)
-        .map(WaitingMessage::content)
-        .toList();
+        .filter(message -> message.state() instanceof WaitingMessage.Moving);
+  }
+
+  /** The file that the next version will have, once all that is on its way has landed. */
+  private Shown.@Nullable FileLabel fileToCome(ConversationCore part, Latest latest, Content next) {
+    long chosenAt = next.version().orElseThrow().fileOrder();
+    return moving(part)
+        .filter(it -> latest.unsent().contains(it.content().awaitingItsFile()))
+        .filter(it -> it.content().version().filter(own -> own.order() > chosenAt).isPresent())
+        .flatMap(it -> it.file().stream())
+        .reduce((_, later) -> later)
+        .map(PickedFile::label)
+        .orElse(Excerpts.fileOf(next));
   }
 
   /** Goes on with a message as readers are shown it, once all that bears on it has been read. */

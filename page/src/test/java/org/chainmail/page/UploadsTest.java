@@ -70,12 +70,27 @@ class UploadsTest extends WritingTest {
     givePiece(chart, 0, 3);
     Map<String, ?> first = Map.of("kind", "correction", "index", 1);
     send(2, "5 mg", Map.of("cites", first, "files", List.of(scan)));
+    assertThat(nurse.get(at + "latest?index=1").getObject("file").get("name")).isEqualTo("scan");
     send(3, "2 mg", Map.of("cites", first));
-    assertThat(standing()).containsExactly("2 mg");
+    assertThat(standing()).containsExactly("2 mg chart");
 
     givePiece(scan, 0, 10);
     assertThat(doctor.texts()).hasSize(3);
     assertThat(standing()).containsExactly("2 mg scan");
+  }
+
+  @Test
+  void aCorrectionKeepsTheFileThatStoodIfTheOneThatItOvertookIsCancelled() {
+    send(1, "10 mg", Map.of("files", List.of(chart)));
+    givePiece(chart, 0, 3);
+    Map<String, ?> first = Map.of("kind", "correction", "index", 1);
+    send(2, "5 mg", Map.of("cites", first, "files", List.of(scan)));
+    send(3, "2 mg", Map.of("cites", first));
+
+    nurse.post(at + "cancel", Map.of("send", id(2)));
+
+    assertThat(outbox()).singleElement().asString().startsWith("refused: 5 mg");
+    assertThat(standing()).containsExactly("2 mg chart");
   }
 
   @Test

@@ -147,6 +147,12 @@ public record Content(
     return new Content(text, urgent, cites, Optional.empty(), version.map(Version::choosingFile));
   }
 
+  /** For a correction whose file may never be saved, so that later ones do not count on it. */
+  public Content awaitingItsFile() {
+    return new Content(
+        text, urgent, cites, Optional.empty(), version.map(Version::choosingNoFileYet));
+  }
+
   public boolean isAcknowledgement() {
     return cites.isPresent() && cites.get().kind() == Citation.Kind.ACKNOWLEDGEMENT;
   }

@@ -235,7 +235,7 @@ public final class Corrections {
             order,
             Math.min(meant.fileOrder(), order),
             Math.min(meant.urgencyOrder(), order)));
-    Said file = VersionLine.withLatestFile(earlier);
+    Said file = VersionLine.latest(earlier, Said::fileOrder);
     Said urgency = VersionLine.latest(earlier, Said::urgencyOrder);
     return new Content(
         draft.text(),

@@ -75,6 +75,10 @@ public record Version(
     return new Version(first, order, order, urgencyOrder, known, answers);
   }
 
+  Version choosingNoFileYet() {
+    return new Version(first, order, 0, urgencyOrder, known, answers);
+  }
+
   Version choosingUrgency() {
     return new Version(first, order, fileOrder, order, known, answers);
   }

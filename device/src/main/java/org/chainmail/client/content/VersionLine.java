@@ -97,22 +97,12 @@ final class VersionLine {
                 own.text(),
                 latest(through, Said::urgencyOrder).content.urgent(),
                 own.cites(),
-                withLatestFile(through).content.file(),
+                latest(through, Said::fileOrder).content.file(),
                 own.version());
         return whole.equals(own) ? version : version.saying(whole);
       }
     }
     return version;
-  }
-
-  /** A version that was written while the chosen file was still on its way lacks that file. */
-  static Said withLatestFile(List<Said> versions) {
-    long chosenAt = latest(versions, Said::fileOrder).fileOrder;
-    List<Said> keeping = versions.stream().filter(it -> it.fileOrder == chosenAt).toList();
-    return keeping.reversed().stream()
-        .filter(it -> it.content.file().isPresent())
-        .findFirst()
-        .orElse(keeping.getLast());
   }
 
   /** The last of those that hold the latest choice. */

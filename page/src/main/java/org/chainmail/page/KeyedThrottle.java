@@ -1,6 +1,8 @@
 package org.chainmail.page;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Does a job for one key at a time, with a pause after each. Requests that wait are merged. */
@@ -14,6 +16,8 @@ final class KeyedThrottle<K> {
   private final Duration pause;
   private final Job<K> job;
   private final Backlog<K> waiting = new Backlog<>();
+  private final List<Runnable> flushes = new ArrayList<>();
+  private int running;
   private boolean busy;
   private boolean closed;
 
@@ -31,6 +35,26 @@ final class KeyedThrottle<K> {
     }
   }
 
+  /** Starts every job that waits, with no pause, and goes on once none is under way. */
+  void flush(Runnable then) {
+    flushes.add(then);
+    List<K> keys = new ArrayList<>();
+    while (!waiting.isEmpty()) {
+      keys.add(waiting.take());
+    }
+    running += keys.size() + 1;
+    keys.forEach(key -> job.start(key, this::onEnded));
+    onEnded();
+  }
+
+  private void onEnded() {
+    if (--running == 0) {
+      List<Runnable> due = List.copyOf(flushes);
+      flushes.clear();
+      due.forEach(Runnable::run);
+    }
+  }
+
   void close() {
     closed = true;
   }
@@ -38,7 +62,13 @@ final class KeyedThrottle<K> {
   private void next() {
     busy = !closed && !waiting.isEmpty();
     if (busy) {
-      job.start(waiting.take(), () -> timers.accept(pause, this::next));
+      running++;
+      job.start(
+          waiting.take(),
+          () -> {
+            timers.accept(pause, this::next);
+            onEnded();
+          });
     }
   }
 }

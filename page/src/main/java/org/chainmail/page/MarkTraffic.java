@@ -80,6 +80,10 @@ final class MarkTraffic {
     return fetched.getOrDefault(id, Map.of());
   }
 
+  void flush(Runnable then) {
+    stores.flush(then);
+  }
+
   void close() {
     stores.close();
     fetches.close();

@@ -73,6 +73,13 @@ public final class PageService {
     new CarryOver(session, store, unfinished, updates::wake).start(earlier, onChanged);
   }
 
+  /**
+   * Tells the relay at once what was read here, for a device that is about to forget it. In a step.
+   */
+  public void shareReadMarks(Runnable then) {
+    marks.flush(then);
+  }
+
   /** For a host's own calls. Add them before the first request. */
   public Routes routes() {
     return routes;

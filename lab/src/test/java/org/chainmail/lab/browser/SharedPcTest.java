@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
+import org.chainmail.client.content.ReadMark;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
@@ -126,6 +127,27 @@ class SharedPcTest extends BrowserTest {
     assertThat(pc.saved("Back again")).isVisible();
 
     assertThat(pc.message("Never left").count()).as("unsent messages that are offered").isOne();
+  }
+
+  @Test
+  void whatWasReadJustBeforeALockStaysRead() {
+    for (String words : List.of("One thing", "And another")) {
+      oscar.say(ward, words);
+      assertThat(pc.line("Triage")).containsText(words);
+      assertThat(pc.find(".line.unread")).hasCount(0);
+    }
+    Conversation atOscars = oscar.device().conversation(ward);
+    long newest = atOscars.summary().join().head().index();
+
+    pc.press("Lock");
+
+    await()
+        .atMost(Chromium.PATIENCE)
+        .until(
+            () ->
+                atOscars.marks().join().stream()
+                    .filter(mark -> mark.user().equals(mina))
+                    .anyMatch(mark -> ReadMark.decode(mark.bytes()).seen().contains(newest)));
   }
 
   @Test

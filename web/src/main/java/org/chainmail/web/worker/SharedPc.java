@@ -44,7 +44,7 @@ final class SharedPc {
 
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** For sends and heads to leave. The screen is already blank. */
+  /** For sends, read marks and heads to leave. The screen is already blank. */
   private static final int FAREWELL_MILLIS = 3000;
 
   private final Stay stay;
@@ -111,7 +111,7 @@ final class SharedPc {
 
   /** Once the device has been opened on {@link #store}. */
   void start(Browser browser, BrowserHost host, PageService page, Runnable then) {
-    page.routes().add("POST end-stay", call -> end(browser, host, call));
+    page.routes().add("POST end-stay", call -> end(browser, host, page, call));
     host.tell(
         () -> {
           host.device().startFrom(stay.heads());
@@ -143,7 +143,7 @@ final class SharedPc {
     return signIn.certificate().digest().toString();
   }
 
-  private void end(Browser browser, BrowserHost host, Call call) {
+  private void end(Browser browser, BrowserHost host, PageService page, Call call) {
     if (call.request().json().flag("signOut")) {
       signedOut = true;
       browser.forgetStay(nameOf(stay.signer()));
@@ -157,11 +157,11 @@ final class SharedPc {
           }
         };
     host.after(Duration.ofMillis(FAREWELL_MILLIS), answer);
-    onceSent(
-        host,
+    Runnable close =
         () ->
             host.device()
-                .whenReadyToClose(Callback.of(_ -> host.step(answer), _ -> host.step(answer))));
+                .whenReadyToClose(Callback.of(_ -> host.step(answer), _ -> host.step(answer)));
+    page.shareReadMarks(() -> onceSent(host, close));
   }
 
   private void onceSent(BrowserHost host, Runnable then) {

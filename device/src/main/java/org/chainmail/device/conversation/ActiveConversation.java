@@ -114,7 +114,14 @@ public final class ActiveConversation
             state, catchUp, gap, waiters, device.wrappingKey(), device.verifier().trust(), this);
     safekeeping =
         new Safekeeping(
-            state, catchUp, gap, device.features(), device.sending().directory(), this::grants);
+            state,
+            catchUp,
+            gap,
+            device.features(),
+            device.sending().warrants(),
+            this::inspect,
+            device.sending().directory(),
+            this::grants);
     intake = new Intake(state, catchUp, gap, device.verifier(), device.verified(), this);
     announcer = new Announcer(state, intake, keys, this);
   }
@@ -290,6 +297,7 @@ public final class ActiveConversation
 
   /** Has whatever the authority's word calls for posted, without waiting for a send. */
   public void inspect() {
+    safekeeping.heedPolicy();
     if (device.sending().warrants().areDue(state)) {
       outbox().inspect();
     } else if (device.sending().warrants().needSuccessor(state) && !state.hasPendingSends()) {

@@ -18,6 +18,7 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Role;
@@ -45,6 +46,7 @@ public final class DirectoryLookups {
   private final Map<UserId, Listing> services = new TreeMap<>();
 
   private Consumer<UserId> onRevoked = _ -> {};
+  private Optional<UserId> keeperWithDevice = Optional.empty();
   private long revocationsSeen;
 
   public DirectoryLookups(
@@ -74,6 +76,15 @@ public final class DirectoryLookups {
   /** Whether the last {@link #lookUp} of a user found them listed, but not enrolled. */
   public boolean isAwaited(UserId user) {
     return awaited.contains(user);
+  }
+
+  /** Whether the last {@link #lookUp} of the records keeper found a device. */
+  public boolean keeperHasDevice() {
+    return keeperWithDevice.isPresent() && keeperWithDevice.equals(keeper());
+  }
+
+  private Optional<UserId> keeper() {
+    return decrees.policy().flatMap(RecordsPolicy::keeper);
   }
 
   /** The service accounts among the users whom {@link #lookUp} has been asked about. */
@@ -159,6 +170,14 @@ public final class DirectoryLookups {
     decrees.learn(directory);
     List<Certificate> devices =
         certified(directory).stream().filter(device -> users.contains(device.subject())).toList();
+    if (keeper().filter(users::contains).isPresent()) {
+      keeperWithDevice =
+          keeper()
+              .filter(
+                  keeper ->
+                      devices.stream()
+                          .anyMatch(it -> it.subject().equals(keeper) && !it.isSpareKey()));
+    }
     awaited.removeAll(users);
     services.keySet().removeIf(users::contains);
     for (Card card : directory.getCardsList()) {

@@ -229,8 +229,14 @@ public final class Grants {
 
   private void wrap(List<EpochKey> keys, byte[] head, List<Certificate> devices, List<Wrap> wraps) {
     for (EpochKey key : keys) {
-      wraps.addAll(wrapper.wrap(state, key, head, devices, state.view().access()::isMember));
+      wraps.addAll(wrapper.wrap(state, key, head, devices, this::mayHold));
     }
+  }
+
+  /** What a former member holds still goes to her own spare keys, or to the keeper of the day. */
+  private boolean mayHold(UserId user) {
+    return state.view().access().isMember(user)
+        || (!state.isMember() && (user.equals(state.user()) || wrapper.isKeeper(user)));
   }
 
   /** The newest open epochs, to write under, and the proved roots, which lead to all the others. */

@@ -2,6 +2,7 @@ package org.chainmail.device.keys;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.chainmail.client.crypto.EpochKey;
@@ -16,6 +17,7 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Wrap;
 
@@ -37,6 +39,10 @@ public record KeyWrapper(
   /** Whether it may only be the clock that is wrong, and the authority is about to say. */
   public boolean awaitsTheTime() {
     return !mayWrap() && clock.isAsking();
+  }
+
+  boolean isKeeper(UserId user) {
+    return decrees.policy().flatMap(RecordsPolicy::keeper).equals(Optional.of(user));
   }
 
   /**

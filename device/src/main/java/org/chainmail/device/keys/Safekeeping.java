@@ -1,6 +1,7 @@
 package org.chainmail.device.keys;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,11 +28,15 @@ import org.chainmail.wire.relay.Wrap;
 
 /**
  * Leaves a conversation's keys with those who must not depend on asking for them: the user's spare
- * keys, and a records keeper whom this device seated or gave way to. The debt outlasts the process.
+ * keys, a records keeper whom this device seated, and every keeper after this user. The debt
+ * outlasts the process.
  */
 public final class Safekeeping {
   /** With more roots than this, it gives them without first looking for their wraps. */
   private static final int MOST_CHECKED = 16;
+
+  /** The last policy to whose keeper a conversation's keys were handed. */
+  private static final String HANDED_OVER = "handed-over/";
 
   /** Who keeps keys at present. */
   public interface Keepers {
@@ -42,13 +47,25 @@ public final class Safekeeping {
     Optional<UserId> recordsKeeper();
   }
 
+  /** What the present records policy means for a conversation. */
+  public interface Policies {
+    /** Empty unless it covers the conversation. */
+    Optional<RecordsPolicy> policyOver(ConversationState state);
+
+    /** Whether this user is its last member, and is to give way once the keeper has a device. */
+    boolean awaitNextKeeper(ConversationState state);
+  }
+
   private final ConversationState state;
   private final Task task;
   private final Gap gap;
   private final Keepers keepers;
+  private final Policies policies;
+  private final Runnable giveWay;
   private final DirectoryLookups directory;
   private final Supplier<Grants> grants;
   private final Backoff retries;
+  private Hash heededPolicy = Hash.ZERO;
   private boolean underWay;
   private boolean lacking;
 
@@ -60,12 +77,16 @@ public final class Safekeeping {
       Task task,
       Gap gap,
       Keepers keepers,
+      Policies policies,
+      Runnable giveWay,
       DirectoryLookups directory,
       Supplier<Grants> grants) {
     this.state = state;
     this.task = task;
     this.gap = gap;
     this.keepers = keepers;
+    this.policies = policies;
+    this.giveWay = giveWay;
     this.directory = directory;
     this.grants = grants;
     retries = new Backoff(task, 2000, 900_000);
@@ -82,8 +103,25 @@ public final class Safekeeping {
 
   public void onMembersChanged() {
     if (successor().isPresent()) {
+      retries.reset();
       renew();
     }
+  }
+
+  /** The authority may have named another keeper. */
+  public void heedPolicy() {
+    successor()
+        .map(RecordsPolicy::id)
+        .filter(policy -> !policy.equals(heededPolicy) && !wasHandedOver(policy))
+        .ifPresent(
+            policy -> {
+              heededPolicy = policy;
+              onMembersChanged();
+            });
+  }
+
+  private boolean wasHandedOver(Hash policy) {
+    return Arrays.equals(state.store().note(HANDED_OVER + state.id()), policy.bytes());
   }
 
   public boolean isUnderWay() {
@@ -103,23 +141,30 @@ public final class Safekeeping {
   }
 
   private boolean isOwedToAnyone() {
-    return !keyring().keys().isEmpty()
+    return (!keyring().keys().isEmpty() || policies.awaitNextKeeper(state))
         && !state.view().standing().isForked()
         && (!spareKeys().isEmpty() || successor().isPresent());
   }
 
   private List<Certificate> spareKeys() {
     List<Certificate> all = keepers.spareKeys();
-    return !all.isEmpty() && state.isMember() && isConfirmed(state.user()) ? all : List.of();
+    return !all.isEmpty() && isConfirmed(state.user()) ? all : List.of();
   }
 
-  private Optional<UserId> successor() {
+  /** The policy whose keeper is owed the keys. */
+  private Optional<RecordsPolicy> successor() {
     return keepers
         .recordsKeeper()
-        .filter(keeper -> !keeper.equals(state.user()))
-        .filter(state.view().access().charter()::isKeeper)
-        .filter(this::isConfirmed)
-        .filter(_ -> lastPolicy().filter(this::hadPartIn).isPresent());
+        .filter(keeper -> !keeper.equals(state.user()) && isConfirmed(keeper))
+        .filter(this::isOwed)
+        .flatMap(_ -> policies.policyOver(state));
+  }
+
+  /** A former keeper's chain ends at its removal, so the relay judges who has been seated since. */
+  private boolean isOwed(UserId keeper) {
+    return (state.isMember() && !state.view().access().charter().isKeeper(keeper))
+        ? policies.awaitNextKeeper(state)
+        : lastPolicy().filter(this::hadPartIn).isPresent();
   }
 
   private Optional<RosterStep> lastPolicy() {
@@ -145,7 +190,7 @@ public final class Safekeeping {
     List<Consumer<Runnable>> jobs =
         List.of(
             done -> Countdown.forEach(spareKeys(), this::stock, done),
-            done -> successor().ifPresentOrElse(keeper -> handOver(keeper, done), done));
+            done -> successor().ifPresentOrElse(policy -> handOver(policy, done), done));
     Countdown.forEach(jobs, Consumer::accept, this::end);
   }
 
@@ -201,15 +246,28 @@ public final class Safekeeping {
     return Unwrapper.naming(name, wraps).stream().anyMatch(wrap -> wrap.getDevice().equals(device));
   }
 
-  private void handOver(UserId keeper, Runnable done) {
+  private void handOver(RecordsPolicy policy, Runnable done) {
+    UserId keeper = policy.keeper().orElseThrow();
     directory.lookUp(
         Set.of(keeper),
         task.after(
             found -> {
               List<Certificate> devices = found.orElse(List.of());
-              lacking |= devices.isEmpty();
-              Countdown.forEach(devices, this::give, done);
+              if (devices.isEmpty() || policies.awaitNextKeeper(state)) {
+                lacking = true;
+                giveWay.run();
+                done.run();
+              } else {
+                Countdown.forEach(devices, this::give, () -> onHandedOver(policy, done));
+              }
             }));
+  }
+
+  private void onHandedOver(RecordsPolicy policy, Runnable done) {
+    if (!lacking) {
+      state.store().putNote(HANDED_OVER + state.id(), policy.id().bytes());
+    }
+    done.run();
   }
 
   private void give(Certificate device, Runnable done) {

@@ -28,10 +28,14 @@ final class Coverage {
       return Optional.of(policy.change(view.access()))
           .filter(_ -> hasKeeper && !view.chosenMembers().isEmpty());
     }
-    if (policy.coversChats() || !isChat(state) || staysCovered(view)) {
+    if (covers(policy, state)) {
       return Optional.of(policy.change(view.access()));
     }
     return Optional.of(new Warrant.Exemption(policy).change(view.access())).filter(_ -> hasKeeper);
+  }
+
+  static boolean covers(RecordsPolicy policy, ConversationState state) {
+    return policy.coversChats() || !isChat(state) || staysCovered(state.view());
   }
 
   /** A revoked device cannot open a chat to the keeper by adding a third member. */

@@ -15,6 +15,7 @@ import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.DirectoryLookups;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.keys.Safekeeping;
 import org.chainmail.device.link.RelayNodes;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.protocol.Access;
@@ -37,7 +38,8 @@ public record Warrants(
     KnownDecrees decrees,
     AuthorityClock clock,
     RelayNodes nodes,
-    DirectoryLookups directory) {
+    DirectoryLookups directory)
+    implements Safekeeping.Policies {
   /** Gives users' devices, or null until the directory has answered. */
   interface Devices {
     @Nullable List<Certificate> of(Set<UserId> users);
@@ -166,12 +168,38 @@ public record Warrants(
         .orElse(heirs.getFirst());
   }
 
+  @Override
+  public Optional<RecordsPolicy> policyOver(ConversationState state) {
+    return decrees.policy().filter(policy -> Coverage.covers(policy, state));
+  }
+
+  @Override
+  public boolean awaitNextKeeper(ConversationState state) {
+    return state.isMember()
+        && isLeftToItsKeeper(state)
+        && (!state.isRestored() || KnownSuccessor.of(state.id(), state.store()).isOpen())
+        && changeOfKeeper(state).isPresent();
+  }
+
+  /** A last member who gave way to someone without a device would leave nobody to seat the next. */
   private Optional<Control> keeper(ConversationState state) {
+    return changeOfKeeper(state)
+        .filter(_ -> revocations.isCurrent(clock.nowMillis()))
+        .filter(_ -> !isLeftToItsKeeper(state) || directory.keeperHasDevice());
+  }
+
+  private boolean isLeftToItsKeeper(ConversationState state) {
+    Access access = state.view().access();
+    return access.members().size() == 1
+        && access.charter().guest().isPresent()
+        && !access.charter().guest().equals(decrees.policy().flatMap(RecordsPolicy::keeper));
+  }
+
+  private Optional<Control> changeOfKeeper(ConversationState state) {
     Access access = state.view().access();
     return decrees
         .policy()
         .filter(policy -> policy.serial() > access.charter().policy())
-        .filter(_ -> revocations.isCurrent(clock.nowMillis()))
         .flatMap(policy -> Coverage.changeUnder(policy, state))
         .filter(
             change ->

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.chainmail.client.people.OwnDevice;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
@@ -18,6 +19,7 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
@@ -85,7 +87,7 @@ final class Replacement {
     }
     readiness.whenCaughtUp(
         () -> {
-          if (views().stream().allMatch(Replacement::isWhole)) {
+          if (views().stream().allMatch(view -> isWhole(view) || hasLeft(view))) {
             attempt(spare.get(), _ -> then.run());
           } else {
             tryLater();
@@ -116,23 +118,30 @@ final class Replacement {
   /** Gives a spare key all that this device holds, and revokes nothing. */
   void stock(Certificate spare, Consumer<Stock> then) {
     readiness.whenCaughtUp(
-        () ->
-            new InBatches(
-                    steps,
-                    (id, done) -> {
-                      // What arrives after the keys have left is not among them.
-                      boolean wasWhole = isWhole(conversations.get(id).state.view());
-                      conversations
-                          .review(id)
-                          .grants()
-                          .give(spare, stored -> done.accept(stored && wasWhole));
-                    })
-                .run(
-                    views().stream().map(View::id).toList(),
-                    waiting -> findExposed(spare, waiting.size(), then)));
+        () -> {
+          Predicate<Hash> isCovered = coverage();
+          new InBatches(steps, (id, done) -> give(id, spare, done))
+              .run(
+                  views().stream().map(View::id).toList(),
+                  waiting -> findExposed(spare, waiting.size(), isCovered, then));
+        });
   }
 
-  private void findExposed(Certificate spare, int waiting, Consumer<Stock> then) {
+  /**
+   * What arrives after the keys have left is not among them. Nobody grants a former member more.
+   */
+  private void give(ConversationId id, Certificate spare, Consumer<Boolean> done) {
+    View view = conversations.get(id).state.view();
+    if (hasLeft(view) && view.keyring().keys().isEmpty()) {
+      done.accept(true);
+    } else {
+      boolean isAll = isWhole(view) || hasLeft(view);
+      conversations.review(id).grants().give(spare, stored -> done.accept(stored && isAll));
+    }
+  }
+
+  private void findExposed(
+      Certificate spare, int waiting, Predicate<Hash> isCovered, Consumer<Stock> then) {
     authority.ask(
         AuthorityRequest.newBuilder().setPerson(user.name()),
         Callback.of(
@@ -144,32 +153,37 @@ final class Replacement {
                   own.stream().filter(it -> isSound && it.exposed()).map(OwnDevice::id).toList();
               then.accept(
                   new Stock(
-                      waiting, Optional.of(exposed), waiting == 0 ? covered(exposed) : List.of()));
+                      waiting,
+                      Optional.of(exposed),
+                      exposed.stream().filter(id -> waiting == 0 && isCovered.test(id)).toList()));
             },
             _ -> then.accept(new Stock(waiting, Optional.empty(), List.of()))));
   }
 
-  /** Behind a checkpoint there may be epochs of which only the old key has heard. */
-  private List<Hash> covered(List<Hash> exposed) {
-    return views().stream().allMatch(view -> view.origin().oldest() == 0)
-        ? exposed
-        : exposed.stream().filter(Recovery.taken(store)::contains).toList();
+  /**
+   * The old keys that open no more than this device does now. One may hold a key that the device
+   * lacks, or that of an epoch behind its checkpoint.
+   */
+  private Predicate<Hash> coverage() {
+    return views().stream().allMatch(view -> view.origin().oldest() == 0 && isWhole(view))
+        ? _ -> true
+        : Recovery.taken(store)::contains;
+  }
+
+  private boolean hasLeft(View view) {
+    return !view.chain().isEmpty() && !view.access().isMember(user);
   }
 
   private static boolean isWhole(View view) {
     return !view.chain().isEmpty() && view.keyring().lacksNone();
   }
 
-  /** Those of which the user is a member, or may be for all that the device has verified. */
+  /** Those that the user is or was in, or may be for all that the device has verified. */
   private List<View> views() {
     return store.conversations().stream()
         .map(conversations::view)
         .filter(Objects::nonNull)
-        .filter(
-            view ->
-                view.chain().isEmpty()
-                    ? view.keyring().keys().isEmpty()
-                    : view.access().isMember(user))
+        .filter(view -> !view.chain().isEmpty() || view.keyring().keys().isEmpty())
         .toList();
   }
 

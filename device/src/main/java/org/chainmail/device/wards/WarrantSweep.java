@@ -30,6 +30,7 @@ public record WarrantSweep(Warrants warrants, ActiveConversations conversations,
           if (warrants.areDue(state) || warrants.needSuccessor(state)) {
             steps.task(() -> inspect(id, then)).in(steps.chance().nextLong(MOST_PAUSE_MILLIS));
           } else {
+            conversations.get(id).safekeeping.heedPolicy();
             then.run();
           }
         });

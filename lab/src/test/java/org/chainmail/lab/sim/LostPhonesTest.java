@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.crypto.SpareKey;
@@ -23,6 +24,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -198,12 +200,97 @@ class LostPhonesTest extends SimulatedWard {
     assertThat(textsOn(next)).containsExactly(HISTORY);
   }
 
+  @Test
+  void aKeeperWithoutADeviceIsPassedOverWhereOnlyTheLastKeeperIsLeft() {
+    leaveTheWardToItsKeeper();
+    SimulatedDevice next = enrol("archive");
+
+    site.authority().nameKeeper(Optional.of(new UserId("mistyped")));
+    world.runFor(Duration.ofMinutes(3));
+    nameKeeper(Optional.of(next));
+
+    assertThat(textsOn(next)).containsExactly(HISTORY);
+  }
+
+  @Test
+  void aKeeperWhoEnrolsLateTakesOverAWardWhoseStaffHaveLeft() {
+    leaveTheWardToItsKeeper();
+    site.authority().nameKeeper(Optional.of(new UserId("archive")));
+    world.runFor(Duration.ofMinutes(3));
+    switchOff(records);
+    records.start();
+
+    SimulatedDevice next = enrol("archive");
+    world.runFor(Duration.ofMinutes(16));
+
+    assertThat(textsOn(next)).containsExactly(HISTORY);
+    assertThat(records.view(ward).orElseThrow().access().isMember(records.user())).isFalse();
+  }
+
+  @Test
+  void aKeeperWhoSleptThroughTheNextOnesTenureHandsOverToTheOneAfter() {
+    nameKeeper(Optional.of(records));
+    switchOff(records, sister, doctor, nurse);
+    SimulatedDevice keyless = enrol("sister");
+    nameKeeper(Optional.of(enrol("interim")));
+    dismiss(keyless, sister, doctor, nurse);
+    SimulatedDevice next = enrol("archive");
+    nameKeeper(Optional.of(next));
+    assertThat(textsOn(next)).isEmpty();
+
+    records.start();
+    world.runFor(Duration.ofMinutes(3));
+
+    assertThat(textsOn(next)).containsExactly(HISTORY);
+  }
+
+  @Test
+  void aFormerKeeperMakesGoodWhatItsSuccessorLostWithItsDevice() {
+    leaveTheWardToItsKeeper();
+    SimulatedDevice interim = enrol("interim");
+    nameKeeper(Optional.of(interim));
+    var _ = replace(interim);
+    SimulatedDevice next = enrol("archive");
+
+    nameKeeper(Optional.of(next));
+    world.runFor(Duration.ofMinutes(3));
+
+    assertThat(textsOn(next)).containsExactly(HISTORY);
+  }
+
+  @Test
+  void aNewPhraseOpensAWardThatItsUserHasLeft() {
+    SpareKey old = newPhrase(nurse);
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    send(sister, "after she left");
+    SimulatedDevice second = replace(nurse);
+
+    SpareKey next = newPhrase(second);
+    assertThat(added.getLast().kept()).as("old phrases that stay").isEqualTo(1);
+    recover(second, old);
+
+    assertThat(site.authority().directory().retiredSpareKeys(nurse.user())).isEmpty();
+    assertThat(readWith(next, second)).containsExactly(HISTORY);
+  }
+
+  @Test
+  void aFirstPhraseOpensAWardThatItsUserHadLeft() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+
+    assertThat(readWith(newPhrase(nurse), nurse)).containsExactly(HISTORY);
+  }
+
   private void leaveTheWardToItsKeeper() {
     nameKeeper(Optional.of(records));
-    for (SimulatedDevice leaver : List.of(sister, doctor, nurse)) {
-      lose(leaver);
-      site.authority().recordDeparture(leaver.user());
-    }
+    dismiss(sister, doctor, nurse);
+  }
+
+  private void dismiss(SimulatedDevice... leavers) {
+    List.of(leavers).forEach(this::lose);
+    Stream.of(leavers)
+        .map(SimulatedDevice::user)
+        .distinct()
+        .forEach(site.authority()::recordDeparture);
     world.runFor(Duration.ofMinutes(3));
   }
 

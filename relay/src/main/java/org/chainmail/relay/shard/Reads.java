@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ChainState;
@@ -250,19 +251,21 @@ final class Reads {
     return view(user, conversation).state;
   }
 
-  /** A member may give keys to anyone. A former keeper must still give them to the next. */
+  /** A member may give keys to anyone. A former one may to her spare keys, and to the keeper. */
   ChainState asGranter(UserId user, Grant grant, DirectoryState directory) {
     ChainState state = view(user, grant.getConversation()).state;
     if (state.access().isMember(user)) {
       return state;
     }
-    List<ByteString> keepersDevices =
-        state.access().charter().keeper().stream()
-            .flatMap(keeper -> directory.devices(keeper.user()).stream())
+    List<ByteString> allowed =
+        Stream.concat(
+                directory.spareKeys(user).stream(),
+                state.access().charter().keeper().stream()
+                    .flatMap(keeper -> directory.devices(keeper.user()).stream()))
             .map(device -> Protos.bytes(device.id()))
             .toList();
     if (grant.getWrapsCount() == 0
-        || !grant.getWrapsList().stream().map(Wrap::getDevice).allMatch(keepersDevices::contains)) {
+        || !grant.getWrapsList().stream().map(Wrap::getDevice).allMatch(allowed::contains)) {
       throw RequestRefused.noSuchConversation();
     }
     return state;

@@ -129,12 +129,7 @@ class ClosedShardTest {
         restore(node);
         node.start();
       }
-      await()
-          .until(
-              () -> {
-                var _ = cluster.anyUp().command(ClusterCommand.newBuilder().setAbandonNode("n3"));
-                return cluster.tryCommit(0, "handed back", cluster.nodes);
-              });
+      commitWithoutN3(cluster, "handed back");
 
       resumed = afterResume;
       late.start();
@@ -142,6 +137,40 @@ class ClosedShardTest {
           0, cluster.nodes, List.of("admit", afterResume ? "handed back" : "stop dose"));
       cluster.awaitSettled();
       assertThat(Files.exists(late.data.resolve("shard-0.damaged"))).isEqualTo(afterResume);
+    }
+  }
+
+  @Test
+  void aReplicaOfAnEarlierClosingDoesNotOverruleALaterOne() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      TestNode late = cluster.nodes.getLast();
+      cluster.commit(0, "admit");
+      cluster.nodes.forEach(this::backUp);
+      resumed = true;
+      for (TestNode node : cluster.nodes) {
+        node.outside = outside;
+        restore(node);
+      }
+      cluster.nodes.forEach(TestNode::start);
+      for (int election = 0; election < 6; election++) {
+        cluster.awaitSettled();
+        TestNode leader = cluster.leader(0);
+        leader.stop();
+        leader.start();
+      }
+      cluster.commit(0, "first");
+      cluster.awaitAgreement(0, cluster.nodes, List.of("first"));
+      cluster.nodes.forEach(TestNode::crash);
+      for (TestNode node : cluster.without(late)) {
+        restore(node);
+        node.start();
+      }
+      commitWithoutN3(cluster, "second");
+
+      late.start();
+      cluster.awaitSettled();
+      cluster.commit(0, "third");
+      cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "second", "third"));
     }
   }
 
@@ -191,6 +220,15 @@ class ClosedShardTest {
       assertThat(node.commands(0)).containsSubsequence("admit", "confirmed", "handed back");
       assertThat(node.machines.get(0).replica().mayHaveLostData()).isTrue();
     }
+  }
+
+  private static void commitWithoutN3(TestCluster cluster, String command) {
+    await()
+        .until(
+            () -> {
+              var _ = cluster.anyUp().command(ClusterCommand.newBuilder().setAbandonNode("n3"));
+              return cluster.tryCommit(0, command, cluster.nodes);
+            });
   }
 
   private static long termOf(TestCluster cluster) {

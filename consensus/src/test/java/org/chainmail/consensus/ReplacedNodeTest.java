@@ -1,5 +1,6 @@
 package org.chainmail.consensus;
 
+import org.chainmail.consensus.admin.ClusterCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
 
@@ -40,6 +41,32 @@ class ReplacedNodeTest {
       cluster.awaitAgreement(0, cluster.without(hung), List.of("admit", "stop dose"));
       assertThat(hung.commands(0)).doesNotContain("give dose");
       assertThat(far.commands(0)).doesNotContain("give dose");
+    }
+  }
+
+  @Test
+  void aHungHostThatIsRebootedDoesNotTakeItsNameBack() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      TestNode hung = cluster.nodes.get(0);
+      List<TestNode> peers = cluster.without(hung);
+      hung.crash();
+      TestNode replacement = cluster.newHostFor(hung);
+      replacement.start();
+      cluster.awaitSettled();
+      peers.forEach(peer -> peer.routes.remove(hung.name()));
+      await()
+          .untilAsserted(
+              () -> cluster.run(ClusterCommand.newBuilder().setAddNode(replacement.spec)));
+      cluster.commit(0, "admit");
+
+      replacement.crash();
+      hung.start();
+      await()
+          .during(Duration.ofSeconds(3))
+          .untilAsserted(() -> assertThat(hung.commands(0)).isEmpty());
+      replacement.start();
+      cluster.commit(0, "stop dose");
+      cluster.awaitAgreement(0, cluster.without(hung), List.of("admit", "stop dose"));
     }
   }
 

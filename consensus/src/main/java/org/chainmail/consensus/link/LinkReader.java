@@ -111,6 +111,7 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
     }
     if (!links.admits(from)
         || links.isOutdated(from)
+        || links.mustBeDialled(from, greeting)
         || !links.prefers(from)
         || (from.dialled() && greetedAs != links.run())) {
       from.close();

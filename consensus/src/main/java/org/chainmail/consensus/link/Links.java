@@ -306,6 +306,16 @@ public final class Links implements AutoCloseable {
   }
 
   /**
+   * A host that was replaced and then rebooted must not take the name back. One that the operator
+   * has given an old disk is at the map's address, and so is let in as soon as it is dialled.
+   */
+  boolean mustBeDialled(NodeLink link, Greeting greeting) {
+    return !link.dialled()
+        && wanted.containsKey(link.node())
+        && runs.isFromSupersededFolder(link.node(), greeting);
+  }
+
+  /**
    * When both nodes dial at once, both keep the connection made by the lower name. A process that
    * is still heard keeps its name, or two would take it from each other for ever.
    */

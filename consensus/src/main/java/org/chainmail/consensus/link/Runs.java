@@ -80,7 +80,11 @@ public final class Runs {
    * cannot take a new number, since its replicas might have missed what another did in its name.
    */
   synchronized boolean relyOn(long run) {
-    reliedOn |= run == own;
+    if (run == own && !reliedOn) {
+      reliedOn = true;
+      known = known.toBuilder().setLastReliedOn(own).build();
+      saver.execute(this::save);
+    }
     return run == own;
   }
 
@@ -95,6 +99,12 @@ public final class Runs {
   /** Whether a later process has taken this one's name. */
   synchronized boolean isReplaced() {
     return newest(self) > own;
+  }
+
+  /** Whether a new process has started on a folder that another has since taken the place of. */
+  boolean isFromSupersededFolder(String node, Greeting greeting) {
+    long last = greeting.getKnown().getLastReliedOn();
+    return greeting.getRun() > newest(node) && last != 0 && last < newest(node);
   }
 
   long newest(String node) {

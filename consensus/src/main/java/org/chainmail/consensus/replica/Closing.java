@@ -22,6 +22,12 @@ import org.slf4j.LoggerFactory;
  * committed. Only the replica's lane may use it.
  */
 final class Closing {
+  /** More elections than a shard can have held since the witnesses last heard from it. */
+  private static final long TERMS_APART = 1_000;
+
+  /** So that a false word cannot use the terms up. */
+  private static final long LAST_BELIEVED_TERM = 1L << 52;
+
   private static final Logger log = LoggerFactory.getLogger(Closing.class);
 
   private final ReplicaContext context;
@@ -44,6 +50,18 @@ final class Closing {
       // A backup, or a machine that is being rebuilt, cannot say what was committed.
       store.update(state -> state.setTrustedThrough(store.last().getIndex()));
     }
+  }
+
+  /**
+   * A closed shard can be restored again, and a replica that was away may then hold a rival of its
+   * history. So each start of a majority moves to terms that no earlier one has used. Raft then
+   * tells the two apart, and prefers the later. The clock stands in for an emptied witness.
+   */
+  static ReturnRule.Floor inTermsOfItsOwn(ReturnRule.Floor floor, long witnessedTerm) {
+    long unused =
+        Math.max(
+            System.currentTimeMillis(), Math.min(witnessedTerm, LAST_BELIEVED_TERM) + TERMS_APART);
+    return new ReturnRule.Floor(Math.max(floor.term(), unused), floor.position(), floor.lost());
   }
 
   Probe probe() {

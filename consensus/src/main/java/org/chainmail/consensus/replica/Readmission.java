@@ -213,7 +213,11 @@ final class Readmission {
       return;
     }
     boolean lost = found.lost();
-    if (!context.isClosed() && mayBeRolledBack(found, placement, counted)) {
+    // If a majority have restarted from old copies, no replica need hold what was last committed,
+    // so only a record outside can expose them. That holds for a lower floor as for the first.
+    if (!context.isClosed()
+        && !Positions.reaches(found.position(), floor)
+        && hasMajorityRestarted(placement, counted)) {
       awaitsWitnesses = committed.isEmpty();
       if (awaitsWitnesses) {
         return;
@@ -222,11 +226,7 @@ final class Readmission {
     }
     if (lost && !round.probe.getMayHaveLostData()) {
       // The next round tells the others, before this replica helps any of them lead.
-      closing.close(
-          committed.orElse(Map.of()).values().stream()
-              .mapToLong(Position::getTerm)
-              .max()
-              .orElse(0));
+      closing.close(lastTermOf(committed));
       return;
     }
     if (!confirmed()) {
@@ -240,16 +240,19 @@ final class Readmission {
       pledges.onConfirmed(replies, List.of());
     }
     closing.onJoined(replies.values());
-    adopt(found);
+    boolean mayBeRival = context.isClosed() && hasMajorityRestarted(placement, counted);
+    adopt(mayBeRival ? Closing.inTermsOfItsOwn(found, lastTermOf(committed)) : found);
     afterRound.run();
   }
 
-  /**
-   * If a majority have restarted from old copies, no replica need hold what was last committed, so
-   * only a record outside can expose them. That holds for a lower floor as for the first.
-   */
-  private boolean mayBeRolledBack(
-      Floor found, Placement placement, Map<String, ProbeReply> replies) {
+  private static long lastTermOf(Optional<Map<String, Position>> committed) {
+    return committed.orElse(Map.of()).values().stream()
+        .mapToLong(Position::getTerm)
+        .max()
+        .orElse(0);
+  }
+
+  private boolean hasMajorityRestarted(Placement placement, Map<String, ProbeReply> replies) {
     List<String> voters = placement.getVotersList();
     // A voter that is silent has been vouched for, by replicas that hold all that it was told.
     long restarted =
@@ -258,8 +261,7 @@ final class Readmission {
                 .map(replies::get)
                 .filter(reply -> reply != null && !reply.getServing())
                 .count();
-    return !Positions.reaches(found.position(), floor)
-        && context.group() != Groups.META
+    return context.group() != Groups.META
         && voters.contains(context.self())
         && restarted >= Groups.majority(voters.size());
   }

@@ -18,7 +18,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.chainmail.consensus.admin.NodeSpec;
-import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.link.Links;
 import org.chainmail.consensus.link.RefusedException;
 import org.chainmail.consensus.link.Runs;
@@ -34,7 +33,6 @@ import org.chainmail.consensus.replica.NodeServices;
 import org.chainmail.consensus.replica.Replicas;
 import org.chainmail.consensus.replica.TransferPacer;
 import org.chainmail.consensus.storage.Disk;
-import org.chainmail.consensus.storage.Positions;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of a started node, and routes what arrives on its links. */
@@ -229,7 +227,6 @@ final class ClusterNode implements Links.Receiver {
   private void tick() {
     try {
       replicas.tick();
-      lodgePositions();
       if (++ticks % TICKS_A_REPORT == 0) {
         measureDisk();
         reportSoon();
@@ -245,24 +242,6 @@ final class ClusterNode implements Links.Receiver {
 
   private void measureDisk() {
     spareBytes = Math.max(0, listener.freeBytes(options.data()) - listener.floorBytes());
-  }
-
-  /** A leader says that it leads only once an entry of its own term has been committed. */
-  private void lodgePositions() {
-    replicas
-        .report()
-        .forEach(
-            (group, replica) -> {
-              ReplicaStatus status = replica.getStatus();
-              if (group != Groups.META && status.getState() == ReplicaStatus.State.LEADER) {
-                options
-                    .outside()
-                    .lodge(
-                        maps.newest().getFounding(),
-                        group,
-                        Positions.of(status.getTerm(), status.getAppliedPosition()));
-              }
-            });
   }
 
   private void reportSoon() {

@@ -1,6 +1,5 @@
 package org.chainmail.consensus;
 
-import org.chainmail.consensus.admin.ClusterCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.peer.KnownRuns;
 import org.chainmail.consensus.storage.Disk;
 import org.junit.jupiter.api.Test;

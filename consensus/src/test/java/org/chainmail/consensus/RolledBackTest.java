@@ -12,8 +12,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.admin.ReplicaStatus;
 import org.chainmail.consensus.admin.ShardStatus;
@@ -121,6 +124,49 @@ class RolledBackTest {
   }
 
   @Test
+  void theRecordHasACommandBeforeItsLeaderActsOnIt() {
+    Queue<Position> known = new ConcurrentLinkedQueue<>();
+    closedAfterStart();
+    ListMachine leader =
+        await()
+            .until(
+                () -> {
+                  ListMachine machine = cluster.leader(0).machines.get(0);
+                  known.clear();
+                  machine.beforeApplying = () -> known.add(furthest());
+                  return machine
+                      .propose("stop dose")
+                      .handle((_, e) -> e == null ? machine : null)
+                      .join();
+                },
+                Objects::nonNull);
+    assertThat(List.copyOf(known).getLast().getIndex())
+        .isGreaterThanOrEqualTo(leader.appliedPosition());
+  }
+
+  /** As when every process is resumed from a snapshot, and then hears from a witness again. */
+  @Test
+  void replicasThatNeverRestartedCloseOnceTheRecordShowsThemAllBehind() {
+    assertThat(closedAfterStart()).containsExactly(false);
+    Position reached = furthest();
+    lodge(0, "n1", Positions.of(reached.getTerm(), reached.getIndex() + 1_000));
+
+    await().until(() -> closed().equals(List.of(true)));
+  }
+
+  @Test
+  void oneReplicaThatLagsBehindTheRecordClosesNothing() {
+    closedAfterStart();
+    TestNode lagging = cluster.nodes.getLast();
+    cluster.isolate(lagging);
+    cluster.commit(0, "stop dose", cluster.without(lagging));
+    cluster.heal();
+
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "stop dose"));
+    assertThat(closed()).containsExactly(false);
+  }
+
+  @Test
   void oneReplicaThatRestartsBesideOthersWaitsForNoRecord() {
     assertThat(closedAfterStart()).containsExactly(false);
     answers = false;
@@ -185,7 +231,7 @@ class RolledBackTest {
   }
 
   private synchronized void lodge(int shard, String node, Position position) {
-    lodged.put(shard, node, position);
+    lodged.row(shard).merge(node, position, Positions::max);
   }
 
   private synchronized Map<String, Position> lodgedFor(int shard) {

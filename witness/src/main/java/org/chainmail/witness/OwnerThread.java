@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.chainmail.frames.LastHeadsFrames;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.heads.Throttle;
@@ -72,14 +73,14 @@ final class OwnerThread {
         TimeUnit.MILLISECONDS);
   }
 
-  /** On that thread. Serves a relay node, and passes its other frames on. */
+  /** On any thread. Serves a relay node, and passes its other frames on. */
   FrameHandler serveNode(Connection connection, UserId node, FrameHandler others) {
     return new FrameHandler() {
       @Override
       public void onFrame(ByteBuf frame) throws IOException {
         Optional<LastHeads> heads = LastHeadsFrames.decode(ByteBufUtil.getBytes(frame));
         if (heads.isPresent()) {
-          takeHeads(connection, node, heads.get());
+          guarded(() -> loop.execute(() -> takeHeads(connection, node, heads.get()))).run();
         } else {
           others.onFrame(frame);
         }
@@ -87,7 +88,7 @@ final class OwnerThread {
 
       @Override
       public void onClose(Disconnect why) {
-        owner.datings.onClose(connection);
+        guarded(() -> loop.execute(() -> owner.datings.onClose(connection))).run();
         others.onClose(why);
       }
     };
@@ -99,6 +100,8 @@ final class OwnerThread {
       saveIf(owner.datings.onHeads(connection, node, heads));
     } catch (StorageException e) {
       failure.complete(e);
+    } catch (MalformedException e) {
+      connection.close(new Disconnect(Disconnect.Reason.MALFORMED, "its heads are malformed"));
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Ed25519;
@@ -35,11 +36,12 @@ public final class Witness implements AutoCloseable {
   private record Opened(Database database, WitnessService service) {}
 
   private final Database database;
-  private final CompletableFuture<RuntimeException> failure;
+  private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private final AtomicBoolean busy = new AtomicBoolean();
   private final EventLoopGroup sockets =
       Transport.newGroup("witness-sockets", 1, () -> new SleepWhenBusy(busy::get));
   private final EventLoopGroup owner = Transport.newGroup("witness-owner", 1);
+  private final EventLoopGroup nodes = Transport.newGroup("witness-nodes", 1);
   private final EventLoopGroup disk = Transport.newGroup("witness-disk", 1);
   private final EventLoopGroup handshakes =
       Transport.newGroup("witness-handshakes", HANDSHAKE_THREADS);
@@ -56,25 +58,34 @@ public final class Witness implements AutoCloseable {
     Path heads = config.data().resolve("heads");
     Trust receipts = identity.anchor().newTrust(new RememberedSignatures(Ed25519.fastest()));
     WitnessService.Threads threads =
-        new WitnessService.Threads(sockets.next(), owner.next(), disk, busy);
+        new WitnessService.Threads(sockets.next(), owner.next(), nodes.next(), disk, busy);
+    LodgementStore lodgements =
+        new LodgementStore(
+            config.data().resolve("positions"),
+            meters.counter("chainmail.witness.lodgements"),
+            failure::complete);
     Opened opened =
         DamagedHeads.openOrSetAside(
             heads,
-            store ->
-                new Opened(
-                    store,
-                    new WitnessService(
-                        config,
-                        receipts,
-                        directory,
-                        store,
-                        new DiskFolder(heads),
-                        threads,
-                        new SecureRandom(),
-                        meters)));
+            store -> {
+              lodgements.moveFrom(store);
+              return new Opened(
+                  store,
+                  new WitnessService(
+                      config,
+                      receipts,
+                      directory,
+                      store,
+                      new DiskFolder(heads),
+                      lodgements::serve,
+                      threads,
+                      new SecureRandom(),
+                      meters));
+            });
     database = opened.database;
     service = opened.service;
-    failure = service.failure().thenApply(cause -> DamagedHeads.note(heads, cause));
+    var _ = service.failure().thenAccept(e -> failure.complete(DamagedHeads.note(heads, e)));
+    var _ = disk.scheduleWithFixedDelay(lodgements::sync, 1, 1, TimeUnit.SECONDS);
     try {
       server =
           WebSocketServer.start(
@@ -110,7 +121,7 @@ public final class Witness implements AutoCloseable {
   }
 
   private void release() {
-    List.of(handshakes, sockets, owner, disk).forEach(Transport::shutDown);
+    List.of(handshakes, sockets, nodes, owner, disk).forEach(Transport::shutDown);
     service.close();
     database.close();
   }

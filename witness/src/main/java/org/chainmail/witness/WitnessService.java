@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.chainmail.frames.channel.Disconnect;
@@ -36,11 +37,13 @@ public final class WitnessService implements Gate, AutoCloseable {
    * The threads of a witness.
    *
    * @param sockets serves devices, and sends their errands to the owners
-   * @param owner serves other witnesses and relay nodes
+   * @param owner serves other witnesses
+   * @param nodes serves relay nodes, whose receipts wait for it
    * @param disk commits
    * @param busy set while so many posts arrive that the sockets' thread should gather them
    */
-  public record Threads(EventLoop sockets, EventLoop owner, Executor disk, AtomicBoolean busy) {}
+  public record Threads(
+      EventLoop sockets, EventLoop owner, EventLoop nodes, Executor disk, AtomicBoolean busy) {}
 
   private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private final DirectoryState directory;
@@ -48,7 +51,7 @@ public final class WitnessService implements Gate, AutoCloseable {
   private final ConversationStore store;
   private final DeviceRounds rounds;
   private final OwnerThread partition;
-  private final LodgementStore lodgements;
+  private final BiFunction<Connection, Certificate, FrameHandler> lodgements;
 
   public WitnessService(
       WitnessConfig config,
@@ -56,6 +59,7 @@ public final class WitnessService implements Gate, AutoCloseable {
       DirectoryState directory,
       Database database,
       Folder folder,
+      BiFunction<Connection, Certificate, FrameHandler> lodgements,
       Threads threads,
       RandomGenerator random,
       MeterRegistry meters) {
@@ -65,9 +69,7 @@ public final class WitnessService implements Gate, AutoCloseable {
     Datings datings = new Datings(store, directory, config, threads.owner.ticker()::nanoTime);
     PartitionOwner owner = new PartitionOwner(store, trust, directory, datings, meters);
     partition = new OwnerThread(config, owner, threads.owner, threads.disk, failure);
-    lodgements =
-        new LodgementStore(
-            database, meters.counter("chainmail.witness.lodgements"), failure::complete);
+    this.lodgements = lodgements;
     rounds = new DeviceRounds(config, directory, threads.sockets, threads.busy, meters);
   }
 
@@ -99,7 +101,12 @@ public final class WitnessService implements Gate, AutoCloseable {
 
   @Override
   public Optional<EventLoopGroup> loopsFor(Certificate peer) {
-    return Optional.of(peer.role() == Role.DEVICE ? threads.sockets : threads.owner);
+    return Optional.of(
+        switch (peer.role()) {
+          case DEVICE -> threads.sockets;
+          case RELAY -> threads.nodes;
+          case WITNESS, OPERATOR -> threads.owner;
+        });
   }
 
   @Override
@@ -114,7 +121,7 @@ public final class WitnessService implements Gate, AutoCloseable {
       case DEVICE -> rounds.admit(connection, peer);
       case WITNESS -> partition.serve(connection);
       case RELAY ->
-          partition.serveNode(connection, peer.subject(), lodgements.serve(connection, peer));
+          partition.serveNode(connection, peer.subject(), lodgements.apply(connection, peer));
       case OPERATOR ->
           throw new Disconnect(Disconnect.Reason.WRONG_ROLE, "a witness serves no operators");
     };

@@ -57,7 +57,7 @@ final class InboundRaft {
       case VOTE -> onVote(request, parse(RequestVoteRequest.parser(), request.getVote()));
       case TIMEOUT_NOW -> {
         TimeoutNowRequest now = parse(TimeoutNowRequest.parser(), request.getTimeoutNow());
-        require(node.readmission().serving(), "may not campaign until it has caught up");
+        require(node.readmission().mayLead(), "may not campaign until it has caught up");
         yield handle(context.lane(), answer -> node.handleTimeoutNowRequest(now, answer));
       }
       case INSTALL -> {

@@ -130,7 +130,10 @@ final class LocalReplica implements Replica {
 
   private CompletableFuture<Void> asLeader(BiConsumer<RaftNode, CompletableFuture<Void>> action) {
     Running parts = running;
-    if (parts == null || !parts.node.isLeader(false) || context.stopped()) {
+    if (parts == null
+        || !parts.node.isLeader(false)
+        || !readmission.mayLead()
+        || context.stopped()) {
       return CompletableFuture.failedFuture(context.refusal("does not lead"));
     }
     CompletableFuture<Void> done = new CompletableFuture<>();

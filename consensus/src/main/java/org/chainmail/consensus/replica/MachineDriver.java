@@ -13,6 +13,8 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.Manifest;
@@ -21,6 +23,7 @@ import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.storage.Positions;
 import org.chainmail.consensus.storage.Snapshot;
 import org.chainmail.consensus.storage.SnapshotStore;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +31,10 @@ import org.slf4j.LoggerFactory;
 final class MachineDriver extends StateMachineAdapter {
   private static final Status STOPPED =
       new Status(RaftError.ESTATEMACHINE, "the replica has stopped");
+  private static final int MOST_LODGED_TOGETHER = 256;
   private static final Logger log = LoggerFactory.getLogger(MachineDriver.class);
+
+  private record Committed(long position, ByteBuffer command, @Nullable Closure done) {}
 
   private final ReplicaContext context;
   private final ShardMachine machine;
@@ -64,17 +70,44 @@ final class MachineDriver extends StateMachineAdapter {
 
   @Override
   public void onApply(Iterator entries) {
-    for (; entries.hasNext(); entries.next()) {
-      long position = entries.getIndex();
-      lastOffered = position;
-      if (context.stopped() || !context.attempt(() -> apply(position, entries.getData().slice()))) {
-        entries.setErrorAndRollback(1, STOPPED);
-        return;
+    while (entries.hasNext()) {
+      List<Committed> batch = take(entries, leaderTerm == 0 ? 1 : MOST_LODGED_TOGETHER);
+      lastOffered = batch.getLast().position;
+      if (leaderTerm != 0) {
+        lodge(leaderTerm);
       }
+      for (int i = 0; i < batch.size(); i++) {
+        Committed entry = batch.get(i);
+        if (context.stopped() || !context.attempt(() -> apply(entry.position, entry.command))) {
+          // JRaft counts the entry that it is at.
+          entries.setErrorAndRollback(batch.size() - i + (entries.hasNext() ? 1 : 0), STOPPED);
+          return;
+        }
+        if (entry.done != null) {
+          entry.done.run(Status.OK());
+        }
+      }
+    }
+  }
 
-      if (entries.done() != null) {
-        entries.done().run(Status.OK());
-      }
+  private static List<Committed> take(Iterator entries, int most) {
+    List<Committed> batch = new ArrayList<>();
+    for (; entries.hasNext() && batch.size() < most; entries.next()) {
+      batch.add(new Committed(entries.getIndex(), entries.getData().slice(), entries.done()));
+    }
+    return batch;
+  }
+
+  /** Before the machine can give a receipt, so that no copy of the disks lacks one unnoticed. */
+  private void lodge(long term) {
+    if (context.group() != Groups.META) {
+      NodeServices services = context.services();
+      services
+          .outside()
+          .lodge(
+              services.map().get().getFounding(),
+              context.group(),
+              Positions.of(term, Math.max(lastOffered, context.applied())));
     }
   }
 
@@ -131,6 +164,7 @@ final class MachineDriver extends StateMachineAdapter {
   @Override
   public void onLeaderStart(long term) {
     started.join(); // A lone voter is elected before JRaft has finished starting.
+    lodge(term);
     if (!context.stopped() && context.attempt(() -> machine.onLeaderStart(term))) {
       log.info("{} leads in term {}", context, term);
       context.services().meters().counter("chainmail.elections.won").increment();

@@ -125,7 +125,7 @@ final class OutboundRaft implements RpcClient {
     if (context.shuns(peer)) {
       return CompletableFuture.failedFuture(context.refusal("has pledged to shun " + peer));
     }
-    if (request.hasVote() && !node.readmission().serving()) {
+    if (request.hasVote() && !node.readmission().mayLead()) {
       return CompletableFuture.failedFuture(
           context.refusal("may not campaign until it has caught up"));
     }

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import org.chainmail.consensus.peer.Position;
 
-/** What is known of the shards outside the cluster, and so outlasts its disks. Never blocks. */
+/** What is known of the shards outside the cluster, and so outlasts its disks. */
 public interface OutsideRecord {
   /** For a cluster that stands alone. */
   OutsideRecord NONE =
@@ -25,7 +25,10 @@ public interface OutsideRecord {
         }
       };
 
-  /** Called often by each leader. {@code cluster} tells one cluster from another. */
+  /**
+   * Called by a leader before it acts on a commit, and the only call that may block: it does until
+   * the position is safe outside, or cannot be made so. {@code cluster} tells one from another.
+   */
   void lodge(ByteString cluster, int shard, Position committed);
 
   /** How far each node says that the shard has come. Empty until all have answered. */

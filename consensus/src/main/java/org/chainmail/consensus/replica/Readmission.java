@@ -56,6 +56,7 @@ final class Readmission {
   private volatile Position floor = Positions.UNKNOWN;
   private volatile boolean serving;
   private volatile boolean awaitsWitnesses;
+  private volatile boolean behindRecord;
   private boolean probing;
   private long nextProbeNanos = System.nanoTime();
 
@@ -72,6 +73,11 @@ final class Readmission {
 
   boolean serving() {
     return serving;
+  }
+
+  /** No true leader lacks an entry that the witnesses know to be committed. */
+  boolean mayLead() {
+    return serving && !behindRecord;
   }
 
   boolean awaitsWitnesses() {
@@ -138,7 +144,13 @@ final class Readmission {
   void tick(long nowNanos, ReplicaContext.Task afterRound) throws IOException {
     checkCaughtUp();
     hearLeader();
-    if (!serving && !probing && (!confirmed() || nowNanos - nextProbeNanos >= 0)) {
+    behindRecord =
+        serving
+            && isOpenShardsVoter(context.placement())
+            && lodged()
+                .filter(words -> isBehind(lastPosition.get(), words, context.placement()))
+                .isPresent();
+    if (!mayLead() && !probing && (!confirmed() || nowNanos - nextProbeNanos >= 0)) {
       nextProbeNanos = nowNanos + REPROBE_NANOS;
       probe(afterRound);
     }
@@ -181,16 +193,43 @@ final class Readmission {
 
   /** What each leader told the witnesses, or this replica. Empty until the witnesses answer. */
   private Optional<Map<String, Position>> knownToBeCommitted() {
-    return context
-        .services()
-        .outside()
-        .lodged(context.services().map().get().getFounding(), context.group())
+    return lodged()
         .map(
             lodged -> {
               Map<String, Position> all = new HashMap<>(lodged);
               heard.forEach((node, position) -> all.merge(node, position, Positions::max));
               return all;
             });
+  }
+
+  private Optional<Map<String, Position>> lodged() {
+    NodeServices services = context.services();
+    return services.outside().lodged(services.map().get().getFounding(), context.group());
+  }
+
+  private boolean isOpenShardsVoter(Placement placement) {
+    return !context.isClosed()
+        && context.group() != Groups.META
+        && placement.getVotersList().contains(context.self());
+  }
+
+  /**
+   * Replicas that all serve and all lack a commit have been resumed from snapshots that hold their
+   * memory. If one has restarted instead, it makes the comparison itself.
+   */
+  private void closeIfResumedFromSnapshots(
+      Round round, Floor found, Map<String, ProbeReply> replies, ReplicaContext.Task afterRound)
+      throws IOException {
+    if (isOpenShardsVoter(round.placement)
+        && replies.entrySet().stream()
+            .allMatch(
+                reply ->
+                    reply.getValue().getServing()
+                        || !round.placement.getVotersList().contains(reply.getKey()))
+        && isExposed(found.position(), round)) {
+      closing.close(lastTermOf(round.committed));
+      probe(afterRound); // Tells the others.
+    }
   }
 
   private void endRound(
@@ -209,6 +248,9 @@ final class Readmission {
         unaided
             .or(() -> ReturnRule.floor(new Answers(context.self(), placement, own, counted)))
             .orElse(null);
+    if (found != null && serving) {
+      closeIfResumedFromSnapshots(round, found, replies, afterRound);
+    }
     if (found == null || serving || !closing.mayJoin(replies.values())) {
       return;
     }
@@ -222,7 +264,7 @@ final class Readmission {
       if (awaitsWitnesses) {
         return;
       }
-      lost = lost || isBehind(found.position(), committed.orElseThrow(), placement);
+      lost = lost || isExposed(found.position(), round);
     }
     if (lost && !round.probe.getMayHaveLostData()) {
       // The next round tells the others, before this replica helps any of them lead.
@@ -266,22 +308,34 @@ final class Readmission {
         && restarted >= Groups.majority(voters.size());
   }
 
+  private boolean isExposed(Position best, Round round) {
+    Map<String, Position> committed = round.committed.orElse(Map.of());
+    boolean behind = isBehind(best, committed, round.placement);
+    if (behind) {
+      log.error(
+          "{} is behind what had been committed, by the word of {}",
+          context,
+          Maps.filterValues(committed, word -> !holds(best, word)).keySet());
+    }
+    return behind;
+  }
+
   /**
    * Whatever follows a log is first committed by one of its hosts, so no other node's word is
    * needed. A shard that is made again may have had any hosts, and loses nothing by closing.
    */
   private boolean isBehind(Position best, Map<String, Position> lodged, Placement placement) {
-    Map<String, Position> further =
-        Maps.filterEntries(
-            lodged,
+    return lodged.entrySet().stream()
+        .anyMatch(
             word ->
-                !Positions.reaches(best, word.getValue())
+                !holds(best, word.getValue())
                     && (best.equals(Positions.START)
                         || Groups.hosts(placement).contains(word.getKey())));
-    if (!further.isEmpty()) {
-      log.error("{} is behind what {} had committed", context, further.keySet());
-    }
-    return !further.isEmpty();
+  }
+
+  /** An election does not make up for entries that are missing. */
+  private static boolean holds(Position last, Position committed) {
+    return last.getTerm() >= committed.getTerm() && last.getIndex() >= committed.getIndex();
   }
 
   private Map<String, ProbeReply> withAbandoned(

@@ -7,13 +7,16 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -31,15 +34,22 @@ import org.chainmail.wire.transport.Transport;
 import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.witness.Lodgements;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lodges this node's shards' positions with every witness, and fetches all that they hold. A shard
  * whose disks were all rolled back can so find that it is behind. Thread-safe.
  */
 public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
-
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessedPositions.class);
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_BETWEEN_LATER_DIALS = 10;
+
+  private static final int STUCK_TICKS = 20;
+
+  /** A link that has owed an answer for this long may be dead without its socket knowing. */
+  private static final int MOST_UNANSWERED_TICKS = 100;
 
   private record Source(ByteString cluster, String node) {}
 
@@ -52,7 +62,10 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   private final Map<HostAndPort, WitnessLink> links = new HashMap<>();
   private final Set<HostAndPort> answered = new HashSet<>();
   private final Table<Source, Integer, Position> furthest = HashBasedTable.create();
+  private final WitnessPatience patience = new WitnessPatience();
   private ByteString cluster = ByteString.EMPTY;
+  private boolean hasReplicas;
+  private boolean closed;
   private long revision;
   private long ticks;
   private String awaited = "the witnesses";
@@ -70,10 +83,36 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   public synchronized void lodge(ByteString founding, int shard, Position committed) {
     cluster = founding;
     revision += raise(self(), shard, committed) ? 1 : 0;
+    long wanted = revision;
+    long startNanos = System.nanoTime();
+    long allowedNanos = patience.allowedNanos(startNanos);
+    if (allowedNanos == 0 || !awaitsWitness(wanted)) {
+      return;
+    }
+    send();
+    long waitedNanos = 0;
+    try {
+      while (awaitsWitness(wanted) && waitedNanos < allowedNanos) {
+        TimeUnit.NANOSECONDS.timedWait(this, allowedNanos - waitedNanos);
+        waitedNanos = System.nanoTime() - startNanos;
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    if (!patience.onWaited(startNanos, System.nanoTime())) {
+      LOG.warn("The witnesses are slow, so for some seconds receipts will not wait for them");
+    }
+  }
+
+  /** One is enough, since a restart hears from them all. */
+  private boolean awaitsWitness(long wanted) {
+    return links.values().stream().anyMatch(link -> link.acknowledges && !link.isStuck())
+        && links.values().stream().noneMatch(link -> link.kept >= wanted);
   }
 
   @Override
   public synchronized Optional<Map<String, Position>> lodged(ByteString founding, int shard) {
+    hasReplicas = true;
     return waiting
         ? Optional.empty()
         : Optional.of(
@@ -94,15 +133,28 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
 
   @Override
   public void close() {
+    synchronized (this) {
+      links.clear();
+      closed = true;
+      notifyAll();
+    }
     Transport.shutDown(loop);
   }
 
   private synchronized void tick() {
+    if (closed) {
+      return;
+    }
     List<HostAndPort> witnesses = mirror.witnesses();
     if (waiting || ++ticks % TICKS_BETWEEN_LATER_DIALS == 0) {
       witnesses.stream().filter(address -> !links.containsKey(address)).forEach(this::dial);
     }
     endWaitIfAllAnswered();
+    send();
+    List.copyOf(links.values()).forEach(WitnessLink::checkAlive);
+  }
+
+  private void send() {
     List<WitnessLink> behind =
         links.values().stream().filter(link -> link.heard && link.sent < revision).toList();
     if (!behind.isEmpty()) {
@@ -142,13 +194,24 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   }
 
   private synchronized void drop(HostAndPort address) {
-    links.remove(address);
+    WitnessLink lost = links.remove(address);
+    if (lost != null && lost.heard) {
+      ticks = TICKS_BETWEEN_LATER_DIALS - 1;
+    }
+    notifyAll();
   }
 
-  private synchronized void onHeard(WitnessLink link, List<Lodgement> held) {
+  private synchronized void onHeard(WitnessLink link, List<Lodgement> held, boolean acknowledges) {
     for (Lodgement each : held) {
       Source source = new Source(each.cluster(), each.node().name());
       each.positions().forEach((shard, position) -> raise(source, shard, position));
+    }
+    if (!link.heard) {
+      link.acknowledges = acknowledges;
+    } else if (acknowledges && !link.unanswered.isEmpty()) {
+      link.kept = link.unanswered.remove();
+      link.unansweredTicks = 0;
+      notifyAll();
     }
     link.heard = true;
     answered.add(link.address);
@@ -168,12 +231,16 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
     return further;
   }
 
-  /** For the loop's thread. */
+  /** Guarded by the outer object. */
   private final class WitnessLink implements FrameHandler {
     private final HostAndPort address;
+    private final Queue<Long> unanswered = new ArrayDeque<>();
     private @Nullable Connection connection;
     private boolean heard;
+    private boolean acknowledges;
     private long sent;
+    private long kept;
+    private int unansweredTicks;
 
     WitnessLink(HostAndPort address) {
       this.address = address;
@@ -186,18 +253,43 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
 
     void send(byte[] frame) {
       if (connection != null && connection.isWritable()) {
-        connection.send(frame);
+        // Always queued, so that frames from the loop's own thread overtake no others.
+        Connection open = connection;
+        loop.execute(() -> open.send(frame));
         sent = revision;
+        if (acknowledges) {
+          unanswered.add(sent);
+        }
+      }
+    }
+
+    boolean isStuck() {
+      return unansweredTicks > STUCK_TICKS;
+    }
+
+    /**
+     * A process that was resumed from a snapshot finds out only by writing that its link is gone.
+     */
+    void checkAlive() {
+      if (connection == null || !heard) {
+        return;
+      }
+      if (!unanswered.isEmpty() && ++unansweredTicks > MOST_UNANSWERED_TICKS) {
+        connection.close(new Disconnect(Disconnect.Reason.TIMED_OUT, "it acknowledged nothing"));
+      } else if (hasReplicas && connection.isWritable()) {
+        var _ = connection.channel().writeAndFlush(new PingWebSocketFrame());
       }
     }
 
     @Override
     public void onFrame(ByteBuf frame) throws IOException {
+      Lodgements said = Lodgements.parseFrom(frame.nioBuffer());
       onHeard(
           this,
-          Lodgements.parseFrom(frame.nioBuffer()).getLodgementsList().stream()
+          said.getLodgementsList().stream()
               .flatMap(bytes -> Lodgement.verify(bytes.toByteArray(), identity.trust()).stream())
-              .toList());
+              .toList(),
+          said.getAcknowledges());
     }
 
     @Override

@@ -49,6 +49,7 @@ class WitnessedPositionsTest {
   private final Closer parts = Closer.create();
   private final EventLoopGroup group = Transport.newGroup("witnesses", 1);
   private final List<HostAndPort> witnesses = List.of(freeAddress(), freeAddress());
+  private volatile boolean acknowledges;
   private Authority authority;
   private Identity self;
   private DirectoryMirror mirror;
@@ -133,6 +134,35 @@ class WitnessedPositionsTest {
     assertThat(node.lodged(CLUSTER, 0)).isEmpty();
   }
 
+  @Test
+  void aLeaderWaitsForAWitnessUntilThatHasUsedUpItsPatience() throws Exception {
+    BlockingQueue<byte[]> heard = startWitness(0);
+    startWitness(1);
+    acknowledges = true;
+    WitnessedPositions node = startNode();
+    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0), Optional::isPresent);
+
+    long startNanos = System.nanoTime();
+    node.lodge(CLUSTER, 0, FAR);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+    assertThat(positionsIn(heard.take())).isEqualTo(Map.of(0, FAR));
+  }
+
+  @Test
+  void witnessesThatAreLateOnceOrInARowAreExcusedForAWhile() {
+    long second = Duration.ofSeconds(1).toNanos();
+    WitnessPatience patience = new WitnessPatience();
+    assertThat(patience.onWaited(0, second * 7 / 10)).isTrue();
+    assertThat(patience.onWaited(second, second)).isTrue();
+    assertThat(patience.onWaited(second, second * 17 / 10)).isTrue();
+    assertThat(patience.allowedNanos(2 * second)).isEqualTo(second / 2);
+    assertThat(patience.onWaited(2 * second, second * 25 / 10)).isFalse();
+    assertThat(patience.allowedNanos(7 * second)).isZero();
+    assertThat(patience.allowedNanos(8 * second)).isGreaterThan(second);
+  }
+
   private WitnessedPositions startNode() {
     WitnessedPositions node = new WitnessedPositions(self, mirror);
     parts.register(node::close);
@@ -148,7 +178,11 @@ class WitnessedPositionsTest {
             Transport.address("127.0.0.1", witnesses.get(number).getPort()),
             group,
             (connection, _) -> {
-              Lodgements all = Lodgements.newBuilder().addAllLodgements(List.of(held)).build();
+              Lodgements all =
+                  Lodgements.newBuilder()
+                      .setAcknowledges(acknowledges)
+                      .addAllLodgements(List.of(held))
+                      .build();
               group.execute(() -> connection.send(all));
               return new FrameHandler() {
                 @Override

@@ -3,6 +3,7 @@ package org.chainmail.lab.sim.servers;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.Program;
@@ -20,11 +22,22 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Databases;
+import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.witness.WitnessConfig;
 import org.chainmail.witness.WitnessService;
 
 /** The real witness, put together as {@code Witness} does. */
 public final class SimulatedWitness implements Program {
+  /** Simulated nodes run no Raft, and so have no positions to lodge. */
+  private static final FrameHandler NO_LODGEMENTS =
+      new FrameHandler() {
+        @Override
+        public void onFrame(ByteBuf frame) {}
+
+        @Override
+        public void onClose(Disconnect why) {}
+      };
+
   private final SimulatedAuthority authority;
   private final Network network;
   private final Machine machine;
@@ -66,6 +79,7 @@ public final class SimulatedWitness implements Program {
     SimulatedProcess process = machine.start();
     SimulatedThread sockets = process.newThread();
     Databases disk = machine.disk().databases(true);
+    SimulatedThread owning = process.newThread();
     WitnessService service =
         new WitnessService(
             config,
@@ -73,8 +87,9 @@ public final class SimulatedWitness implements Program {
             mirror.directory(),
             openDatabase(disk),
             disk.files(config.data()),
+            (_, _) -> NO_LODGEMENTS,
             new WitnessService.Threads(
-                sockets, process.newThread(), process.newThread(), new AtomicBoolean()),
+                sockets, owning, owning, process.newThread(), new AtomicBoolean()),
             process.world().dice(),
             new CompositeMeterRegistry());
     var _ =

@@ -66,6 +66,35 @@ class ClosedShardTest {
     }
   }
 
+  @Test
+  void norIsWhatALeaderHadNotCommittedWhenItCrashed() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      cluster.commit(0, "admit");
+      TestNode survivor = cluster.leader(0);
+      ListMachine machine = survivor.machines.get(0);
+      machine.saveSnapshot(folder.resolve("only to sync the machine"));
+      cluster.isolate(survivor);
+      var _ = machine.propose("give dose");
+      await().until(() -> !machine.leads());
+      cluster.commit(0, "stop dose", cluster.without(survivor));
+      cluster.nodes.forEach(TestNode::crash);
+      // As if it had died before it saw its term end.
+      Path shard = survivor.data.resolve("shard-0");
+      Disk.write(
+          shard.resolve("state"),
+          ReplicaStore.readState(shard).toBuilder().clearInDoubtAfter().build());
+      for (TestNode lost : cluster.without(survivor)) {
+        lost.wipe();
+      }
+      cluster.heal();
+      cluster.nodes.forEach(TestNode::start);
+
+      cluster.commit(0, "handed back");
+      cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "handed back"));
+      assertThat(survivor.commands(0)).doesNotContain("give dose");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void backupsThatAreGivenOneAtATimeToAnEmptyShardAreKept(boolean restoredBefore)

@@ -27,6 +27,8 @@ public record Switchboard(Gateway gateway, Shards shards, Consumer<Throwable> st
       case FORWARDED -> shards.onForwarded(node, shard, message.getForwarded());
       case PRESENCE -> shards.onPresence(node, message.getPresence());
       case DISK_SPACE -> shards.onDiskSpace(node, shard, message.getDiskSpace());
+      case SALVAGED -> shards.onSalvaged(node, shard, message.getSalvaged());
+      case SALVAGE_TAKEN -> shards.onSalvageTaken(shard, message.getSalvageTaken());
       case FOLLOW -> shards.onFollow(node, shard, message.getFollow());
       case PROBE -> shards.onProbe(node, shard, message.getProbe());
       case ECHO -> gateway.onEcho(shard, message.getEcho());

@@ -1,6 +1,9 @@
 package org.chainmail.consensus.machine;
 
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.chainmail.consensus.storage.SetAsideReplica;
 
 /** One replica of a shard, as its {@link ShardMachine} sees it. Thread-safe, and never blocks. */
 public interface Replica {
@@ -19,6 +22,14 @@ public interface Replica {
 
   /** Whether the shard may lack commands that it once committed, and so must take no appends. */
   boolean mayHaveLostData();
+
+  /**
+   * Earlier replicas on this node, which may hold what the shard has lost. None unless the shard is
+   * closed and this replica has caught up. It looks at the disk.
+   */
+  default List<SetAsideReplica> setAside() throws IOException {
+    return List.of();
+  }
 
   /** Reports stored state that failed a checksum. The replica is emptied and filled again. */
   void reportDamage(Throwable cause);

@@ -2,6 +2,7 @@ package org.chainmail.consensus.replica;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Map;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.Manifest;
 import org.chainmail.consensus.peer.Position;
@@ -50,6 +51,18 @@ final class Closing {
       // A backup, or a machine that is being rebuilt, cannot say what was committed.
       store.update(state -> state.setTrustedThrough(store.last().getIndex()));
     }
+    if (crashedAsLeader()) {
+      store.update(state -> state.setInDoubtAfter(Positions.of(state.getTerm(), applied)));
+    }
+  }
+
+  /** Then the end of its log may have reached no other disk. */
+  private boolean crashedAsLeader() {
+    ReplicaState state = store.state();
+    return state.getVotedFor().equals(context.self())
+        && state.getTerm() == store.last().getTerm()
+        && state.getInDoubtAfter().getTerm() != state.getTerm()
+        && context.placement().getVotersCount() > 1;
   }
 
   /**
@@ -62,6 +75,15 @@ final class Closing {
         Math.max(
             System.currentTimeMillis(), Math.min(witnessedTerm, LAST_BELIEVED_TERM) + TERMS_APART);
     return new ReturnRule.Floor(Math.max(floor.term(), unused), floor.position(), floor.lost());
+  }
+
+  /** Whether a snapshot from that term might replace entries that only this replica was given. */
+  static boolean mayHoldARival(ReplicaContext context, long snapshotTerm) {
+    ReplicaStore store = context.store();
+    return context.isClosed()
+        && context.group() != Groups.META
+        && context.applied() > store.state().getClosedAt().getIndex()
+        && snapshotTerm - store.last().getTerm() >= TERMS_APART;
   }
 
   Probe probe() {
@@ -200,6 +222,9 @@ final class Closing {
         Math.max(
             context.applied(),
             Math.max(state.getTrustedThrough(), state.getInDoubtAfter().getIndex()));
+    for (Position word : context.lodged().orElse(Map.of()).values()) {
+      kept = word.getTerm() == last.getTerm() ? Math.max(kept, word.getIndex()) : kept;
+    }
     for (LogRecord configuration : store.configurationsAfter(kept)) {
       kept += configuration.index() == kept + 1 ? 1 : 0; // No machine sees these.
     }

@@ -64,6 +64,11 @@ final class InboundRaft {
         InstallSnapshotRequest install =
             parse(InstallSnapshotRequest.parser(), request.getInstall());
         requireSendersMap(request);
+        if (Closing.mayHoldARival(context, install.getMeta().getLastIncludedTerm())) {
+          context.fail(
+              HistoryChanged.diverged("the shard may have been restored again without it"));
+          throw context.refusal("is being set aside");
+        }
         // A leader asks again after a lost link, and JRaft throws if it is loading the first copy.
         require(installing.isDone(), "is still installing a snapshot");
         // This blocks until the download ends, so it must keep out of the lane.

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.replica.Readmission.Legacy;
 import org.chainmail.consensus.storage.DamageException;
 import org.chainmail.consensus.storage.Disk;
+import org.chainmail.consensus.storage.SetAsideReplica;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,6 +158,16 @@ final class LocalReplica implements Replica {
   @Override
   public boolean mayHaveLostData() {
     return context.isClosed();
+  }
+
+  @Override
+  public List<SetAsideReplica> setAside() throws IOException {
+    boolean current =
+        context.services().reports().leader(context.group()).stream()
+            .anyMatch(leader -> appliedIndex >= leader.getStatus().getAppliedPosition());
+    return context.isClosed() && readmission.serving() && current && !context.stopped()
+        ? context.store().setAside()
+        : List.of();
   }
 
   @Override

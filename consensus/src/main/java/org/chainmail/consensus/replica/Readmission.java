@@ -147,7 +147,8 @@ final class Readmission {
     behindRecord =
         serving
             && isOpenShardsVoter(context.placement())
-            && lodged()
+            && context
+                .lodged()
                 .filter(words -> isBehind(lastPosition.get(), words, context.placement()))
                 .isPresent();
     if (!mayLead() && !probing && (!confirmed() || nowNanos - nextProbeNanos >= 0)) {
@@ -193,18 +194,14 @@ final class Readmission {
 
   /** What each leader told the witnesses, or this replica. Empty until the witnesses answer. */
   private Optional<Map<String, Position>> knownToBeCommitted() {
-    return lodged()
+    return context
+        .lodged()
         .map(
             lodged -> {
               Map<String, Position> all = new HashMap<>(lodged);
               heard.forEach((node, position) -> all.merge(node, position, Positions::max));
               return all;
             });
-  }
-
-  private Optional<Map<String, Position>> lodged() {
-    NodeServices services = context.services();
-    return services.outside().lodged(services.map().get().getFounding(), context.group());
   }
 
   private boolean isOpenShardsVoter(Placement placement) {

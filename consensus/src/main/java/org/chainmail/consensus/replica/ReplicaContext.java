@@ -3,12 +3,15 @@ package org.chainmail.consensus.replica;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.chainmail.consensus.link.RefusedException;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.Placement;
+import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.storage.ReplicaStore;
 import org.chainmail.consensus.storage.Snapshot;
@@ -66,6 +69,11 @@ final class ReplicaContext {
 
   Placement placement() {
     return Groups.placement(services.map().get(), group);
+  }
+
+  /** What each leader told the witnesses. Empty until they have all answered. */
+  Optional<Map<String, Position>> lodged() {
+    return services.outside().lodged(services.map().get().getFounding(), group);
   }
 
   LoadMeter load() {

@@ -17,9 +17,9 @@ import org.chainmail.consensus.peer.SnapshotFile;
  */
 public final class ReplicaStore implements AutoCloseable {
   private static final String STATE = "state";
-  private static final String LOG = "log";
-  private static final String SNAPSHOTS = "snapshots";
-  private static final String MACHINE = "machine";
+  static final String LOG = "log";
+  static final String SNAPSHOTS = "snapshots";
+  static final String MACHINE = "machine";
 
   private final Path folder;
   private final SnapshotStore snapshots;
@@ -114,6 +114,10 @@ public final class ReplicaStore implements AutoCloseable {
   /** Where a replica's files are kept once they have been found damaged. */
   public static Path quarantineOf(Path folder) {
     return folder.resolveSibling(Disk.name(folder) + ".damaged");
+  }
+
+  public List<SetAsideReplica> setAside() throws IOException {
+    return SetAsideReplica.of(folder);
   }
 
   public boolean hasQuarantine() {

@@ -58,7 +58,12 @@ class DamagedFilesTest {
           "shard-0/machine/db/(MANIFEST.*|CURRENT)",
           "shard-0/machine/db/.*log");
   private static final List<String> WITNESS_FILES =
-      List.of("heads/table-.*", "heads/.*(sst|log)", "heads/(MANIFEST.*|CURRENT)", "directory/.*");
+      List.of(
+          "heads/table-.*",
+          "heads/.*(sst|log)",
+          "heads/(MANIFEST.*|CURRENT)",
+          "directory/.*",
+          "positions/.*");
 
   private enum Harm {
     FLIPPED_BIT,
@@ -97,7 +102,7 @@ class DamagedFilesTest {
         List<Copying> copying = shuffled(List.of(Copying.values()));
         for (int round = 0; round < kinds.size(); round++) {
           if (round < WITNESS_FILES.size()) {
-            damageWitness(WITNESS_FILES.get(round), harms.get(round));
+            damageWitness(WITNESS_FILES.get(round), harms.get(round % 4));
           }
           damageNode(kinds.get(round), harms.get(round % 4), copying.get(round % 3));
         }

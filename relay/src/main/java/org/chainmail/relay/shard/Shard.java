@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.storage.DamageException;
+import org.chainmail.consensus.storage.SetAsideReplica;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Encoder;
@@ -19,6 +20,7 @@ import org.chainmail.protocol.Revocation;
 import org.chainmail.relay.peer.DiskSpace;
 import org.chainmail.relay.peer.Follow;
 import org.chainmail.relay.peer.PeerMessage;
+import org.chainmail.relay.peer.Salvaged;
 import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Payer;
 import org.chainmail.relay.space.SpaceRefusals;
@@ -49,6 +51,7 @@ final class Shard implements ShardMachine {
   private final Publisher feed;
   private final Upkeep upkeep;
   private final Rewriter rewriter;
+  private final Salvage salvage;
   private final SpareSpace spare = new SpareSpace();
   private final DraftSweep sweep = new DraftSweep();
   private final Counter entries;
@@ -75,6 +78,7 @@ final class Shard implements ShardMachine {
     feed = new Publisher(number, services, whereabouts, pushes);
     upkeep = new Upkeep(number, scheduler::nanoTime);
     rewriter = new Rewriter(number, services.disk()::spareBytes, scheduler::nanoTime);
+    salvage = new Salvage(number, services);
     onDiskSpace(services.cluster().self(), services.disk().measure());
     entries = services.meters().counter("chainmail.entries.saved");
     refusals = new SpaceRefusals(number, services.meters());
@@ -150,6 +154,35 @@ final class Shard implements ShardMachine {
   /** May take hours, and is called every few seconds. */
   void rewriteFiles() {
     withStore(rewriter::step);
+    try {
+      List<SetAsideReplica> setAside = replica.setAside();
+      withStore(current -> salvage.step(setAside, current));
+    } catch (IOException _) {
+      // The operator is deleting them.
+    }
+  }
+
+  Salvage salvage() {
+    return salvage;
+  }
+
+  /** Does nothing unless this replica leads a closed shard. The sender then tries again. */
+  void takeBack(String node, Salvaged salvaged) {
+    Leadership current = leadership;
+    if (current == null || !replica.mayHaveLostData()) {
+      return;
+    }
+    PeerMessage taken =
+        PeerMessage.newBuilder().setShard(number).setSalvageTaken(salvaged.getNumber()).build();
+    try {
+      var _ =
+          current
+              .sequencer()
+              .commit(salvaged.getOperationsList())
+              .thenRun(() -> services.cluster().send(node, taken.toByteArray()));
+    } catch (RequestRefused _) {
+      // The shard is overloaded.
+    }
   }
 
   void reportDiskSpace() {
@@ -178,7 +211,7 @@ final class Shard implements ShardMachine {
       return;
     }
     try {
-      sweep.step(current, scheduler.wallMillis()).forEach(leading.sequencer()::discard);
+      sweep.step(current, services.earliestMillis()).forEach(leading.sequencer()::discard);
     } catch (RequestRefused _) {
       // The shard is overloaded, and the next pass finds the same drafts.
     }

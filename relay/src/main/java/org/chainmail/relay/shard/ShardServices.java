@@ -3,6 +3,7 @@ package org.chainmail.relay.shard;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Consumer;
 import org.chainmail.consensus.Cluster;
+import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 import org.chainmail.relay.contention.Contention;
@@ -27,4 +28,20 @@ public record ShardServices(
     Budgets budgets,
     Contention.Policy policy,
     MeterRegistry meters,
-    Consumer<Throwable> onFatal) {}
+    Consumer<Throwable> onFatal) {
+  /**
+   * It is this late by both this node's clock and the authority's, so neither alone ages a thing.
+   */
+  long earliestMillis() {
+    return Math.min(scheduler.wallMillis(), signedMillis());
+  }
+
+  /** For the birth of a thing whose age will count. */
+  long latestMillis() {
+    return Math.max(scheduler.wallMillis(), signedMillis());
+  }
+
+  private long signedMillis() {
+    return directory.head().map(RevocationHead::issuedAtMillis).orElse(0L);
+  }
+}

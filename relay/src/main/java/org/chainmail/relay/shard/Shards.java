@@ -19,6 +19,7 @@ import org.chainmail.relay.peer.NotLeading;
 import org.chainmail.relay.peer.PeerMessage;
 import org.chainmail.relay.peer.Presence;
 import org.chainmail.relay.peer.Probe;
+import org.chainmail.relay.peer.Salvaged;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.witness.LastHeads;
 
@@ -110,6 +111,20 @@ public final class Shards implements ShardMachine.Factory, AutoCloseable {
     Shard shard = shards.get(number);
     if (shard != null) {
       shard.onDiskSpace(node, disk);
+    }
+  }
+
+  public void onSalvaged(String node, int number, Salvaged salvaged) {
+    Shard shard = shards.get(number);
+    if (shard != null) {
+      shard.takeBack(node, salvaged);
+    }
+  }
+
+  public void onSalvageTaken(int number, long salvaged) {
+    Shard shard = shards.get(number);
+    if (shard != null) {
+      shard.salvage().onTaken(salvaged);
     }
   }
 

@@ -68,8 +68,11 @@ public final class StoredChunks {
   public boolean citesDiscarded(Append run) {
     ConversationId conversation = Protos.conversation(run.getConversation());
     return run.getChunksList().stream()
-        .map(digest -> discardedKey(conversation, Protos.hash(digest)))
-        .anyMatch(key -> facts.get(Table.DISCARDED_CHUNK, key) != null);
+        .anyMatch(digest -> wasDiscarded(conversation, Protos.hash(digest)));
+  }
+
+  boolean wasDiscarded(ConversationId conversation, Hash digest) {
+    return facts.get(Table.DISCARDED_CHUNK, discardedKey(conversation, digest)) != null;
   }
 
   void put(Operation upload, Changes changes) {

@@ -32,6 +32,8 @@ public final class StoredEntries implements Merkle.Subtrees {
   private long keptBytes;
   private long lateErasedBefore = -1;
   private @Nullable ChainRecord chain;
+  private @Nullable StoredEntries earlier;
+  private long earlierLength;
 
   /** Without a record, or past its end, it fetches the newest. */
   StoredEntries(ChainStore store, ConversationId conversation, @Nullable ChainRecord chain) {
@@ -40,7 +42,17 @@ public final class StoredEntries implements Merkle.Subtrees {
     this.chain = chain;
   }
 
+  /** From now on, the entries that another copy holds are read from that one. */
+  StoredEntries leaningOn(StoredEntries other, long itsLength) {
+    earlier = other;
+    earlierLength = itsLength;
+    return this;
+  }
+
   public Entry entry(long index) {
+    if (earlier != null && index < earlierLength) {
+      return earlier.entry(index);
+    }
     return Entry.decode(conversation, unpack(stored(index).packed(), index).toByteArray());
   }
 
@@ -69,7 +81,9 @@ public final class StoredEntries implements Merkle.Subtrees {
   }
 
   public Hash hashAt(long index) {
-    return stored(index).packed().hash();
+    return earlier != null && index < earlierLength
+        ? earlier.hashAt(index)
+        : stored(index).packed().hash();
   }
 
   /** The hash that the entry at an index extends. */

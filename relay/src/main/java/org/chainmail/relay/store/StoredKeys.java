@@ -81,7 +81,7 @@ public final class StoredKeys {
     return Table.WISH.key(conversation).hash(device).toBytes();
   }
 
-  private static <T> List<T> parseAll(com.google.protobuf.Parser<T> parser, List<ByteString> all) {
+  static <T> List<T> parseAll(com.google.protobuf.Parser<T> parser, List<ByteString> all) {
     List<T> parsed = new ArrayList<>();
     for (ByteString value : all) {
       try {

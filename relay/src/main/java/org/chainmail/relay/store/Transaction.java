@@ -105,7 +105,7 @@ public final class Transaction {
         case PACKED_RUNS -> copyAll(operation.getPackedRuns().asReadOnlyByteBuffer(), judged);
         case APPEND -> append(operation.getAppend(), judged, true);
         case QUIET_APPEND -> append(operation.getQuietAppend(), judged, false);
-        case RETURNED -> takeBack(operation.getReturned());
+        case RETURNED -> takeBack(operation.getReturned(), operation.getErasedBefore());
         case PREPARED -> copy(operation.getPrepared());
         case GRANT -> grant(operation);
         case WISH -> wish(Protos.hash(operation.getDevice()), operation.getWish());
@@ -189,7 +189,7 @@ public final class Transaction {
   }
 
   /** Lands those of some lost entries that are past the head, if they extend it. */
-  private void takeBack(Append lost) {
+  private void takeBack(Append lost, long erasedBefore) {
     ConversationId conversation = Protos.conversation(lost.getConversation());
     ChainRecord chain = chains.edit(conversation.founding());
     long held = chain.length() - lost.getIndex();
@@ -208,7 +208,10 @@ public final class Transaction {
             .build();
     JudgedRun fitting =
         chain.endsAt(head)
-            ? judge(conversation, rest, LateOrders.erasedBefore(store, conversation))
+            ? judge(
+                conversation,
+                rest,
+                Math.max(erasedBefore, LateOrders.erasedBefore(store, conversation)))
             : null;
     if (fitting != null && land(chain, fitting, true) > 0) {
       long end = lost.getIndex() + lost.getEntriesCount();

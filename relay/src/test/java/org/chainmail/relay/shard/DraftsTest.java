@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -18,13 +19,16 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.chainmail.consensus.machine.Replica;
+import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.Staff;
 import org.chainmail.relay.command.Command;
@@ -32,12 +36,15 @@ import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.contention.ProposedRun;
+import org.chainmail.relay.space.Budgets;
+import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.DraftSweep;
 import org.chainmail.relay.store.ParsedCommand;
 import org.chainmail.relay.store.Rewriter;
 import org.chainmail.relay.store.Transaction;
 import org.chainmail.relay.store.Tuning;
+import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.PutChunk;
@@ -109,6 +116,41 @@ class DraftsTest implements Replica {
     assertThat(holds("abandoned")).isFalse();
     assertThat(List.of("sent", "sent by bob", "not a draft")).allMatch(this::holds);
     assertThat(sweep.step(store, TOO_LATE)).isEmpty();
+  }
+
+  @Test
+  void aDraftIsOldOnlyIfTheAuthoritysClockAgreesWithTheLeaders() throws IOException {
+    SimulatedScheduler fast = new SimulatedScheduler(1);
+    fast.runFor(Duration.ofMillis(TOO_LATE));
+    SigningKey authority = SigningKey.generate(Ed25519.fastest());
+    DirectoryState directory = new DirectoryState();
+    directory.signHead(authority, UPLOADED_AT);
+    apply(draft("alice", PHOTO));
+    store.close();
+    ShardServices services =
+        new ShardServices(
+            new OverloadTest.SlowLink(),
+            fast,
+            staff.node("n1"),
+            staff.trust(),
+            directory,
+            TUNING,
+            new DataDisk(() -> Long.MAX_VALUE, 0),
+            new Budgets(Long.MAX_VALUE),
+            Contention.Policy.OFFERS,
+            new SimpleMeterRegistry(),
+            Throwable::printStackTrace);
+    try (Shards shards = new Shards(services);
+        ShardMachine leader = shards.open(0, folder.resolve("store"), this)) {
+      leader.onLeaderStart(1);
+      fast.runFor(Duration.ofSeconds(20));
+      assertThat(proposals).isEmpty();
+
+      directory.signHead(authority, TOO_LATE);
+      fast.runFor(Duration.ofSeconds(20));
+      assertThat(proposals.remove().command.getOperationsList()).anyMatch(Operation::hasDiscard);
+    }
+    store = new ChainStore(0, folder.resolve("store"), TUNING);
   }
 
   @Test

@@ -192,7 +192,7 @@ class OverloadTest {
   }
 
   /** A cluster whose one link never drains by itself. */
-  private static final class SlowLink implements Cluster {
+  static final class SlowLink implements Cluster {
     final AtomicLong unsent = new AtomicLong();
     private final BlockingQueue<byte[]> sent = new LinkedBlockingQueue<>();
 

@@ -1,0 +1,79 @@
+package org.chainmail.consensus.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.consensus.peer.Manifest;
+
+/** The files of a replica that was set aside. Any of them may be damaged or missing. */
+public record SetAsideReplica(Path folder) {
+  public interface Applier {
+    void apply(long position, ByteBuffer command) throws IOException;
+  }
+
+  /** Those in the quarantine of a replica's folder, which is one itself and may hold later ones. */
+  static List<SetAsideReplica> of(Path replica) throws IOException {
+    Path first = ReplicaStore.quarantineOf(replica);
+    List<SetAsideReplica> all = new ArrayList<>();
+    if (Files.isDirectory(first)) {
+      all.add(new SetAsideReplica(first));
+      Disk.list(first).stream()
+          .filter(it -> Files.isDirectory(it.resolve(ReplicaStore.LOG)))
+          .forEach(it -> all.add(new SetAsideReplica(it)));
+    }
+    return all;
+  }
+
+  /** A backup has none. */
+  public Optional<Path> machine() {
+    return Optional.of(folder.resolve(ReplicaStore.MACHINE)).filter(Files::isDirectory);
+  }
+
+  /** An empty place in which to rebuild a machine. */
+  public Path newScratch() throws IOException {
+    Path scratch = folder.resolve("rebuilt");
+    Disk.delete(scratch);
+    return scratch;
+  }
+
+  public Optional<Snapshot> snapshot() throws IOException {
+    Path snapshots = folder.resolve(ReplicaStore.SNAPSHOTS);
+    if (Files.isDirectory(snapshots)) {
+      for (Path found : Disk.list(snapshots).reversed()) {
+        if (Disk.name(found).matches("\\d+")) {
+          Manifest manifest = Disk.read(found.resolve(Snapshot.MANIFEST), Manifest.parser());
+          return Optional.of(new Snapshot(found, manifest));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Gives a machine the logged commands that follow its own, as far as they count as committed. */
+  public void replay(long applied, Applier machine) throws IOException {
+    Manifest snapshot = snapshot().map(Snapshot::manifest).orElse(Manifest.getDefaultInstance());
+    long start = snapshot.getPosition().getIndex();
+    long through =
+        machine().isEmpty() ? Long.MAX_VALUE : ReplicaStore.readState(folder).getTrustedThrough();
+    if (applied < snapshot.getLastCommand() || through <= applied) {
+      return;
+    }
+    try (var log =
+        SegmentLog.open(folder.resolve(ReplicaStore.LOG), start, SegmentLog.SEGMENT_BYTES)) {
+      long last = Math.min(through, log.last().getIndex());
+      for (long index = Math.max(applied, start) + 1; index <= last; index++) {
+        LogRecord record = log.read(index);
+        if (record == null) {
+          return;
+        }
+        if (!record.isVoters() && record.payload().hasRemaining()) {
+          machine.apply(index, record.payload().slice());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.chainmail.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Role;
+import org.chainmail.storage.Changes;
+import org.chainmail.storage.Database;
+import org.chainmail.storage.RocksDatabase;
+import org.chainmail.wire.identity.Issuer;
+import org.chainmail.wire.transport.Connection;
+import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.witness.Lodgements;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LodgementStoreTest {
+  private static final ByteString FIRST = ByteString.copyFromUtf8("an early and longer word");
+  private static final ByteString LAST = ByteString.copyFromUtf8("the last word");
+
+  private final Certificate node = Issuer.generate().newIdentity(Role.RELAY, "n1").certificate();
+  @TempDir Path folder;
+
+  @Test
+  void eachWordIsAcknowledgedAndTheLastOutlivesAnyOneFile() throws IOException {
+    assertThat(talk(open(), FIRST, LAST)).hasSize(3).allMatch(Lodgements::getAcknowledges);
+
+    List<Path> files;
+    try (Stream<Path> listed = Files.list(folder.resolve("positions"))) {
+      files = listed.toList();
+    }
+    assertThat(files).isNotEmpty();
+    for (Path file : files) {
+      byte[] whole = Files.readAllBytes(file);
+      Files.write(file, new byte[5]);
+      assertThat(talk(open()).getFirst().getLodgementsList()).contains(LAST).doesNotContain(FIRST);
+      Files.write(file, whole);
+    }
+  }
+
+  @Test
+  void aWordThatAnEarlierReleaseKeptIsMovedOnce() throws IOException {
+    byte[] prefix = Arrays.copyOf(new byte[] {'l'}, WitnessTuning.GROUP_BYTES);
+    byte[] key = new Encoder().raw(prefix).name("n1").toBytes();
+    try (Database heads = new RocksDatabase(folder.resolve("heads"), WitnessTuning.LAYOUT)) {
+      heads.write(Changes.of(WitnessTuning.RECORDS, key, FIRST.toByteArray()));
+      open().moveFrom(heads);
+      assertThat(talk(open(), LAST).getFirst().getLodgementsList()).containsExactly(FIRST);
+
+      open().moveFrom(heads);
+      assertThat(talk(open()).getFirst().getLodgementsList()).containsExactly(LAST);
+    }
+  }
+
+  private LodgementStore open() throws IOException {
+    return new LodgementStore(
+        folder.resolve("positions"),
+        new SimpleMeterRegistry().counter("stored"),
+        failure -> {
+          throw failure;
+        });
+  }
+
+  /** Gives what the store says to a node that connects and lodges some words. */
+  private List<Lodgements> talk(LodgementStore store, ByteString... words) throws IOException {
+    EmbeddedChannel link = new EmbeddedChannel();
+    List<FrameHandler> handlers = new ArrayList<>();
+    Connection.over(
+        link,
+        connection -> {
+          handlers.add(store.serve(connection, node));
+          return handlers.getFirst();
+        });
+    for (ByteString word : words) {
+      handlers.getFirst().onFrame(Unpooled.wrappedBuffer(word.toByteArray()));
+    }
+    EmbeddedChannel reader =
+        new EmbeddedChannel(new WebSocket13FrameDecoder(false, false, 1 << 20));
+    for (ByteBuf sent; (sent = link.readOutbound()) != null; ) {
+      reader.writeInbound(sent);
+    }
+    List<Lodgements> said = new ArrayList<>();
+    for (WebSocketFrame frame; (frame = reader.readInbound()) != null; frame.release()) {
+      said.add(Lodgements.parseFrom(ByteBufUtil.getBytes(frame.content())));
+    }
+    return said;
+  }
+}

@@ -162,6 +162,7 @@ class WakingTest {
     hospital.restart();
 
     assertThat(next().path).isEqualTo("/bob");
+    call(bob, cardiology, true);
     await().until(() -> MoreFiles.listFiles(hospital.folder().resolve("calls")).isEmpty());
     assertThat(pushes).extracting(Push::path).doesNotContain("/cleo");
   }
@@ -219,6 +220,50 @@ class WakingTest {
     assertThat(List.of(next().path, next().path)).containsOnly("/bob", "/dan");
     await().until(() -> MoreFiles.listFiles(hospital.folder().resolve("armed")).isEmpty());
     assertThat(pushes).extracting(Push::path).doesNotContain("/cleo");
+  }
+
+  @Test
+  void aCorrectionOfACallThatHasGoneOnWakesTheBackupWithNoNewPatience() throws Exception {
+    subscribe(bob, "/before");
+    UserId role = role("Renal", hospital.device("holder"), bob);
+    call(alice, role, false);
+    assertThat(next().path).isEqualTo("/before");
+    ListRole.Builder patient = ListRole.newBuilder().setName("Renal").setPatienceSeconds(3600);
+    hospital.operator().listRoles(List.of(patient.addPeople("holder").addPeople("bob").build()));
+    hospital.restart();
+    subscribe(hospital.device("bob"), "/after");
+
+    Wake.Call opened =
+        Wake.Call.newBuilder().setRole(role.name()).setMessage(armed("v2").getSend()).build();
+    Wake.Call.Builder corrected =
+        opened.toBuilder()
+            .setMessage(Protos.bytes(Hash.ZERO))
+            .setStage(Wake.Call.Stage.CORRECTED)
+            .setReplacement(opened.getMessage());
+    ask(alice, Wake.newBuilder().addCalls(corrected).addCalls(opened));
+
+    assertThat(List.of(next().path, next().path)).containsOnly("/before", "/after");
+  }
+
+  @Test
+  void aThirdPersonWhoIsGivenARoleIsWokenForACallThatIsOpen() throws Exception {
+    Signer holder = hospital.device("holder");
+    subscribe(hospital.device("cleo"), "/cleo");
+    subscribe(bob, "/bob");
+    ListRole.Builder order = ListRole.newBuilder().setName("Renal").setPatienceSeconds(1);
+    order.addAllPeople(List.of("holder", "cleo", "bob"));
+    UserId role = hospital.operator().listRoles(List.of(order.build())).getFirst().role();
+    Optional<UserId> backup = Optional.of(new UserId("cleo"));
+    Handover taken =
+        hospital.authority.handOver(
+            Handover.Request.sign(role, Head.ZERO, new UserId("holder"), backup, holder));
+    call(alice, role, false);
+    assertThat(next().path).isEqualTo("/cleo");
+
+    hospital.authority.handOver(
+        Handover.Request.sign(role, taken.head(), new UserId("bob"), backup, holder));
+
+    assertThat(next().path).isEqualTo("/bob");
   }
 
   private static Wake.Armed.Builder armed(String send) {

@@ -1,5 +1,7 @@
 package org.chainmail.cli;
 
+import static org.chainmail.cli.PipeRequest.required;
+
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
@@ -28,7 +30,6 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Subscription;
 import org.chainmail.client.content.Sight;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,6 @@ final class PipeCommand extends DeviceAction {
   private final PipeOutput output = new PipeOutput(this);
   private final Map<ConversationId, Piped> shown = new ConcurrentHashMap<>();
   private final Map<ConversationId, Supplier<List<String>>> audiences = new ConcurrentHashMap<>();
-  private final Map<String, UserId> roles = new HashMap<>();
   private final Map<ConversationId, Send> lastChanges = new HashMap<>();
 
   /** Newcomers may have nobody else to get their keys from. */
@@ -109,9 +109,10 @@ final class PipeCommand extends DeviceAction {
   private void serve(Device device, CompletableFuture<Boolean> result) {
     try {
       Lines lines = new Lines(System.in, LINE_BYTES);
+      PipeAddresses addresses = new PipeAddresses(this, device);
       boolean open = true;
       while (open && canGoOn()) {
-        open = serveNext(device, lines);
+        open = serveNext(device, addresses, lines);
       }
       result.complete(
           output.awaitOutcomes(patience)
@@ -122,7 +123,8 @@ final class PipeCommand extends DeviceAction {
   }
 
   /** False at the end of the input. */
-  private boolean serveNext(Device device, Lines lines) throws IOException, InterruptedException {
+  private boolean serveNext(Device device, PipeAddresses addresses, Lines lines)
+      throws IOException, InterruptedException {
     String line;
     try {
       line = lines.next();
@@ -132,7 +134,7 @@ final class PipeCommand extends DeviceAction {
     }
     try {
       if (line != null && !line.isBlank()) {
-        handle(device, PipeRequest.parse(line));
+        handle(device, addresses, PipeRequest.parse(line));
       }
     } catch (IOException | ExecutionException | RuntimeException e) {
       output.error(PipeRequest.refIn(Strings.nullToEmpty(line)), FailureReporter.explain(e));
@@ -149,26 +151,29 @@ final class PipeCommand extends DeviceAction {
             .put("text", notice.text()));
   }
 
-  private void handle(Device device, PipeRequest request)
+  private void handle(Device device, PipeAddresses addresses, PipeRequest request)
       throws IOException, InterruptedException, ExecutionException {
     switch (required(request.op(), "op")) {
       case "send" ->
-          answerOnceSettled(device, request, send(device, named(device, request), request));
+          answerOnceSettled(device, request, send(device, addresses.toSend(request), request));
       case "acknowledge" -> {
-        Conversation named = named(device, request);
-        answerOnceSettled(
-            device, request, Messages.acknowledge(device, named, messageIn(named, request)));
+        Message message = messageIn(addresses.existing(request), request);
+        Conversation part = device.conversation(message.conversation());
+        answerOnceSettled(device, request, Messages.acknowledge(device, part, message));
       }
       case "found" -> answerOnceSettled(device, request, found(device, request));
       case "members" ->
-          answerOnceSettled(device, request, changeMembers(newestPart(device, request), request));
+          answerOnceSettled(
+              device,
+              request,
+              changeMembers(newestPart(device, addresses.existing(request)), request));
       case "status" ->
           output.emit(
-              StatusCommand.json(newestPart(device, request).summary().get())
+              StatusCommand.json(newestPart(device, addresses.existing(request)).summary().get())
                   .put("event", "status")
                   .put("ref", request.ref()));
       case "save" -> {
-        Message message = messageIn(named(device, request), request);
+        Message message = messageIn(addresses.existing(request), request);
         Messages.saveFile(device, message, Path.of(required(request.file(), "file")));
         JsonObject saved = new JsonObject().put("file", request.file());
         List<String> cautions = Messages.cautionsAbout(this, device, message);
@@ -178,8 +183,12 @@ final class PipeCommand extends DeviceAction {
         output.emit(saved.put("event", "saved_file").put("ref", request.ref()));
       }
       case "follow" -> {
-        Conversation conversation = named(device, request);
-        Thread.startVirtualThread(() -> follow(device, conversation, request.from(), request));
+        Optional<UserId> role = addresses.roleIn(request);
+        Conversation named = role.isEmpty() ? addresses.existing(request).getFirst() : null;
+        Thread.startVirtualThread(
+            named == null
+                ? () -> followRole(device, addresses, role.orElseThrow(), request)
+                : () -> follow(device, named, request.from(), request));
       }
       default ->
           throw new CommandFailure(
@@ -187,30 +196,10 @@ final class PipeCommand extends DeviceAction {
     }
   }
 
-  private Conversation named(Device device, PipeRequest request)
-      throws InterruptedException, ExecutionException {
-    if (request.role() == null) {
-      return device.conversation(
-          ConversationId.parse(required(request.conversation(), "conversation")));
-    }
-    if (request.conversation() != null) {
-      throw new CommandFailure("A request names a \"conversation\" or a \"role\", not both.");
-    }
-    if (!roles.containsKey(request.role())) {
-      await(device.catchUp()); // Another of the user's devices may have written to it.
-      Duty duty =
-          new ConversationFinder(this, device)
-              .roleNamed(request.role())
-              .orElseThrow(() -> new CommandFailure("There is no on-call role of that name."));
-      roles.put(request.role(), duty.role());
-    }
-    return await(device.onCall().writeTo(roles.get(request.role())));
-  }
-
   /** Up to date, and with the changes of members that were asked for before. */
-  private Conversation newestPart(Device device, PipeRequest request)
+  private Conversation newestPart(Device device, List<Conversation> parts)
       throws InterruptedException, ExecutionException {
-    Conversation named = named(device, request);
+    Conversation named = parts.getLast();
     await(named.catchUp());
     Conversation newest = Successors.onFrom(device, named).getLast();
     Send earlier = lastChanges.remove(newest.id());
@@ -253,7 +242,7 @@ final class PipeCommand extends DeviceAction {
         : logins.stream().map(login -> UserId.typed(Strings.nullToEmpty(login))).toList();
   }
 
-  private Send send(Device device, Conversation conversation, PipeRequest request)
+  private Send send(Device device, List<Conversation> parts, PipeRequest request)
       throws IOException, InterruptedException, ExecutionException {
     SendOptions options = SendOptions.DEFAULT.withStrict(request.strict());
     if (request.id() != null) {
@@ -270,8 +259,7 @@ final class PipeCommand extends DeviceAction {
       throw new CommandFailure(
           "A \"feed\" reads nothing, so it is not \"strict\" and has no \"seen\".");
     }
-    options =
-        request.feed() ? options.asFeed() : sight(device, conversation, request).declareIn(options);
+    options = request.feed() ? options.asFeed() : sight(device, parts, request).declareIn(options);
     Path file = request.file() == null ? null : Path.of(request.file());
     return new Composition(
             required(request.text(), "text"),
@@ -279,26 +267,41 @@ final class PipeCommand extends DeviceAction {
             request.reply(),
             request.correct(),
             file)
-        .send(this, device, List.of(conversation), options);
+        .send(this, device, parts, options);
   }
 
-  /** An index counts in the part that was named, and says nothing of a later one. */
-  private Sight sight(Device device, Conversation named, PipeRequest request) {
-    Conversation newest = Successors.onFrom(device, named).getLast();
+  /**
+   * An index counts in the part that was named, and says nothing of a later one. One that could
+   * count in several says nothing at all, and holds up no call.
+   */
+  private Sight sight(Device device, List<Conversation> parts, PipeRequest request) {
+    Conversation newest = Successors.onFrom(device, parts.getLast()).getLast();
     Long seen = request.seen();
-    Long reply = request.reply();
+    Long index = seen == null ? request.reply() : seen;
+    if (index == null) {
+      return shown(device, newest).sight();
+    }
+    List<Conversation> holding =
+        parts.stream().filter(part -> shown(device, part).reaches(index)).toList();
+    if (holding.size() > 1) {
+      if (request.strict() && seen != null) {
+        throw PipeAddresses.ambiguous("seen", holding);
+      }
+      return shown(device, newest).sight();
+    }
+    Conversation named = holding.isEmpty() ? parts.getLast() : holding.getFirst();
     if (seen != null) {
       shown(device, named).onSeen(seen);
-    } else if (reply != null) {
-      shown(device, named).onReply(reply);
+    } else {
+      shown(device, named).onReply(index);
     }
     Piped piped = shown(device, newest);
     return seen != null && newest.equals(named) ? piped.sightThrough(seen) : piped.sight();
   }
 
-  private Message messageIn(Conversation conversation, PipeRequest request)
+  private Message messageIn(List<Conversation> parts, PipeRequest request)
       throws InterruptedException, ExecutionException {
-    return Messages.at(this, List.of(conversation), required(request.index(), "index"));
+    return Messages.at(this, parts, required(request.index(), "index"));
   }
 
   private void answerOnceSettled(Device device, PipeRequest request, Send send)
@@ -336,6 +339,19 @@ final class PipeCommand extends DeviceAction {
 
   private Piped shown(Device device, Conversation conversation) {
     return shown.computeIfAbsent(conversation.id(), _ -> new Piped(device, conversation));
+  }
+
+  private void followRole(
+      Device device, PipeAddresses addresses, UserId role, PipeRequest request) {
+    try {
+      List<Conversation> parts = addresses.onceWrittenTo(role);
+      if (parts.size() > 1 && request.from() > 0) {
+        throw PipeAddresses.ambiguous("from", parts);
+      }
+      follow(device, parts.getFirst(), request.from(), request);
+    } catch (InterruptedException | ExecutionException | RuntimeException e) {
+      output.error(request.ref(), FailureReporter.explain(e));
+    }
   }
 
   private void follow(Device device, Conversation conversation, long from, PipeRequest request) {
@@ -378,12 +394,5 @@ final class PipeCommand extends DeviceAction {
     } catch (InterruptedException | ExecutionException | RuntimeException e) {
       output.error(request.ref(), FailureReporter.explain(e));
     }
-  }
-
-  private static <T> T required(@Nullable T value, String field) {
-    if (value == null) {
-      throw new CommandFailure("The request lacks \"" + field + "\".");
-    }
-    return value;
   }
 }

@@ -97,4 +97,11 @@ record PipeRequest(
       return null;
     }
   }
+
+  static <T> T required(@Nullable T value, String field) {
+    if (value == null) {
+      throw new CommandFailure("The request lacks \"" + field + "\".");
+    }
+    return value;
+  }
 }

@@ -63,9 +63,13 @@ final class Piped {
     device.putNote(AHEAD_NOTE + conversation.id(), written().encode()).join();
   }
 
+  boolean reaches(long index) {
+    return index >= 0 && index <= shown();
+  }
+
   /** On the program's word. */
   void onSeen(long index) {
-    if (index < 0 || index > shown()) {
+    if (!reaches(index)) {
       throw new CommandFailure("\"seen\" is not an index that this device has given out there.");
     }
     onTakenIn(Spans.of(0, index));
@@ -73,7 +77,7 @@ final class Piped {
 
   /** A program reads its input in order, so it has had all that was written before the original. */
   void onReply(long index) {
-    if (index >= 0 && index <= shown()) {
+    if (reaches(index)) {
       onTakenIn(written().seen().through(index).plus(Spans.of(index, index)));
     }
   }

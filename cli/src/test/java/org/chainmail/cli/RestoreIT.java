@@ -34,6 +34,8 @@ class RestoreIT {
       String scans = ward.create("alice", "Scans", "bob");
       ward.as("alice", "send", scans, "old first").succeeds();
       ward.as("alice", "send", scans, "old second", "--file=results.txt").succeeds();
+      ward.onCluster("authority", "role", "Cardio", "--people=bob").succeeds();
+      ward.as("alice", "send", "Cardio", "Bed 1 K 6.4").succeeds();
       List<String> nodes = List.of("n1", "n2", "n3");
       nodes.forEach(node -> ward.onCluster("cluster", "backup", node, node + "-backup").succeeds());
       ward.as("alice", "send", chat, "after the backup").succeeds();
@@ -89,10 +91,18 @@ class RestoreIT {
       assertThat(ward.as("bob", "read", "Results", "--last=5", "--json").succeeds().lines())
           .hasSize(5);
       anIndexNeverPicksBetweenTwoMessages(ward, scans, folder);
+      aProgramsIndexNeverPicksBetweenTwoCalls(ward);
       ward.as("alice", "status").succeeds();
 
       ward.as("alice", "erase", scans, "--before=2").succeeds();
     }
+  }
+
+  private static void aProgramsIndexNeverPicksBetweenTwoCalls(Ward ward) {
+    ward.as("alice", "send", "Cardio", "Bed 2 Na 118").succeeds();
+    String correction = "{'op':'send','role':'Cardio','text':'Bed 1 K 4.6','correct':1}";
+    Typed pipe = ward.as("alice", "pipe").input(List.of(correction.replace('\'', '"')));
+    assertThat(pipe.succeeds().out()).contains("#1 could be any of these");
   }
 
   private static void anIndexNeverPicksBetweenTwoMessages(Ward ward, String old, Path folder) {

@@ -1,6 +1,7 @@
 package org.chainmail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -70,6 +71,32 @@ class SeatingIT {
     assertThat(answerTo("typo", answers).get("text").asText()).contains("no on-call role");
     String thread = answerTo("role", answers).get("conversation").asText();
     assertThat(Ward.texts(ward.read("cy", thread))).containsExactly("bed 4");
+  }
+
+  @Test
+  void onlyANewMessageStartsAProgramsConversationWithARole() {
+    ward.onCluster("authority", "role", "Chaplain", "--people=bob").succeeds();
+    String role = "{'role':'Chaplain','ref':'%s','op':%s}";
+    List<JsonNode> answers =
+        pipe(
+            role.formatted("follow", "'follow'"),
+            role.formatted("status", "'status'"),
+            role.formatted("acknowledge", "'acknowledge','index':1"),
+            role.formatted("correct", "'send','correct':1,'text':'bed 4'"));
+
+    assertThat(List.of("status", "acknowledge", "correct"))
+        .allSatisfy(
+            ref -> assertThat(answerTo(ref, answers).toString()).contains("has not written"));
+    assertThat(ward.as("bob", "status").succeeds().out()).doesNotContain("Chaplain");
+
+    Typed follower = ward.as("seater", "pipe");
+    follower.input(
+        Stream.of(
+                role.formatted("follow", "'follow'"), role.formatted("a", "'send','text':'bed 5'"))
+            .map(line -> line.replace('\'', '"'))
+            .toList());
+    await().atMost(Typed.PATIENCE).until(() -> follower.out().contains("bed 5"));
+    follower.succeeds();
   }
 
   @Test

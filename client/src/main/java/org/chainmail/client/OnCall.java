@@ -43,6 +43,11 @@ public final class OnCall {
         (core, result) -> core.roles().writeTo(role, result.from(device::conversation)));
   }
 
+  /** That conversation, if this device holds it. Nothing is started. */
+  public CompletableFuture<Optional<Conversation>> ownWith(UserId role) {
+    return thread.call(core -> core.roles().ownWith(role).map(device::conversation));
+  }
+
   /**
    * Anyone on the rota may. It needs the authority, and fails if someone else has handed the role
    * to a third person or to themselves within the last minute.

@@ -3,7 +3,6 @@ package org.chainmail.device;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Message;
-import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
@@ -30,7 +29,6 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
-import org.chainmail.wire.authority.Wake;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,8 +101,12 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   }
 
   @Override
-  public void onPosted(View view, Hash entry, SendId send, Outgoing.Post post) {
-    wakeWhoIsCalled(calledIn(view), entry, send, post.payload());
+  public void onPosted(View view, StoredEntry saved, SendId send, Outgoing.Post post) {
+    ConversationHistory part = new ConversationHistory(view.id(), parts);
+    Content.in(post.payload())
+        .map(content -> new Calling(calledIn(view), part, saved, send, content))
+        .filter(Calling::matters)
+        .ifPresent(calling -> parts.steps.task(() -> calling.addTo(wakes())).soon());
   }
 
   @Override
@@ -119,15 +121,6 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     }
     return movingFiles.areIn(
         successor, new ConversationCore(successor, parts).chunks().others(), chunks);
-  }
-
-  private void wakeWhoIsCalled(Called called, Hash entry, SendId send, Payload saved) {
-    List<Wake.Call> calls = called.calls(saved, entry);
-    if (Content.isUrgent(saved)) {
-      wakes().add(called.users(), calls, List.of(send));
-    } else if (!calls.isEmpty()) {
-      wakes().add(List.of(), calls, List.of());
-    }
   }
 
   @Override
@@ -245,7 +238,12 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     escalations =
         escalations == null
             ? new Escalations(
-                parts.conversations, parts.steps, parts.store, parts.clock, this::escalate)
+                parts.conversations,
+                part -> new ConversationHistory(part, parts),
+                parts.steps,
+                parts.store,
+                parts.clock,
+                this::escalate)
             : escalations;
     return escalations;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
@@ -62,10 +63,33 @@ class UrgentSendTest {
     assertThat(answerAuthority()).isEqualTo(Wake.newBuilder().addSettled(armed.getSend()).build());
   }
 
+  @Test
+  void aCorrectionThatKeepsAnUrgencyOfWhichItDidNotKnowWakesItsReaders() throws IOException {
+    TestDevice desk = ward.enrol("doctor");
+    doctor.send(id, "K 5.4");
+    ward.pass(Duration.ofSeconds(5));
+    Message first = doctor.call(it -> it.conversation(id).history().messageAt(1)).orElseThrow();
+    doctor.cutOff();
+    send(desk, Content.of("K 6.4").correcting(first).asUrgent());
+    ward.pass(Duration.ofSeconds(5));
+    SendId third = send(doctor, Content.of("K 7.4").correcting(first));
+
+    doctor.reachable = true;
+    ward.pass(Duration.ofSeconds(10));
+    assertThat(doctor.outcomes.get(third)).isInstanceOf(Outcome.Saved.class);
+
+    doctor.open();
+    ward.settle();
+    assertThat(answerAuthority().getUsersList()).containsExactly("nurse");
+  }
+
   private SendId sendUrgent() {
-    Content call = Content.of("Bed 4").asUrgent();
+    return send(doctor, Content.of("Bed 4").asUrgent());
+  }
+
+  private SendId send(TestDevice device, Content call) {
     SendId send =
-        doctor.call(
+        device.call(
             it ->
                 it.conversation(id).send(call.toPayload(), SendOptions.DEFAULT, SendWatcher.NONE));
     ward.settle();

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +16,13 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Wake;
 import org.chainmail.wire.directory.Decrees;
@@ -28,14 +31,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Wakes a role's holder, and its backup when the call has gone unanswered, so that no member's
- * device need be running. Each open call is a file, and outlasts a restart. Thread-safe.
+ * Wakes whoever a call on a role is for, so that no member's device need be running: its holder,
+ * its backup once it is overdue, and those who take their places. Each call is a file until it is
+ * answered or a shift has passed, and outlasts a restart. Thread-safe.
  */
 final class BackupCalls {
   private static final Logger LOG = LoggerFactory.getLogger(BackupCalls.class);
   private static final int OPEN_PER_USER = 100;
 
-  /** While all are called at first, an overdue call waits for a handover that names a backup. */
+  /** How soon an open call follows a handover or a new rota. */
   private static final Duration LOOK_AGAIN = Duration.ofSeconds(5);
 
   private static final Duration SHIFT = Duration.ofHours(12);
@@ -46,13 +50,35 @@ final class BackupCalls {
     }
   }
 
-  private record Open(Call call, UserId caller, long dueMillis) {
+  private record Woken(List<UserId> first, List<UserId> next) {
+    static final Woken NOBODY = new Woken(List.of(), List.of());
+
+    /** One who was woken among many, or as the backup, is woken again as the holder. */
+    List<UserId> beyond(Woken before) {
+      boolean hasNewHolder = first.size() == 1 && !first.equals(before.first);
+      return Stream.concat(
+              first.stream().filter(user -> hasNewHolder || !before.first.contains(user)),
+              next.stream().filter(user -> !before.next.contains(user)))
+          .toList();
+    }
+  }
+
+  private record Open(Call call, UserId caller, long dueMillis, Woken woken) {
     static Open read(Decoder in) {
-      return new Open(new Call(UserId.read(in), in.hash()), UserId.read(in), in.u64());
+      return new Open(
+          new Call(UserId.read(in), in.hash()),
+          UserId.read(in),
+          in.u64(),
+          in.hasMore() ? new Woken(in.list(UserId::read), in.list(UserId::read)) : Woken.NOBODY);
     }
 
     byte[] encode() {
-      return call.encode().name(caller.name()).u64(dueMillis).toBytes();
+      Encoder out = call.encode().name(caller.name()).u64(dueMillis);
+      return out.list(woken.first, UserId::write).list(woken.next, UserId::write).toBytes();
+    }
+
+    Open with(Woken others) {
+      return new Open(call, caller, dueMillis, others);
     }
   }
 
@@ -60,7 +86,7 @@ final class BackupCalls {
   private final Decrees decrees;
   private final ScheduledExecutorService timer;
   private final BiConsumer<UserId, List<UserId>> wake;
-  private final Map<Call, UserId> callers = new HashMap<>();
+  private final Map<Call, Open> calls = new HashMap<>();
 
   /** An answer can overtake its call, and a call can be repeated after its answer. */
   private final Cache<Call, Boolean> ended =
@@ -80,23 +106,54 @@ final class BackupCalls {
 
   synchronized void resume() throws IOException {
     for (Path file : HashNamedFiles.in(folder)) {
-      schedule(Decoder.whole(Files.readAllBytes(file), file.toString(), Open::read));
+      Open open = Decoder.whole(Files.readAllBytes(file), file.toString(), Open::read);
+      calls.put(open.call, open);
+      reviewIn(0, open.call);
     }
   }
 
-  /** Only its caller, or someone on the rota, can end a call. */
+  /** Only its caller, or someone on the rota, can end a call or hasten it. */
   synchronized void take(UserId asker, Wake.Call told) throws IOException {
     Call call = new Call(new UserId(told.getRole()), Protos.hash(told.getMessage()));
     Duty duty = dutyOf(call).orElse(null);
-    if (duty == null || told.getStage() == Wake.Call.Stage.OPENED) {
-      open(asker, call.role, call.message);
+    if (duty == null) {
       return;
     }
-    if (told.getStage() == Wake.Call.Stage.PASSED_ON) {
-      wake.accept(asker, duty.nextCalled());
+    Open open = calls.get(call);
+    boolean isCaller = open != null && open.caller.equals(asker);
+    boolean hasSay = isCaller || duty.lists(asker);
+    switch (told.getStage()) {
+      case OPENED -> open(asker, call.role, call.message);
+      case PASSED_ON -> {
+        wake.accept(asker, duty.nextCalled());
+        if (open != null && hasSay) {
+          long dueMillis = Math.min(open.dueMillis, System.currentTimeMillis());
+          Woken woken = new Woken(open.woken.first, duty.nextCalled());
+          keep(new Open(call, open.caller, dueMillis, woken));
+        }
+      }
+      case CORRECTED -> {
+        Call replacement = new Call(call.role, Protos.hash(told.getReplacement()));
+        if (open != null && isCaller && !replacement.equals(call)) {
+          carryOn(open, replacement);
+          end(call);
+        }
+      }
+      case ANSWERED -> {
+        if (hasSay) {
+          end(call);
+        }
+      }
+      case UNRECOGNIZED -> throw new MalformedException("a call is at an unknown stage");
     }
-    if (duty.lists(asker) || asker.equals(callers.get(call))) {
-      end(call);
+  }
+
+  private void carryOn(Open corrected, Call replacement) throws IOException {
+    Open known = calls.get(replacement);
+    if (ended.getIfPresent(replacement) == null
+        && (known == null
+            || (known.caller.equals(corrected.caller) && known.dueMillis > corrected.dueMillis))) {
+      keep(new Open(replacement, corrected.caller, corrected.dueMillis, Woken.NOBODY));
     }
   }
 
@@ -106,21 +163,34 @@ final class BackupCalls {
     if (duty == null || ended.getIfPresent(call) != null) {
       return;
     }
-    wake.accept(caller, duty.firstCalled());
-    if (!callers.containsKey(call)
-        && Collections.frequency(callers.values(), caller) < OPEN_PER_USER) {
-      long dueMillis = System.currentTimeMillis() + 1000L * duty.rota().patienceSeconds();
-      Open open = new Open(call, caller, dueMillis);
-      PrivateFiles.write(fileOf(call), open.encode());
-      schedule(open);
+    long dueMillis = System.currentTimeMillis() + 1000L * duty.rota().patienceSeconds();
+    Open open = calls.getOrDefault(call, new Open(call, caller, dueMillis, Woken.NOBODY));
+    Woken called = calledFor(open, duty);
+    wake.accept(caller, called.beyond(Woken.NOBODY));
+    if (calls.containsKey(call) || makeRoomFor(caller)) {
+      keep(open.with(called));
     }
+  }
+
+  /** A call that has gone on to the backup gives way to one that has not. */
+  private boolean makeRoomFor(UserId caller) throws IOException {
+    List<Open> own = calls.values().stream().filter(it -> it.caller.equals(caller)).toList();
+    if (own.size() < OPEN_PER_USER) {
+      return true;
+    }
+    Open oldest = Collections.min(own, Comparator.comparingLong(Open::dueMillis));
+    if (oldest.dueMillis > System.currentTimeMillis()) {
+      return false;
+    }
+    end(oldest.call);
+    return true;
   }
 
   /** Ends those of a caller's open calls that go by one of these names, whatever their roles. */
   synchronized void withdraw(UserId caller, Set<Hash> names) throws IOException {
-    for (Call call : List.copyOf(callers.keySet())) {
-      if (names.contains(call.message) && caller.equals(callers.get(call))) {
-        end(call);
+    for (Open open : List.copyOf(calls.values())) {
+      if (names.contains(open.call.message) && caller.equals(open.caller)) {
+        end(open.call);
       }
     }
   }
@@ -129,34 +199,50 @@ final class BackupCalls {
     return decrees.rota(call.role).map(rota -> new Duty(rota, decrees.newestHandover(call.role)));
   }
 
-  private void schedule(Open open) {
-    callers.put(open.call, open.caller);
-    review(open, open.dueMillis - System.currentTimeMillis());
+  private static Woken calledFor(Open open, Duty duty) {
+    boolean isOverdue = System.currentTimeMillis() >= open.dueMillis;
+    return new Woken(duty.firstCalled(), isOverdue ? duty.nextCalled() : List.of());
   }
 
-  private void review(Open open, long inMillis) {
-    var _ = timer.schedule(() -> onDue(open), inMillis, TimeUnit.MILLISECONDS);
+  private void keep(Open open) throws IOException {
+    if (calls.put(open.call, open) == null) {
+      reviewLater(open);
+    }
+    PrivateFiles.write(fileOf(open.call), open.encode());
   }
 
-  private synchronized void onDue(Open open) {
-    if (!callers.containsKey(open.call)) {
+  private void reviewLater(Open open) {
+    long left = open.dueMillis - System.currentTimeMillis();
+    reviewIn(left > 0 ? Math.min(left, LOOK_AGAIN.toMillis()) : LOOK_AGAIN.toMillis(), open.call);
+  }
+
+  private void reviewIn(long millis, Call call) {
+    var _ = timer.schedule(() -> review(call), millis, TimeUnit.MILLISECONDS);
+  }
+
+  private synchronized void review(Call call) {
+    Open open = calls.get(call);
+    if (open == null) {
       return;
     }
-    List<UserId> next = dutyOf(open.call).map(Duty::nextCalled).orElse(List.of());
-    if (next.isEmpty() && System.currentTimeMillis() - open.dueMillis < SHIFT.toMillis()) {
-      review(open, LOOK_AGAIN.toMillis());
-      return;
-    }
-    wake.accept(open.caller, next);
+    reviewLater(open);
     try {
-      end(open.call);
+      if (System.currentTimeMillis() - open.dueMillis > SHIFT.toMillis()) {
+        end(call);
+        return;
+      }
+      Woken called = dutyOf(call).map(duty -> calledFor(open, duty)).orElse(open.woken);
+      if (!called.equals(open.woken)) {
+        wake.accept(open.caller, called.beyond(open.woken));
+        keep(open.with(called));
+      }
     } catch (IOException e) {
-      LOG.warn("The backup of {} will be woken again after a restart", open.call.role, e);
+      LOG.warn("Those on call for {} may be woken again after a restart", call.role, e);
     }
   }
 
   private void end(Call call) throws IOException {
-    callers.remove(call);
+    calls.remove(call);
     ended.put(call, true);
     Files.deleteIfExists(fileOf(call));
   }

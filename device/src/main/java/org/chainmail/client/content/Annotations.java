@@ -234,9 +234,29 @@ public final class Annotations {
     return false;
   }
 
-  /** Whether it is an urgent message to a role that stands, and that only the holder has had. */
+  /**
+   * The version that stands for an urgent message, unless an answer to a version on the way made a
+   * later one a call of its own. So a correction starts no patience again.
+   */
+  public synchronized Optional<Message> unansweredAs(Message message) {
+    Message standing = successorOf(message).orElse(message);
+    boolean landedFirst =
+        standing.conversation().equals(message.conversation())
+            && standing.index() < message.index();
+    for (Message version = standing; !landedFirst && !version.hash().equals(message.hash()); ) {
+      version = predecessorOf(version).orElse(message);
+      if (remarks.containsKey(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, version))
+          || remarks.containsKey(Citation.of(Citation.Kind.ESCALATED, version))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(standing).filter(_ -> isUrgent(message));
+  }
+
+  /** Whether it is a call on a role of this shift that stands, and that only the holder has had. */
   public synchronized boolean awaitsHolder(Message message) {
     return callsRole(message)
+        && message.index() > oldThrough
         && successorOf(message).isEmpty()
         && !isEscalated(message)
         && acknowledgementsOf(message).given().isEmpty();

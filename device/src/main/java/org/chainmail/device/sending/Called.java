@@ -3,10 +3,8 @@ package org.chainmail.device.sending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.chainmail.client.Payload;
 import org.chainmail.client.SendId;
 import org.chainmail.client.content.Citation;
-import org.chainmail.client.content.Content;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Hash;
@@ -43,22 +41,36 @@ public record Called(UserId author, Access access, Optional<UserId> role) {
         .build();
   }
 
-  /** The calls on the role that a saved message opens, passes on or ends. */
-  public List<Wake.Call> calls(Payload message, Hash entry) {
+  /** What a remark does to the call that it cites. */
+  public List<Wake.Call> remarked(Citation cited) {
+    return switch (cited.kind()) {
+      case ACKNOWLEDGEMENT -> onRole(cited.hash(), Wake.Call.Stage.ANSWERED);
+      case ESCALATED -> onRole(cited.hash(), Wake.Call.Stage.PASSED_ON);
+      default -> List.of();
+    };
+  }
+
+  /** For a correction that is not urgent. */
+  public List<Wake.Call> withdrawn(Hash version) {
+    return onRole(version, Wake.Call.Stage.ANSWERED);
+  }
+
+  private List<Wake.Call> onRole(Hash message, Wake.Call.Stage stage) {
+    return role.stream().map(it -> Wakes.call(it, message, stage)).toList();
+  }
+
+  /** For an urgent message, which takes over any call that its earlier versions left open. */
+  public List<Wake.Call> opened(Hash entry, List<Hash> earlier) {
     List<Wake.Call> calls = new ArrayList<>();
-    Citation cited = Content.citationIn(message).orElse(null);
-    if (role.isPresent() && cited != null) {
-      switch (cited.kind()) {
-        case ACKNOWLEDGEMENT, CORRECTION ->
-            calls.add(Wakes.call(role.get(), cited.hash(), Wake.Call.Stage.ANSWERED));
-        case ESCALATED ->
-            calls.add(Wakes.call(role.get(), cited.hash(), Wake.Call.Stage.PASSED_ON));
-        default -> {}
-      }
-    }
     roleCalled()
-        .filter(_ -> Content.isUrgent(message))
-        .ifPresent(called -> calls.add(Wakes.call(called, entry, Wake.Call.Stage.OPENED)));
+        .ifPresent(
+            called -> {
+              for (Hash version : earlier) {
+                Wake.Call corrected = Wakes.call(called, version, Wake.Call.Stage.CORRECTED);
+                calls.add(corrected.toBuilder().setReplacement(Protos.bytes(entry)).build());
+              }
+              calls.add(Wakes.call(called, entry, Wake.Call.Stage.OPENED));
+            });
     return calls;
   }
 }

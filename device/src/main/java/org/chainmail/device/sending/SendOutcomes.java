@@ -241,7 +241,7 @@ final class SendOutcomes {
     settle(send, new Outcome.Saved(stored.index(), stored.hash(), receipt));
     if (send.intent() instanceof Outgoing.Post post
         && !(post.payload().type().equals(Payload.TEXT) && post.chunks().isEmpty())) {
-      duties.onPosted(state.view(), stored.hash(), send.id(), post);
+      duties.onPosted(state.view(), stored, send.id(), post);
     }
   }
 

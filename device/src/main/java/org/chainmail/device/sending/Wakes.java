@@ -11,6 +11,7 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.link.AuthorityAsker;
@@ -33,7 +34,11 @@ import org.chainmail.wire.authority.Wake;
 public final class Wakes {
   private static final String NOTE = "to-wake";
   private static final List<Wake.Call.Stage> STAGES =
-      List.of(Wake.Call.Stage.OPENED, Wake.Call.Stage.ANSWERED, Wake.Call.Stage.PASSED_ON);
+      List.of(
+          Wake.Call.Stage.OPENED,
+          Wake.Call.Stage.ANSWERED,
+          Wake.Call.Stage.PASSED_ON,
+          Wake.Call.Stage.CORRECTED);
   private static final long WORTH_WAKING_MILLIS = 3_600_000;
 
   /** What goes with this device's messages. Plain text has none. */
@@ -41,7 +46,7 @@ public final class Wakes {
     /** These urgent messages are about to leave. {@code then} lets them. */
     void arm(View view, List<Outgoing> urgent, Runnable then);
 
-    void onPosted(View view, Hash entry, SendId send, Outgoing.Post post);
+    void onPosted(View view, StoredEntry saved, SendId send, Outgoing.Post post);
 
     /** For an urgent message that had left. */
     void onRefused(SendId send);
@@ -164,8 +169,7 @@ public final class Wakes {
                 new Due(
                     in.u64(),
                     new LinkedHashSet<>(in.list(UserId::read)),
-                    new LinkedHashSet<>(
-                        in.list(d -> call(UserId.read(d), d.hash(), d.choice(STAGES)))),
+                    new LinkedHashSet<>(in.list(Wakes::readCall)),
                     new LinkedHashSet<>(in.hasMore() ? in.list(Decoder::hash) : List.of())));
   }
 
@@ -175,14 +179,25 @@ public final class Wakes {
         new Encoder()
             .u64(due.sinceMillis)
             .list(due.users, UserId::write)
-            .list(
-                due.calls,
-                (call, out) ->
-                    out.name(call.getRole())
-                        .hash(Protos.hash(call.getMessage()))
-                        .u8(STAGES.indexOf(call.getStage())))
+            .list(due.calls, Wakes::write)
             .list(due.settled, (send, out) -> out.hash(send))
             .toBytes());
+  }
+
+  private static Wake.Call readCall(Decoder in) {
+    Wake.Call call = call(UserId.read(in), in.hash(), in.choice(STAGES));
+    return call.getStage() == Wake.Call.Stage.CORRECTED
+        ? call.toBuilder().setReplacement(Protos.bytes(in.hash())).build()
+        : call;
+  }
+
+  private static void write(Wake.Call call, Encoder out) {
+    out.name(call.getRole())
+        .hash(Protos.hash(call.getMessage()))
+        .u8(STAGES.indexOf(call.getStage()));
+    if (call.getStage() == Wake.Call.Stage.CORRECTED) {
+      out.hash(Protos.hash(call.getReplacement()));
+    }
   }
 
   static boolean isUrgent(Outgoing send) {

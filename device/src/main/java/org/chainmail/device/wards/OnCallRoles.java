@@ -84,7 +84,8 @@ public record OnCallRoles(
         result);
   }
 
-  private Optional<ConversationId> ownWith(UserId role) {
+  /** The newest part of that conversation, if the device holds one. */
+  public Optional<ConversationId> ownWith(UserId role) {
     return conversations.search().labelled(Labels.with(role)).stream()
         .filter(it -> !it.status().isStopped() && isOwn(conversations.get(it.id()).state, role))
         .map(Summary::id)

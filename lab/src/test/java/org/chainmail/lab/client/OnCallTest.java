@@ -212,13 +212,17 @@ class OnCallTest {
     eventually(() -> !get(nurse.onCall().search(vacant.getName(), 1)).isEmpty());
     UserId renal = get(nurse.onCall().search(vacant.getName(), 1)).getFirst().role();
     Conversation first = get(nurse.onCall().writeTo(renal));
+    // So that the backup's device is in no more of a hurry with the later call.
+    get(holder.onCall().handOver(role, holder.user(), Optional.of(offDuty.user())));
+    eventually(() -> get(backup.onCall().own()).stream().anyMatch(it -> it.head().index() == 2));
     Conversation later = get(nurse.onCall().writeTo(role));
     Stream.of(holder, offDuty).forEach(Device::suspend);
     saved(Content.of("Bed 4").asUrgent().sendTo(first, SendOptions.DEFAULT));
     assertThat(texts(backup, first)).hasSize(1);
     saved(Content.of("Bed 9").asUrgent().sendTo(later, SendOptions.DEFAULT));
     nurse.suspend();
-    eventually(() -> !annotations(backup, later).owedBy(backup.user()).isEmpty());
+    Message laterCall = messages(backup, later).getFirst();
+    eventually(() -> annotations(backup, later).isEscalated(laterCall));
 
     Message overdue = messages(backup, first).getFirst();
     get(backup.onCall().handOver(renal, holder.user(), Optional.of(backup.user())));

@@ -186,8 +186,14 @@ class PeopleTest {
     Device ann = hospital.device("ann");
     Device ben = hospital.device("ben");
 
+    for (Device device : List.of(ann, ben)) {
+      get(device.catchUp());
+      device.suspend();
+    }
     var anns = ann.chatWith(ben.user());
     var bens = ben.chatWith(ann.user());
+    ann.resume();
+    ben.resume();
 
     assertThat(get(anns).id()).isEqualTo(get(bens).id());
     for (Device device : List.of(ann, ben)) {

@@ -1,0 +1,99 @@
+package org.chainmail.cli;
+
+import static org.chainmail.cli.PipeRequest.required;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Device;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.UserId;
+
+/**
+ * Finds what a pipe's request names. An id names one part, and a role all the parts into which
+ * restores have divided the user's conversation with it, the oldest first.
+ */
+final class PipeAddresses {
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
+
+  private final DeviceAction action;
+  private final Device device;
+  private final Map<String, UserId> roles = new HashMap<>();
+
+  PipeAddresses(DeviceAction action, Device device) {
+    this.action = action;
+    this.device = device;
+  }
+
+  /** Only a message that cites no other starts a conversation with a role. */
+  List<Conversation> toSend(PipeRequest request) throws InterruptedException, ExecutionException {
+    Optional<UserId> role = roleIn(request);
+    return role.isPresent() && request.reply() == null && request.correct() == null
+        ? Successors.partsOf(device, action.await(device.onCall().writeTo(role.get())))
+        : existing(request);
+  }
+
+  List<Conversation> existing(PipeRequest request) throws InterruptedException, ExecutionException {
+    UserId role = roleIn(request).orElse(null);
+    if (role == null) {
+      return List.of(
+          device.conversation(
+              ConversationId.parse(required(request.conversation(), "conversation"))));
+    }
+    if (device.onCall().ownWith(role).get().isEmpty()) {
+      action.await(device.catchUp()); // Another of the user's devices may have written to it.
+    }
+    return Successors.partsOf(
+        device,
+        device
+            .onCall()
+            .ownWith(role)
+            .get()
+            .orElseThrow(
+                () ->
+                    new CommandFailure(
+                        "%s has not written to that role yet. Name someone else's call by its \"conversation\"."
+                            .formatted(device.user()))));
+  }
+
+  /** Waits until the user has written to the role. For any thread. */
+  List<Conversation> onceWrittenTo(UserId role) throws InterruptedException, ExecutionException {
+    Optional<Conversation> own = device.onCall().ownWith(role).get();
+    while (own.isEmpty()) {
+      Thread.sleep(LOOK_AGAIN);
+      own = device.onCall().ownWith(role).get();
+    }
+    return Successors.partsOf(device, own.get());
+  }
+
+  Optional<UserId> roleIn(PipeRequest request) throws InterruptedException, ExecutionException {
+    if (request.role() == null) {
+      return Optional.empty();
+    }
+    if (request.conversation() != null) {
+      throw new CommandFailure("A request names a \"conversation\" or a \"role\", not both.");
+    }
+    if (!roles.containsKey(request.role())) {
+      action.await(device.catchUp());
+      Duty duty =
+          new ConversationFinder(action, device)
+              .roleNamed(request.role())
+              .orElseThrow(() -> new CommandFailure("There is no on-call role of that name."));
+      roles.put(request.role(), duty.role());
+    }
+    return Optional.of(roles.get(request.role()));
+  }
+
+  static CommandFailure ambiguous(String field, List<Conversation> parts) {
+    return new CommandFailure(
+        "Numbers start again after a restore, so \"%s\" could count in any of these, the oldest first. Nothing was done. Name one as the \"conversation\".\n%s"
+            .formatted(field, Joiner.on('\n').join(Lists.transform(parts, Conversation::id))));
+  }
+}

@@ -1,0 +1,86 @@
+package org.chainmail.device;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.SendId;
+import org.chainmail.client.content.Annotations;
+import org.chainmail.client.content.Citation;
+import org.chainmail.client.content.Content;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.MessageSource;
+import org.chainmail.device.sending.Called;
+import org.chainmail.device.sending.Wakes;
+import org.chainmail.protocol.Hash;
+import org.chainmail.wire.authority.Wake;
+
+/** Works out whom one of this device's saved messages wakes, and which calls it opens or ends. */
+record Calling(Called called, MessageSource part, StoredEntry saved, SendId send, Content content) {
+  private static final int MOST_EARLIER_VERSIONS = 16;
+
+  /** Whether there can be anything to tell the authority. */
+  boolean matters() {
+    return content.urgent()
+        || content.corrects().isPresent()
+        || !content.cites().map(called::remarked).orElse(List.of()).isEmpty();
+  }
+
+  /** Once the step has shown what it verified, since a correction can keep another's urgency. */
+  void addTo(Wakes wakes) {
+    Message correction = correction().orElse(null);
+    List<Hash> cited = content.corrects().map(Citation::hash).stream().toList();
+    if (correction != null) {
+      addForVersions(correction, wakes);
+    } else if (content.urgent()) {
+      wakes.add(called.users(), called.opened(saved.hash(), cited), List.of(send));
+    } else {
+      addWithoutWaking(wakes);
+    }
+  }
+
+  private Optional<Message> correction() {
+    return content
+        .corrects()
+        .flatMap(_ -> part.tryBetween(saved.index(), saved.index()))
+        .flatMap(items -> Item.messagesIn(items).stream().findFirst());
+  }
+
+  private void addForVersions(Message correction, Wakes wakes) {
+    Annotations annotations =
+        new ConversationReading(called.author(), part)
+            .annotationsSince(correction.index(), part.summary());
+    // It may have landed after a version that was written later, which then keeps its urgency.
+    Message standing =
+        annotations
+            .successorOf(correction)
+            .filter(_ -> content.urgent())
+            .orElseGet(() -> annotations.completed(correction));
+    boolean stands = annotations.successorOf(standing).isEmpty();
+    if (!content.urgent() && !(stands && standing.content().filter(Content::urgent).isPresent())) {
+      addWithoutWaking(wakes);
+      return;
+    }
+    List<Hash> earlier =
+        Stream.iterate(
+                annotations.predecessorOf(standing),
+                Optional::isPresent,
+                version -> version.flatMap(annotations::predecessorOf))
+            .limit(MOST_EARLIER_VERSIONS)
+            .map(version -> version.orElseThrow().hash())
+            .toList();
+    wakes.add(called.users(), called.opened(standing.hash(), earlier), List.of(send));
+  }
+
+  private void addWithoutWaking(Wakes wakes) {
+    List<Wake.Call> calls = new ArrayList<>();
+    content.cites().ifPresent(cited -> calls.addAll(called.remarked(cited)));
+    content.corrects().ifPresent(cited -> calls.addAll(called.withdrawn(cited.hash())));
+    if (!calls.isEmpty()) {
+      wakes.add(List.of(), calls, List.of());
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.Item;
+import org.chainmail.client.Message;
+import org.chainmail.client.content.Content;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.UserId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The sister calls a role which the doctor holds, and of which the nurse is the backup. */
+class CallsTest extends DisasterWard {
+  private static final UserId ROLE = new UserId("@cardiology");
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private ConversationId thread;
+
+  @BeforeEach
+  void listTheRole() {
+    site.authority()
+        .listRole(ROLE, List.of(doctor.user(), nurse.user()), (int) PATIENCE.toSeconds());
+    site.authority()
+        .handOver(
+            Handover.Request.sign(
+                ROLE,
+                Head.ZERO,
+                doctor.user(),
+                Optional.of(nurse.user()),
+                now(doctor, DeviceCore::signer)));
+    settle();
+    thread = await(sister, (it, result) -> it.roles().writeTo(ROLE, result));
+    settle();
+  }
+
+  @Test
+  void aCorrectionThatOnlyKeepsItsUrgencyGoesOnToTheBackup() {
+    SimulatedDevice phone = enrol("sister");
+    write(sister, Content.of("K 5.4"));
+    Message first = saying("K 5.4");
+    suspend(phone);
+    write(sister, Content.of("K 6.4").correcting(first).asUrgent());
+    write(phone, Content.of("K 7.4").correcting(first));
+    wake(phone);
+
+    world.runFor(PATIENCE);
+
+    assertThat(calledBy("K 7.4")).containsOnly(doctor.user(), nurse.user());
+  }
+
+  @Test
+  void aCorrectionStartsNoNewPatienceUnlessTheCallWasAnswered() {
+    write(sister, Content.of("Bed 1").asUrgent());
+    write(sister, Content.of("Bed 2").asUrgent());
+    write(doctor, Content.acknowledging(saying("Bed 2")));
+    world.runFor(PATIENCE.dividedBy(2));
+    write(sister, Content.of("Bed 11").correcting(saying("Bed 1")));
+    write(sister, Content.of("Bed 12").correcting(saying("Bed 2")));
+
+    world.runFor(PATIENCE.dividedBy(2));
+    assertThat(calledBy("Bed 11")).containsOnly(doctor.user(), nurse.user());
+    assertThat(calledBy("Bed 12")).containsOnly(doctor.user());
+
+    world.runFor(PATIENCE.dividedBy(2));
+    assertThat(calledBy("Bed 12")).containsOnly(doctor.user(), nurse.user());
+  }
+
+  @Test
+  void afterARestoreOnlyTheCallsThatNobodyAnsweredGoOn() {
+    for (String bed : List.of("answered", "unanswered", "corrected")) {
+      write(sister, Content.of(bed).asUrgent());
+    }
+    restore(relay.backUp());
+    write(doctor, Content.acknowledging(saying("answered")));
+    write(sister, Content.of("mended").correcting(saying("corrected")));
+
+    world.runFor(PATIENCE);
+
+    assertThat(List.of("answered", "unanswered", "corrected", "mended"))
+        .filteredOn(words -> from(saying(words), nurse).isEscalated(saying(words)))
+        .containsExactly("unanswered", "mended");
+  }
+
+  @Test
+  void aCallFromAClockThatIsOverAShiftSlowGoesOnToABackupWhoWasAway() {
+    suspend(doctor, nurse, sister);
+    long slowness = Duration.ofHours(13).toMillis();
+    for (SimulatedDevice device : List.of(doctor, nurse)) {
+      device.machine().shiftClock(slowness);
+    }
+    site.authority().machine().shiftClock(slowness);
+    wake(sister);
+    write(sister, Content.of("Bed 9").asUrgent());
+    switchOff(sister);
+    enrol("porter").revoke(); // Only then does this authority sign a new head.
+    settle();
+
+    wake(nurse);
+    world.runFor(PATIENCE.plusMinutes(1));
+
+    assertThat(calledBy("Bed 9")).containsOnly(doctor.user(), nurse.user());
+  }
+
+  private void write(SimulatedDevice device, Content content) {
+    post(device, thread, content, PATIENT);
+  }
+
+  private List<UserId> calledBy(String words) {
+    Message call = saying(words);
+    return now(
+        nurse,
+        it ->
+            reading(it, call.conversation())
+                .annotationsSince(0, it.conversation(call.conversation()).history().summary())
+                .acknowledgementsOf(call)
+                .outstanding());
+  }
+
+  private Message saying(String words) {
+    return now(
+        nurse,
+        it ->
+            it.conversation(thread).history().parts().stream()
+                .map(part -> it.conversation(part).history())
+                .flatMap(part -> Item.messagesIn(part.between(0, part.summary().shown())).stream())
+                .filter(message -> words(message).equals(words))
+                .findAny()
+                .orElseThrow());
+  }
+}

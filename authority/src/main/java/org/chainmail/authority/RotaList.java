@@ -66,6 +66,7 @@ public final class RotaList {
     Map<String, ListRole.Builder> roles = new LinkedHashMap<>();
     List<String> names = new ArrayList<>();
     sheet.forEach(
+        userColumn,
         row -> {
           String written = StaffColumns.cell(row.cells(), roleColumn);
           if (!written.isEmpty()) {

@@ -1,5 +1,10 @@
 package org.chainmail.authority;
 
+import com.google.common.collect.Lists;
+import com.google.common.base.Splitter;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
@@ -30,21 +35,22 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final Pattern TOTAL =
       Pattern.compile("(?i)((grand |sub)?totals?|sum|summe|gesamt)\\b[\\d :]*");
+  private static final CharMatcher QUOTE = CharMatcher.is('"');
   private static final int MISTAKES_SHOWN = 10;
 
   /**
    * A row with no cells stands for one whose quote is never closed.
    *
-   * @param widths how many cells each of its lines would have as a row of its own
+   * @param lines the cells that each of its lines would have as a row of its own
    * @param isRagged whether it has text after a quote that closes a cell of several lines
    */
-  record Row(long line, List<String> cells, List<Integer> widths, boolean isRagged) {
+  record Row(long line, List<String> cells, List<List<String>> lines, boolean isRagged) {
     /** A quote that was left open is closed by the next, and the rows between become its text. */
-    boolean mayHideRows(int narrowest) {
+    boolean mayHideRows(int userColumn, int narrowest) {
+      Predicate<List<String>> hasLogin = it -> isLogin(StaffColumns.cell(it, userColumn));
       return isRagged
-          || (widths.size() > 1
-              && widths.getFirst() >= narrowest
-              && widths.stream().skip(1).anyMatch(width -> width >= narrowest));
+          || ((hasLogin.test(lines.getFirst()) || lines.getFirst().size() >= narrowest)
+              && lines.stream().skip(1).anyMatch(hasLogin.and(it -> it.size() >= narrowest)));
     }
   }
 
@@ -79,22 +85,22 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
   }
 
   /** Gives each row that names somebody, and then fails with the lines of all that were refused. */
-  void forEach(RowReader reader) throws IOException {
+  void forEach(int userColumn, RowReader reader) throws IOException {
     List<String> mistakes = new ArrayList<>();
     boolean empty = true;
     int narrowest =
         rows.stream()
-            .filter(row -> row.widths.size() == 1 && !namesNobody(row))
+            .filter(row -> row.lines.size() == 1 && !namesNobody(row))
             .mapToInt(row -> row.cells.size())
             .min()
             .orElse(headings.size());
     for (Row row : rows) {
       if (row.cells.isEmpty()) {
         mistakes.add("line " + row.line + ": a quote is never closed");
-      } else if (row.mayHideRows(narrowest)) {
+      } else if (row.mayHideRows(userColumn, narrowest)) {
         mistakes.add(
             "line %d: a quote is closed only on line %d, and may have swallowed the rows between"
-                .formatted(row.line, row.line + row.widths.size() - 1));
+                .formatted(row.line, row.line + row.lines.size() - 1));
         continue;
       }
       if (row.cells.equals(headings) || namesNobody(row)) {
@@ -115,6 +121,28 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
     if (empty) {
       throw new IOException(file + " has headings, but no people");
     }
+  }
+
+  /** What could be logins inside the rows of several lines, with the line of each row. */
+  Map<String, Long> quotedLogins() {
+    Map<String, Long> found = new HashMap<>();
+    for (Row row : rows) {
+      if (row.lines.size() > 1) {
+        row.lines.stream()
+            .flatMap(List::stream)
+            .flatMap(cell -> asLogin(QUOTE.trimFrom(cell)).stream())
+            .forEach(user -> found.putIfAbsent(user.name(), row.line));
+      }
+    }
+    return found;
+  }
+
+  private static boolean isLogin(String cell) {
+    return asLogin(cell).isPresent();
+  }
+
+  private static Optional<UserId> asLogin(String cell) {
+    return MalformedException.orEmpty(() -> Optional.of(UserId.typed(cell)));
   }
 
   static UserId login(String typed) throws AuthorityRefusal {
@@ -164,11 +192,12 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
       for (CSVRecord record : parser) {
         int last = Math.clamp(parser.getCurrentLineNumber(), line, lines.size());
         List<String> spanned = lines.subList(line - 1, last);
+        List<String> cells = record.stream().map(Sheet::tidy).toList();
         rows.add(
             new Row(
                 line,
-                record.stream().map(Sheet::tidy).toList(),
-                spanned.stream().map(it -> CharMatcher.is(separator).countIn(it) + 1).toList(),
+                cells,
+                spanned.size() == 1 ? List.of(cells) : Lists.transform(spanned, it -> cellsOf(it, separator)),
                 spanned.size() > 1 && !isWellQuoted(spanned, format)));
         line = last + 1;
       }
@@ -176,6 +205,15 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
       rows.add(new Row(line, List.of(), List.of(), false));
     }
     return rows;
+  }
+
+  /** A quote at a cell's end stays, unless it has its pair, since it is what closes the stray one. */
+  private static List<String> cellsOf(String line, char separator) {
+    return Splitter.on(separator)
+        .splitToStream(line)
+        .map(Sheet::tidy)
+        .map(cell -> cell.startsWith("\"") ? QUOTE.trimFrom(cell) : cell)
+        .toList();
   }
 
   private static boolean isWellQuoted(List<String> lines, CSVFormat lenient) throws IOException {

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * The people in a {@link Sheet}.
  *
  * @param userHeading the heading of the column that the user names came from
+ * @param quotedLogins what could be logins inside rows of several lines, with each row's line
  */
-public record StaffList(Path file, String userHeading, List<Person> people) {
+public record StaffList(Path file, String userHeading, List<Person> people, Map<String, Long> quotedLogins) {
 
   /** The department or the staff number is absent if the list has no such column. */
   public record Person(
@@ -58,7 +59,7 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
                 .formatted(userHeading == null ? "user, login or email" : userHeading));
     StaffColumns columns =
         StaffColumns.of(file, sheet.headings(), userHeading, nameHeading, numberHeading);
-    return new StaffList(file, sheet.headings().get(columns.user()), people(sheet, columns));
+    return new StaffList(file, sheet.headings().get(columns.user()), people(sheet, columns), sheet.quotedLogins());
   }
 
   /** Without a number, nothing tells a newcomer from a colleague who had their login and name. */
@@ -81,6 +82,19 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
             .toList());
   }
 
+  /** However short its row is, a stray quote must not make a leaver of someone on the list. */
+  void requireAbsent(List<String> leavers) throws IOException {
+    Sheet.requireNone(
+        file,
+        leavers.stream()
+            .filter(quotedLogins::containsKey)
+            .map(
+                user ->
+                    "line %d: %s is named only inside a quoted cell of several lines, and would be revoked. Close the quote, or take the name out"
+                        .formatted(quotedLogins.get(user), user))
+            .toList());
+  }
+
   /** Names the line of each order that the authority objects to, if there is any. */
   public void requireApproved(List<Order> orders, List<Ruling> rulings) throws IOException {
     Map<String, Long> lines = new HashMap<>();
@@ -98,6 +112,7 @@ public record StaffList(Path file, String userHeading, List<Person> people) {
   private static List<Person> people(Sheet sheet, StaffColumns columns) throws IOException {
     Map<UserId, Person> people = new LinkedHashMap<>();
     sheet.forEach(
+        columns.user(),
         row -> {
           Person person = person(row, columns);
           Person earlier = people.putIfAbsent(person.user, person);

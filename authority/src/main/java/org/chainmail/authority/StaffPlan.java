@@ -1,5 +1,6 @@
 package org.chainmail.authority;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +46,7 @@ public record StaffPlan(List<Step> steps, long staffBefore) {
    * @param kept those who stay although the list lacks them, beside services and the keeper
    */
   public static StaffPlan of(
-      List<PersonRecord> directory, StaffList list, Set<UserId> kept, Duration invitations) {
+      List<PersonRecord> directory, StaffList list, Set<UserId> kept, Duration invitations) throws IOException {
     Map<String, PersonRecord> unlisted = new LinkedHashMap<>();
     directory.forEach(person -> unlisted.put(person.getUser(), person));
     List<Step> steps = new ArrayList<>();
@@ -69,6 +70,8 @@ public record StaffPlan(List<Step> steps, long staffBefore) {
         steps.add(new Step(Set.of(Change.LEAVES), person, order));
       }
     }
+    list.requireAbsent(
+        steps.stream().map(Step::order).filter(Order::getLeaves).map(Order::getUser).toList());
     return new StaffPlan(steps, directory.stream().filter(StaffPlan::canLeave).count());
   }
 

@@ -1,5 +1,9 @@
 package org.chainmail.authority;
 
+import org.chainmail.wire.authority.PersonRecord;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,7 +75,9 @@ class StaffListTest {
         "b,B,\"nights only\nc,C,\nd,D,\"locum\"\n",
         "b,B,\"nights only\nc,C,height 5'10\"\n",
         "b,\"B,x\nc,C\",x\n",
-        "b,B,\"nights only\n\"c\",C\n"
+        "b,B,\"nights only\n\"c\",C\n",
+        "b,\"B\nc,C,\nd,D 5'10\",\n",
+        "\"b\nc,C,\nd\",D,\n"
       })
   void aStrayQuoteThatWouldSwallowRowsIsRefused(String rows) {
     assertThatThrownBy(() -> read("user,name,notes\na,A,\n" + rows + "e,E,\n", UTF_8))
@@ -83,6 +89,25 @@ class StaffListTest {
     String text =
         "user,address,name,ward\nzoe,\"Flat 1, 2 High St,\nLeeds\",Zoë O'Neil,7\nbob,,\"Bob Ray, RN\",8\n";
     assertThat(people(read(text, UTF_8))).isEqualTo(STAFF);
+  }
+
+  @Test
+  void aLineOfAnAddressIsNoRowThoughItHasAsManySeparators() throws IOException {
+    String text =
+        "user,name,address\nzoe,Zoë O'Neil,\"Flat 1\n2 High St, Leeds, LS1\"\nbob,\"Bob Ray, RN\",\n";
+    assertThat(people(read(text, UTF_8))).isEqualTo(STAFF);
+  }
+
+  @Test
+  void nobodyLeavesWhoseLoginIsInsideACellOfSeveralLines() throws IOException {
+    StaffList list = read("user,name,notes\na,A,\"see HR\nB\nc,C 5'10\"\nd,D,\n", UTF_8);
+    List<PersonRecord> staff =
+        Stream.of("a", "b", "c", "d", "e")
+            .map(user -> PersonRecord.newBuilder().setUser(user).build())
+            .toList();
+
+    assertThatThrownBy(() -> StaffPlan.of(staff, list, Set.of(), Duration.ofDays(1)))
+        .hasMessageContainingAll(": 2\n", "line 2: b is named only", "line 2: c is named only");
   }
 
   @Test

@@ -78,8 +78,9 @@ public final class Authority implements AutoCloseable {
     ledger = new Ledger(folder, issuer, clock);
     directory = ledger.directory;
     invitations = ledger.invitations;
-    registrar = new Registrar(directory, ledger.numbers, issuer.signingKey());
-    decreer = new Decreer(directory, issuer.signingKey());
+    Serials serials = new Serials(clock);
+    registrar = new Registrar(directory, ledger.numbers, serials, issuer.signingKey());
+    decreer = new Decreer(directory, serials, issuer.signingKey());
     certifier = new Certifier(ledger, registrar, issuer, clock);
     salvage = new Salvage(ledger, registrar, decreer, anchor().newTrust(Ed25519.fastest()));
     recordEarlierDepartures();
@@ -215,7 +216,7 @@ public final class Authority implements AutoCloseable {
   }
 
   Registrar.Approved sign(Order order, Optional<Invitation> invitation) {
-    return registrar.sign(order, invitation.map(Invitations::record), ledger.bytes());
+    return registrar.sign(order, invitation.map(Invitations::record));
   }
 
   /** All or none, even through a crash. Each is judged again, since others may have acted. */
@@ -228,10 +229,8 @@ public final class Authority implements AutoCloseable {
           throw new AuthorityRefusal("there are two orders about " + approved.order().getUser());
         }
       }
-      long serial = ledger.bytes();
       List<DirectoryChange.Builder> step = new ArrayList<>();
-      Lists.partition(orders, ORDERS_PER_RECORD)
-          .forEach(part -> step.add(registrar.merge(part, serial)));
+      Lists.partition(orders, ORDERS_PER_RECORD).forEach(part -> step.add(registrar.merge(part)));
       DirectoryChange.Builder delisting =
           decreer.without(
               orders.stream()

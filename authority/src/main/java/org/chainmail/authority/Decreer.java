@@ -3,7 +3,6 @@ package org.chainmail.authority;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Names;
+import org.chainmail.protocol.Decree;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
@@ -40,9 +40,11 @@ final class Decreer {
   private static final int MOST_ROTA_BYTES = 4 << 20;
 
   private final DirectoryState directory;
+  private final Serials serials;
   private final SigningKey key;
 
-  Decreer(DirectoryState directory, SigningKey key) {
+  Decreer(DirectoryState directory, Serials serials, SigningKey key) {
+    this.serials = serials;
     this.directory = directory;
     this.key = key;
   }
@@ -58,68 +60,56 @@ final class Decreer {
     if (directory
         .decrees()
         .policy()
-        .filter(it -> !directory.isRevoked(it.id()))
+        .filter(directory::stands)
         .filter(it -> it.keeper().equals(keeper) && it.coversChats() == order.getCoversChats())
         .isEmpty()) {
-      replacePolicy(keeper, order.getCoversChats(), 0, change);
+      replacePolicy(keeper, order.getCoversChats(), change);
     }
     return change;
   }
 
   private void replacePolicy(
-      Optional<UserId> keeper, boolean coversChats, long above, DirectoryChange.Builder change) {
-    Optional<RecordsPolicy> old = directory.decrees().policy();
-    old.ifPresent(it -> revoke(it.id(), RecordsPolicy.SUBJECT, change));
-    long revoked = directory.replacedDecrees(RecordsPolicy.SUBJECT) + change.getRevocationsCount();
-    long serial = Longs.max(above, revoked, old.map(RecordsPolicy::serial).orElse(0L)) + 1;
-    RecordsPolicy next = RecordsPolicy.issue(serial, keeper, coversChats, key);
-    change.getDecreedBuilder().setRecordsPolicy(Protos.bytes(next.encode()));
+      Optional<UserId> keeper, boolean coversChats, DirectoryChange.Builder change) {
+    long serial = nextSerial(RecordsPolicy.SUBJECT, directory.decrees().policy());
+    enact(RecordsPolicy.issue(serial, keeper, coversChats, key), change);
   }
 
-  /**
-   * For a policy that the directory has lost. It takes the place of one that it had replaced. One
-   * that was ordered since is signed again, so that devices rank it higher.
-   */
-  DirectoryChange.Builder meet(RecordsPolicy lost) {
+  private long nextSerial(UserId subject, Optional<? extends Decree> old) {
+    // One that was revoked already had a successor, which some device may hold.
+    long taken = old.map(it -> it.serial() + (directory.stands(it) ? 0 : 1)).orElse(0L);
+    return serials.after(taken, directory.supersededBelow(subject));
+  }
+
+  /** For a policy or a rota that the directory has lost. It stands unless there is a later one. */
+  DirectoryChange.Builder takeBack(Decree lost) {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
-    RecordsPolicy held = directory.decrees().policy().orElse(null);
-    if (held != null && (held.serial() > lost.serial() || held.id().equals(lost.id()))) {
-      return change;
-    }
-    if (held == null || directory.isRevoked(held.id())) {
-      change.getDecreedBuilder().setRecordsPolicy(Protos.bytes(lost.encode()));
-    } else {
-      replacePolicy(held.keeper(), held.coversChats(), lost.serial(), change);
-    }
+    enact(lost, change);
     return change;
   }
 
-  /** As {@link #meet(RecordsPolicy)}. */
-  DirectoryChange.Builder meet(Rota lost) {
-    DirectoryChange.Builder change = DirectoryChange.newBuilder();
-    Rota held = directory.decrees().rota(lost.role()).orElse(null);
-    if (held != null && (held.serial() > lost.serial() || held.id().equals(lost.id()))) {
-      return change;
-    }
-    if (held == null || directory.isRevoked(held.id())) {
-      change.getDecreedBuilder().addRotas(Protos.bytes(lost.encode()));
-    } else {
-      replaceRota(
-          held.role(), held.name(), held.people(), held.patienceSeconds(), lost.serial(), change);
-    }
-    return change;
+  boolean isLost(Decree decree) {
+    return directory.stands(decree)
+        && heldInPlaceOf(decree)
+            .filter(held -> held.serial() >= decree.serial() && directory.stands(held))
+            .isEmpty();
   }
 
-  /** Devices take a policy for replaced once as many have been revoked as its serial. */
-  DirectoryChange.Builder renumberPolicy() {
-    DirectoryChange.Builder change = DirectoryChange.newBuilder();
-    directory
-        .decrees()
-        .policy()
-        .filter(it -> !directory.isRevoked(it.id()))
-        .filter(it -> it.serial() <= directory.replacedDecrees(RecordsPolicy.SUBJECT))
-        .ifPresent(it -> replacePolicy(it.keeper(), it.coversChats(), 0, change));
-    return change;
+  private Optional<? extends Decree> heldInPlaceOf(Decree decree) {
+    return switch (decree) {
+      case RecordsPolicy _ -> directory.decrees().policy();
+      case Rota rota -> directory.decrees().rota(rota.role());
+    };
+  }
+
+  private void enact(Decree next, DirectoryChange.Builder change) {
+    heldInPlaceOf(next)
+        .ifPresent(old -> revoke(Revocation.issue(old.id(), old.subject(), key), change));
+    revoke(Revocation.supersession(next.subject(), next.serial(), key), change);
+    switch (next) {
+      case RecordsPolicy policy ->
+          change.getDecreedBuilder().setRecordsPolicy(Protos.bytes(policy.encode()));
+      case Rota rota -> change.getDecreedBuilder().addRotas(Protos.bytes(rota.encode()));
+    }
   }
 
   DirectoryChange.Builder listRoles(List<ListRole> orders) throws AuthorityRefusal {
@@ -141,12 +131,12 @@ final class Decreer {
               : old.map(Rota::patienceSeconds).orElse(DEFAULT_PATIENCE_SECONDS);
       if (old.filter(
               it ->
-                  !directory.isRevoked(it.id())
+                  directory.stands(it)
                       && it.name().equals(order.getName())
                       && it.people().equals(people)
                       && it.patienceSeconds() == patience)
           .isEmpty()) {
-        replaceRota(role, order.getName(), people, patience, 0, change);
+        replaceRota(role, order.getName(), people, patience, change);
         replacedBytes += old.map(it -> it.encode().length).orElse(0);
       }
     }
@@ -216,25 +206,10 @@ final class Decreer {
   }
 
   private void replaceRota(
-      UserId role,
-      String name,
-      List<UserId> people,
-      int patience,
-      long above,
-      DirectoryChange.Builder change) {
+      UserId role, String name, List<UserId> people, int patience, DirectoryChange.Builder change) {
     Optional<Rota> old = directory.decrees().rota(role);
-    old.ifPresent(it -> revoke(it.id(), role, change));
-    // One that was revoked already had a successor, which some device may hold.
-    long taken =
-        old.map(
-                it ->
-                    directory.isRevoked(it.id())
-                        ? Math.max(it.serial(), directory.replacedDecrees(role)) + 1
-                        : it.serial())
-            .orElse(0L);
     Optional<Rota.Lapse> lapse = old.flatMap(it -> lapseOf(it, people));
-    Rota next = Rota.issue(role, name, people, patience, Math.max(above, taken) + 1, lapse, key);
-    change.getDecreedBuilder().addRotas(Protos.bytes(next.encode()));
+    enact(Rota.issue(role, name, people, patience, nextSerial(role, old), lapse, key), change);
   }
 
   /** Those whom the newest handover names, and who are listed again after coming off the rota. */
@@ -248,7 +223,7 @@ final class Decreer {
             .toList();
     return back.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Rota.Lapse(duty.head().index(), back));
+        : Optional.of(new Rota.Lapse(duty.handoverSerial(), back));
   }
 
   /** Leavers come off every rota, and keep no records. */
@@ -257,17 +232,17 @@ final class Decreer {
     directory
         .decrees()
         .policy()
-        .filter(policy -> !directory.isRevoked(policy.id()))
+        .filter(directory::stands)
         .filter(policy -> policy.keeper().filter(leavers::contains).isPresent())
-        .ifPresent(policy -> replacePolicy(Optional.empty(), policy.coversChats(), 0, change));
+        .ifPresent(policy -> replacePolicy(Optional.empty(), policy.coversChats(), change));
     for (Rota rota :
         leavers.stream()
             .flatMap(user -> directory.decrees().rotasListing(user).stream())
-            .filter(it -> !directory.isRevoked(it.id()))
+            .filter(directory::stands)
             .distinct()
             .toList()) {
       List<UserId> rest = rota.people().stream().filter(user -> !leavers.contains(user)).toList();
-      replaceRota(rota.role(), rota.name(), rest, rota.patienceSeconds(), 0, change);
+      replaceRota(rota.role(), rota.name(), rest, rota.patienceSeconds(), change);
     }
     return change;
   }
@@ -301,7 +276,8 @@ final class Decreer {
         || request.backup().filter(it -> directory.devices(it).isEmpty()).isPresent()) {
       throw new AuthorityRefusal("the holder and the backup must each have a device");
     }
-    return Handover.issue(request, nowMillis, key);
+    long serial = serials.after(last.map(Handover::serial).orElse(0L));
+    return Handover.issue(request, nowMillis, serial, key);
   }
 
   DirectoryChange.Builder announceRestore(Map<Integer, Integer> successorShards, long nowMillis)
@@ -332,9 +308,9 @@ final class Decreer {
         .orElse(nowMillis);
   }
 
-  private void revoke(Hash replaced, UserId subject, DirectoryChange.Builder change) {
-    if (!directory.isRevoked(replaced)) {
-      change.addRevocations(Protos.bytes(Revocation.issue(replaced, subject, key).encode()));
+  private void revoke(Revocation revocation, DirectoryChange.Builder change) {
+    if (!directory.isRevoked(revocation.certificate())) {
+      change.addRevocations(Protos.bytes(revocation.encode()));
     }
   }
 

@@ -1,11 +1,15 @@
 package org.chainmail.authority;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.List;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.DirectoryChange;
@@ -18,24 +22,32 @@ import org.jspecify.annotations.Nullable;
 final class HandoverIndex {
   private static final int PAGE = 1000;
 
-  private final ListMultimap<UserId, DirectoryLog.Position> positions = ArrayListMultimap.create();
+  private final Map<UserId, NavigableMap<Long, DirectoryLog.Position>> positions = new HashMap<>();
   private DirectoryLog.@Nullable Position next;
 
   /** For every record in turn. A handover is a step of its own, and never the first. */
   void apply(DirectoryChange record, DirectoryLog.Position after) {
     for (ByteString encoded : record.getDecreed().getHandoversList()) {
-      positions.put(
-          Handover.decode(encoded.toByteArray()).request().role(), Objects.requireNonNull(next));
+      Handover handover = Handover.decode(encoded.toByteArray());
+      NavigableMap<Long, DirectoryLog.Position> ofRole =
+          positions.computeIfAbsent(handover.request().role(), _ -> new TreeMap<>());
+      // One that was handed back after a restore may follow a gap, or be of another branch.
+      ofRole.tailMap(handover.head().index(), true).clear();
+      ofRole.put(handover.head().index(), Objects.requireNonNull(next));
     }
     next = after;
   }
 
   /** Newest first. */
   Signed page(Handovers request, DirectoryLog log) throws IOException {
-    List<DirectoryLog.Position> all = positions.get(new UserId(request.getRole()));
-    int end = (int) Math.clamp(request.getBefore() - 1, 0, all.size());
+    Collection<DirectoryLog.Position> before =
+        positions
+            .getOrDefault(new UserId(request.getRole()), Collections.emptyNavigableMap())
+            .headMap(request.getBefore(), false)
+            .descendingMap()
+            .values();
     Signed.Builder page = Signed.newBuilder();
-    for (DirectoryLog.Position at : all.subList(Math.max(0, end - PAGE), end).reversed()) {
+    for (DirectoryLog.Position at : Iterables.limit(before, PAGE)) {
       log.read(
           at,
           1,

@@ -108,7 +108,6 @@ final class Ledger implements AutoCloseable {
     return new DirectoryLog.Position(mirror.getOffset(), Protos.hash(mirror.getHash()));
   }
 
-  /** It only grows, so it also serves as a serial number. */
   long bytes() {
     return log.end().offset();
   }

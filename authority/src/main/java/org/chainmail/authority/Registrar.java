@@ -39,9 +39,11 @@ final class Registrar {
 
   private final DirectoryState directory;
   private final StaffNumbers numbers;
+  private final Serials serials;
   private final SigningKey key;
 
-  Registrar(DirectoryState directory, StaffNumbers numbers, SigningKey key) {
+  Registrar(DirectoryState directory, StaffNumbers numbers, Serials serials, SigningKey key) {
+    this.serials = serials;
     this.numbers = numbers;
     this.directory = directory;
     this.key = key;
@@ -109,20 +111,21 @@ final class Registrar {
   }
 
   /** Signs again only what no longer fits. A leaver may have gained an operator's certificate. */
-  DirectoryChange.Builder merge(List<Approved> orders, long serial) {
+  DirectoryChange.Builder merge(List<Approved> orders) {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
     for (Approved approved : orders) {
       Order order = approved.order;
       boolean fits =
           !order.getLeaves() && directory.staff().find(order.getUser()).equals(approved.known);
-      change.mergeFrom((fits ? approved : sign(order, approved.invited, serial)).change);
+      change.mergeFrom((fits ? approved : sign(order, approved.invited)).change);
     }
     return change;
   }
 
-  Approved sign(Order order, Optional<Invite> invited, long serial) {
+  Approved sign(Order order, Optional<Invite> invited) {
     UserId user = new UserId(order.getUser());
     Optional<Staff.Member> known = directory.staff().find(user.name());
+    long serial = serials.after(serialOf(known), directory.lastDeparture(user));
     String name = nameAfter(order);
     String department =
         order.hasDepartment()
@@ -165,6 +168,14 @@ final class Registrar {
     }
     invited.ifPresent(change::addInvited);
     return new Approved(order, invited, known, change.build());
+  }
+
+  private static long serialOf(Optional<Staff.Member> known) {
+    return known
+        .map(Staff.Member::listing)
+        .filter(encoded -> !encoded.isEmpty())
+        .map(encoded -> Listing.decode(encoded.toByteArray()).serial())
+        .orElse(0L);
   }
 
   /** Devices and operators' certificates, but not those of a server with the same name. */

@@ -2,10 +2,10 @@ package org.chainmail.authority;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.RecordsPolicy;
@@ -23,6 +24,7 @@ import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.DirectoryState;
@@ -98,7 +100,7 @@ final class Salvage {
         && trust.certifies(certificate, certificate.role());
   }
 
-  /** Also the policy and the rotas that took the place of revoked ones. */
+  /** Also the policy, the rotas and the handovers that are later than the directory's. */
   void takeRevocations(List<DirectoryChange> lost) throws IOException {
     synchronized (ledger) {
       Map<Hash, Revocation> found = new LinkedHashMap<>();
@@ -108,6 +110,8 @@ final class Salvage {
       Set<UserId> leavers =
           found.values().stream()
               .filter(it -> it.isDeparture() && !directory.hasLeft(it.subject()))
+              // After a later departure, whoever is on the staff has returned.
+              .filter(it -> it.serial() > directory.lastDeparture(it.subject()))
               .map(Revocation::subject)
               .collect(ImmutableSet.toImmutableSet());
       List<DirectoryChange.Builder> step = new ArrayList<>();
@@ -125,14 +129,22 @@ final class Salvage {
           .filter(change -> change.getListingsCount() + change.getRetiredCount() > 0)
           .forEach(step::add);
       commit(step, "revocations");
-      takeDecrees(lost);
-      decree(decreer.without(leavers));
+      Set<UserId> named = takeDecrees(lost);
+      decree(decreer.without(Sets.union(leavers, Sets.filter(named, directory::hasLeft))));
+      takeHandovers(lost);
     }
   }
 
+  /** With no second departure, which would drop them from wards that have taken them back. */
   private DirectoryChange.Builder leaving(UserId user) {
     Order order = Order.newBuilder().setUser(user.name()).setLeaves(true).build();
-    return registrar.sign(order, Optional.empty(), ledger.bytes()).change().toBuilder();
+    DirectoryChange change = registrar.sign(order, Optional.empty()).change();
+    return change.toBuilder()
+        .clearRevocations()
+        .addAllRevocations(
+            change.getRevocationsList().stream()
+                .filter(it -> !Revocation.decode(it.toByteArray()).isDeparture())
+                .toList());
   }
 
   /** A revocation does not say whether a spare key's wraps were to go, so they are kept. */
@@ -151,23 +163,38 @@ final class Salvage {
     return change;
   }
 
-  private void takeDecrees(List<DirectoryChange> lost) throws IOException {
-    Optional<RecordsPolicy> policy =
-        lost.stream()
-            .map(change -> change.getDecreed().getRecordsPolicy())
-            .filter(encoded -> !encoded.isEmpty())
-            .map(encoded -> RecordsPolicy.decode(encoded.toByteArray()))
-            .filter(it -> !directory.isRevoked(it.id()) && it.isAuthentic(trust))
-            .max(Comparator.comparingLong(RecordsPolicy::serial));
-    if (policy.isPresent()) {
-      decree(decreer.meet(policy.get()));
+  /** Gives the people whom they name. */
+  private Set<UserId> takeDecrees(List<DirectoryChange> lost) throws IOException {
+    Set<UserId> named = new HashSet<>();
+    for (RecordsPolicy policy : decoded(lost, Salvage::policyIn, RecordsPolicy::decode).toList()) {
+      if (decreer.isLost(policy) && policy.isAuthentic(trust)) {
+        decree(decreer.takeBack(policy));
+        policy.keeper().ifPresent(named::add);
+      }
     }
-    decree(decreer.renumberPolicy());
-    for (Rota rota :
-        decoded(lost, change -> change.getDecreed().getRotasList(), Rota::decode)
-            .filter(it -> !directory.isRevoked(it.id()) && it.isAuthentic(trust))
-            .toList()) {
-      decree(decreer.meet(rota));
+    for (Rota rota : decoded(lost, it -> it.getDecreed().getRotasList(), Rota::decode).toList()) {
+      if (decreer.isLost(rota) && rota.isAuthentic(trust)) {
+        decree(decreer.takeBack(rota));
+        named.addAll(rota.people());
+      }
+    }
+    return named;
+  }
+
+  private static List<ByteString> policyIn(DirectoryChange change) {
+    return Stream.of(change.getDecreed().getRecordsPolicy()).filter(it -> !it.isEmpty()).toList();
+  }
+
+  private void takeHandovers(List<DirectoryChange> lost) throws IOException {
+    for (Handover handover :
+        decoded(lost, it -> it.getDecreed().getHandoversList(), Handover::decode).toList()) {
+      Optional<Handover> held = directory.decrees().newestHandover(handover.request().role());
+      if (handover.serial() > held.map(Handover::serial).orElse(0L)
+          && handover.isAuthentic(trust)) {
+        decree(
+            DirectoryChange.newBuilder()
+                .setDecreed(Decreed.newBuilder().addHandovers(Protos.bytes(handover.encode()))));
+      }
     }
   }
 

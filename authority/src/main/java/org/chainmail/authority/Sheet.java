@@ -1,19 +1,19 @@
 package org.chainmail.authority;
 
-import com.google.common.collect.Lists;
-import com.google.common.base.Splitter;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
@@ -197,7 +197,9 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
             new Row(
                 line,
                 cells,
-                spanned.size() == 1 ? List.of(cells) : Lists.transform(spanned, it -> cellsOf(it, separator)),
+                spanned.size() == 1
+                    ? List.of(cells)
+                    : Lists.transform(spanned, it -> cellsOf(it, separator)),
                 spanned.size() > 1 && !isWellQuoted(spanned, format)));
         line = last + 1;
       }
@@ -207,7 +209,9 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
     return rows;
   }
 
-  /** A quote at a cell's end stays, unless it has its pair, since it is what closes the stray one. */
+  /**
+   * A quote at a cell's end stays, unless it has its pair, since it is what closes the stray one.
+   */
   private static List<String> cellsOf(String line, char separator) {
     return Splitter.on(separator)
         .splitToStream(line)

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param userHeading the heading of the column that the user names came from
  * @param quotedLogins what could be logins inside rows of several lines, with each row's line
  */
-public record StaffList(Path file, String userHeading, List<Person> people, Map<String, Long> quotedLogins) {
+public record StaffList(
+    Path file, String userHeading, List<Person> people, Map<String, Long> quotedLogins) {
 
   /** The department or the staff number is absent if the list has no such column. */
   public record Person(
@@ -59,7 +60,8 @@ public record StaffList(Path file, String userHeading, List<Person> people, Map<
                 .formatted(userHeading == null ? "user, login or email" : userHeading));
     StaffColumns columns =
         StaffColumns.of(file, sheet.headings(), userHeading, nameHeading, numberHeading);
-    return new StaffList(file, sheet.headings().get(columns.user()), people(sheet, columns), sheet.quotedLogins());
+    return new StaffList(
+        file, sheet.headings().get(columns.user()), people(sheet, columns), sheet.quotedLogins());
   }
 
   /** Without a number, nothing tells a newcomer from a colleague who had their login and name. */

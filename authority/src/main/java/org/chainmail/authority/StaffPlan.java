@@ -46,7 +46,8 @@ public record StaffPlan(List<Step> steps, long staffBefore) {
    * @param kept those who stay although the list lacks them, beside services and the keeper
    */
   public static StaffPlan of(
-      List<PersonRecord> directory, StaffList list, Set<UserId> kept, Duration invitations) throws IOException {
+      List<PersonRecord> directory, StaffList list, Set<UserId> kept, Duration invitations)
+      throws IOException {
     Map<String, PersonRecord> unlisted = new LinkedHashMap<>();
     directory.forEach(person -> unlisted.put(person.getUser(), person));
     List<Step> steps = new ArrayList<>();

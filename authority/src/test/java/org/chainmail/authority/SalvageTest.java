@@ -8,10 +8,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.authority.Hospital.Keys;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Decree;
 import org.chainmail.protocol.Ed25519;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.Listing;
+import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.Rota;
@@ -21,7 +29,9 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.HandBack;
+import org.chainmail.wire.authority.Handovers;
 import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.DirectoryState;
 import org.junit.jupiter.api.AfterEach;
@@ -121,22 +131,140 @@ class SalvageTest {
     assertInForce(ann.certificate().subject());
   }
 
+  @Test
+  void aFirstRotaThatWasLostIsVoidOnceTheRoleIsListedAgain() throws IOException {
+    Rota lost = list("Renal", BEN);
+    restore();
+
+    Rota again = list("Renal", CY);
+
+    assertThat(again.serial()).isGreaterThan(lost.serial());
+    assertThat(directory().stands(lost)).isFalse();
+  }
+
+  @Test
+  void aListingSinceTheRestoreOutranksOneThatWasLost() throws Exception {
+    hospital.enrol("dan");
+    long lost = moveBenTo("ICU");
+    restore();
+
+    assertThat(moveBenTo("Renal")).isGreaterThan(lost);
+  }
+
+  @Test
+  void aLostRotaComesBackWithoutWhoeverHasLeftSince() throws IOException {
+    Rota lost = list("Renal", BEN, CY);
+    DirectoryChange.Builder held = restore();
+    hospital.operator().revokeLeaver(CY);
+
+    handBack(held);
+
+    assertThat(directory().decrees().rota(lost.role()).orElseThrow().people()).containsExactly(BEN);
+  }
+
+  @Test
+  void theNewestLostHandoverComesBackAndTheRecordGoesOnFromIt() throws IOException {
+    Handover lost = take(take(Head.ZERO).head());
+    handBack(restore());
+
+    Handover next = take(lost.head());
+
+    Handovers.Builder all = Handovers.newBuilder().setRole(role.name()).setBefore(Long.MAX_VALUE);
+    assertThat(
+            hospital
+                .ask(ann, AuthorityRequest.newBuilder().setHandovers(all))
+                .getSigned()
+                .getRecordsList())
+        .containsExactly(Protos.bytes(next.encode()), Protos.bytes(lost.encode()));
+  }
+
+  @Test
+  void aHandoverSinceTheRestoreOutranksAllThatWereLost() throws IOException {
+    Handover lost = take(take(Head.ZERO).head());
+    DirectoryChange.Builder held = restore();
+    Handover since = take(Head.ZERO);
+
+    handBack(held);
+
+    assertThat(since.serial()).isGreaterThan(lost.serial());
+    assertThat(directory().decrees().newestHandover(role).map(Handover::head))
+        .contains(since.head());
+  }
+
+  @Test
+  void aHandoverOfTheLastReleaseIsRankedByItsNumber() {
+    Handover.Request request =
+        Handover.Request.sign(role, new Head(6, Hash.ZERO), BEN, Optional.empty(), ann);
+    Encoder dated = new Encoder().raw(request.encode()).u64(1000);
+    byte[] signature =
+        hospital
+            .authority
+            .issuer()
+            .signingKey()
+            .sign(Purpose.HANDOVER_DATE, Purpose.HANDOVER_DATE.hash(dated.toBytes()));
+
+    Handover old = Handover.decode(dated.raw(signature).toBytes());
+
+    assertThat(old.serial()).isEqualTo(7);
+    assertThat(old.isAuthentic(hospital.authority.anchor().newTrust(Ed25519.fastest()))).isTrue();
+  }
+
+  @Test
+  void aLostDepartureTakesNothingFromSomeoneWhoHasSinceLeftAndReturned() throws Exception {
+    hospital.operator().revokeLeaver(CY);
+    DirectoryChange.Builder held = restore();
+    hospital.operator().revokeLeaver(CY);
+    hospital
+        .operator()
+        .draft(List.of(Order.newBuilder().setUser("cy").setReturning(true).build()))
+        .apply();
+    Certificate phone = hospital.enrol("cy");
+
+    handBack(held);
+
+    assertThat(directory().lists(phone)).isTrue();
+  }
+
+  @Test
+  void aLostDepartureIsNotSignedAgain() throws IOException {
+    hospital.operator().revokeLeaver(CY);
+
+    handBack(restore());
+
+    assertThat(directory().hasLeft(CY)).isTrue();
+    assertThat(directory().revocations(0)).filteredOn(Revocation::isDeparture).hasSize(1);
+  }
+
+  private long moveBenTo(String department) throws IOException {
+    Order order = Order.newBuilder().setUser("ben").setDepartment(department).build();
+    hospital.operator().draft(List.of(order)).apply();
+    return Listing.decode(directory().staff().find("ben").orElseThrow().listing().toByteArray())
+        .serial();
+  }
+
+  private Handover take(Head previous) throws IOException {
+    return hospital.authority.handOver(
+        Handover.Request.sign(role, previous, ann.certificate().subject(), Optional.empty(), ann));
+  }
+
+  private Rota list(String name, UserId... people) throws IOException {
+    ListRole.Builder order = ListRole.newBuilder().setName(name);
+    Stream.of(people).forEach(user -> order.addPeople(user.name()));
+    return hospital.operator().listRoles(List.of(order.build())).getFirst();
+  }
+
   private void assertInForce(UserId user) {
     RecordsPolicy policy = directory().decrees().policy().orElseThrow();
     Rota rota = directory().decrees().rota(role).orElseThrow();
     assertThat(policy.keeper()).contains(user);
     assertThat(rota.people()).containsExactly(user);
-    assertThat(List.of(policy.id(), rota.id())).noneMatch(directory()::isRevoked);
-    assertThat(policy.serial()).isGreaterThan(directory().replacedDecrees(RecordsPolicy.SUBJECT));
+    assertThat(List.<Decree>of(policy, rota)).allMatch(directory()::stands);
   }
 
   /** Makes the user the keeper, and the only one on the rota. */
   private Rota order(UserId user) throws IOException {
     hospital.operator().nameKeeper(Optional.of(user), false);
-    return hospital
-        .operator()
-        .listRoles(List.of(ListRole.newBuilder().setName("ICU").addPeople(user.name()).build()))
-        .getFirst();
+    return list("ICU", user);
   }
 
   /** Gives what a device held before. */

@@ -115,6 +115,7 @@ final class DeviceParts {
     background = new BackgroundWork(this, warrants);
     revocations.onLearned(background::sweep);
     revocations.onLost(lost -> lostRevocations.get().onLost(lost));
+    decrees.onLost(() -> lostRevocations.get().onDecreesLost());
     revocationWatch =
         new RevocationWatch(
             steps, revocations, directory, clock, setup.oldestRevocations(), events);

@@ -25,7 +25,7 @@ public record Duty(Rota rota, Optional<Handover> handover) {
   public boolean stillCounts(UserId user) {
     return lists(user)
         && rota.lapse()
-            .filter(it -> it.handover() == head().index() && it.users().contains(user))
+            .filter(it -> it.handover() == handoverSerial() && it.users().contains(user))
             .isEmpty();
   }
 
@@ -48,6 +48,11 @@ public record Duty(Rota rota, Optional<Handover> handover) {
     return backup().map(List::of).orElse(rota.people()).stream()
         .filter(user -> !firstCalled().contains(user))
         .toList();
+  }
+
+  /** 0 before the first. Unlike a handover's number, it is not used again after a restore. */
+  public long handoverSerial() {
+    return handover.map(Handover::serial).orElse(0L);
   }
 
   /** What the next handover must cite. */

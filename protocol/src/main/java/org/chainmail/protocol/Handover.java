@@ -5,8 +5,10 @@ import java.util.Optional;
 /**
  * One entry of a role's record: who holds it from now on. Someone on its rota signs it for one
  * position, and the authority, which takes one for each position, dates it.
+ *
+ * @param serial larger in each later handover of the role. Up to release 0.3.0 it was the position
  */
-public record Handover(Request request, long atMillis, byte[] signature) {
+public record Handover(Request request, long atMillis, long serial, byte[] signature) {
   /**
    * What its signer asks for.
    *
@@ -67,25 +69,30 @@ public record Handover(Request request, long atMillis, byte[] signature) {
     }
   }
 
-  public static Handover issue(Request request, long nowMillis, SigningKey authority) {
-    Hash digest = new Handover(request, nowMillis, new byte[0]).head().hash();
-    return new Handover(request, nowMillis, authority.sign(Purpose.HANDOVER_DATE, digest));
+  public static Handover issue(Request request, long nowMillis, long serial, SigningKey authority) {
+    Hash digest = new Handover(request, nowMillis, serial, new byte[0]).head().hash();
+    return new Handover(request, nowMillis, serial, authority.sign(Purpose.HANDOVER_DATE, digest));
   }
 
   public static Handover decode(byte[] bytes) {
-    return Decoder.whole(
-        bytes,
-        "handover",
-        in -> new Handover(Request.read(in), in.u64(), in.raw(Ed25519.SIGNATURE_BYTES)));
+    return Decoder.whole(bytes, "handover", Handover::read);
+  }
+
+  private static Handover read(Decoder in) {
+    Request request = Request.read(in);
+    long atMillis = in.u64();
+    byte[] signature = in.raw(Ed25519.SIGNATURE_BYTES);
+    long serial = in.hasMore() ? in.u64() : request.previous.index() + 1;
+    return new Handover(request, atMillis, serial, signature);
   }
 
   /** The record's head once this is in it. The first entry is number 1. */
   public Head head() {
-    return new Head(request.previous.index() + 1, Purpose.HANDOVER_DATE.hash(claims().toBytes()));
+    return new Head(request.previous.index() + 1, Purpose.HANDOVER_DATE.hash(withSerial(dated())));
   }
 
   public byte[] encode() {
-    return claims().raw(signature).toBytes();
+    return withSerial(dated().raw(signature));
   }
 
   public boolean isAuthentic(Trust trust) {
@@ -93,7 +100,11 @@ public record Handover(Request request, long atMillis, byte[] signature) {
         && request.isAuthentic(trust);
   }
 
-  private Encoder claims() {
+  private Encoder dated() {
     return new Encoder().raw(request.encode()).u64(atMillis);
+  }
+
+  private byte[] withSerial(Encoder out) {
+    return (serial == request.previous.index() + 1 ? out : out.u64(serial)).toBytes();
   }
 }

@@ -12,8 +12,8 @@ import java.util.Optional;
  */
 public record RecordsPolicy(
     long serial, Optional<UserId> keeper, boolean coversChats, byte[] signature)
-    implements Warrant {
-  /** Of the revocation of each policy that has been replaced. Serials count up from 1. */
+    implements Warrant, Decree {
+  /** Of the revocation of each policy that has been replaced. */
   public static final UserId SUBJECT = new UserId("@");
 
   public static RecordsPolicy issue(
@@ -67,8 +67,14 @@ public record RecordsPolicy(
   }
 
   /** The authority revokes this when it replaces the policy, so that no relay can pass it off. */
+  @Override
   public Hash id() {
     return Purpose.RECORDS_POLICY.hash(encode());
+  }
+
+  @Override
+  public UserId subject() {
+    return SUBJECT;
   }
 
   private Hash digest() {

@@ -5,6 +5,8 @@ import java.util.List;
 /**
  * The authority's word that a certificate is no longer good, or that a person has left. A
  * <em>departure</em> is in the revocation list so that a relay can no more hide it than the rest.
+ * So is a <em>supersession</em>, which voids a role's earlier rotas, or the earlier records
+ * policies, even those that a restored authority does not know of.
  */
 public record Revocation(Hash certificate, UserId subject, byte[] signature) {
   public static Revocation issue(Hash certificate, UserId subject, SigningKey authority) {
@@ -12,17 +14,31 @@ public record Revocation(Hash certificate, UserId subject, byte[] signature) {
     return new Revocation(certificate, subject, signature);
   }
 
-  /** {@code serial} tells the departures of someone who came back and left again. */
+  /** {@code serial} is larger in each later departure of someone who came back. */
   public static Revocation departure(UserId leaver, long serial, SigningKey authority) {
-    return issue(departureId(leaver, serial), leaver, authority);
+    return issue(id(Purpose.DEPARTURE, leaver, serial), leaver, authority);
+  }
+
+  /** Of everything about the subject that has a lower serial. */
+  public static Revocation supersession(UserId subject, long serial, SigningKey authority) {
+    return issue(id(Purpose.SUPERSESSION, subject, serial), subject, authority);
   }
 
   public boolean isDeparture() {
-    return certificate.equals(departureId(subject, certificate.d()));
+    return certificate.equals(id(Purpose.DEPARTURE, subject, serial()));
   }
 
-  private static Hash departureId(UserId leaver, long serial) {
-    Hash name = Purpose.DEPARTURE.hash(new Encoder().name(leaver.name()).toBytes());
+  public boolean isSupersession() {
+    return subject.isRole() && certificate.equals(id(Purpose.SUPERSESSION, subject, serial()));
+  }
+
+  /** Of a departure or a supersession. */
+  public long serial() {
+    return certificate.d();
+  }
+
+  private static Hash id(Purpose kind, UserId subject, long serial) {
+    Hash name = kind.hash(new Encoder().name(subject.name()).toBytes());
     return new Hash(name.a(), name.b(), name.c(), serial);
   }
 

@@ -20,10 +20,10 @@ public record Rota(
     long serial,
     Optional<Lapse> lapse,
     byte[] signature)
-    implements Warrant {
+    implements Warrant, Decree {
   public static final int MOST_PEOPLE = 200;
 
-  /** Those to whom a handover, by its number, no longer gives a place, though they are listed. */
+  /** Those to whom a handover, by its serial, no longer gives a place, though they are listed. */
   public record Lapse(long handover, List<UserId> users) {}
 
   public static Rota issue(
@@ -124,8 +124,14 @@ public record Rota(
   }
 
   /** The authority revokes this when it replaces the rota, so that no relay can pass it off. */
+  @Override
   public Hash id() {
     return Purpose.ROTA.hash(encode());
+  }
+
+  @Override
+  public UserId subject() {
+    return role;
   }
 
   private Hash digest() {

@@ -149,10 +149,11 @@ public final class DirectoryLookups {
     return requests.ask(
         Requests.NO_SHARD,
         DeviceFrame.newBuilder().setLookup(lookup),
-        reply -> onReply.accept(devices(reply, from, users)));
+        reply -> onReply.accept(devices(reply, from, users, withDecrees)));
   }
 
-  private Optional<List<Certificate>> devices(RelayFrame reply, long from, Set<UserId> users) {
+  private Optional<List<Certificate>> devices(
+      RelayFrame reply, long from, Set<UserId> users, boolean withDecrees) {
     Directory directory = reply.getDirectory();
     try {
       revocations.learn(
@@ -167,6 +168,7 @@ public final class DirectoryLookups {
     if (revocations.wantsMoreAfter(from)) {
       lookUp(Set.of(), _ -> {}); // The rest of a long list.
     }
+    decrees.missIn(directory, users, withDecrees);
     decrees.learn(directory);
     List<Certificate> devices =
         certified(directory).stream().filter(device -> users.contains(device.subject())).toList();

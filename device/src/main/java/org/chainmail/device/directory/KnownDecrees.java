@@ -16,7 +16,6 @@ import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.Handover;
-import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.RestoreNotice;
@@ -28,6 +27,7 @@ import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.Lookup;
 import org.chainmail.wire.relay.RoleDuty;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records policy, the restore notices and the on-call roles, as far as this device has been
@@ -50,6 +50,7 @@ public final class KnownDecrees {
   private final Map<UserId, Long> answeredAtMillis = new TreeMap<>();
   private final Set<UserId> asking = new TreeSet<>();
   private Optional<RecordsPolicy> policy = Optional.empty();
+  private Runnable onLost = () -> {};
 
   public KnownDecrees(
       Trust trust,
@@ -68,6 +69,11 @@ public final class KnownDecrees {
 
   public void load() {
     var _ = take(keptIn(store));
+  }
+
+  /** Runs whenever a node lacks a policy, a rota or a handover that this device holds. */
+  public void onLost(Runnable listener) {
+    onLost = listener;
   }
 
   public void learnFromOtherProcesses() {
@@ -91,7 +97,7 @@ public final class KnownDecrees {
   }
 
   public Optional<RecordsPolicy> policy() {
-    return policy.filter(it -> !revocations.isRevoked(it.id()));
+    return policy.filter(revocations::stands);
   }
 
   public Optional<RestoreNotice> notice(ConversationId conversation) {
@@ -117,7 +123,7 @@ public final class KnownDecrees {
 
   /** Empty also if the rota that this device holds has been replaced. */
   public Optional<Rota> rota(UserId role) {
-    return duty(role).map(Duty::rota).filter(rota -> !revocations.isRevoked(rota.id()));
+    return duty(role).map(Duty::rota).filter(revocations::stands);
   }
 
   public List<Duty> listing(UserId user) {
@@ -142,6 +148,7 @@ public final class KnownDecrees {
           reply -> {
             asking.remove(role);
             answeredAtMillis.put(role, steps.nowMillis());
+            missIn(reply.getDirectory(), Set.of(role), false);
             if (!learn(reply.getDirectory()) && rota(role).isEmpty()) {
               onNews.run();
             }
@@ -162,6 +169,46 @@ public final class KnownDecrees {
       onNews.run();
     }
     return changed;
+  }
+
+  /**
+   * Looks for what a restored authority may have lost, in the answer to a lookup.
+   *
+   * @param withDecrees whether it asked for the policy, and for the rotas that list those users
+   */
+  void missIn(Directory answer, Set<UserId> asked, boolean withDecrees) {
+    Map<UserId, Duty> told = new TreeMap<>();
+    try {
+      for (RoleDuty each : answer.getDutiesList()) {
+        Duty duty = decode(each);
+        told.put(duty.role(), duty);
+      }
+      boolean lacksPolicy =
+          withDecrees && policy().filter(it -> it.serial() > policySerial(answer)).isPresent();
+      if (lacksPolicy
+          || duties.values().stream()
+              .filter(
+                  held ->
+                      asked.contains(held.role())
+                          || (withDecrees && asked.stream().anyMatch(held::lists)))
+              .anyMatch(held -> isAhead(held, told.get(held.role())))) {
+        onLost.run();
+      }
+    } catch (MalformedException _) {
+      // It says nothing of the authority.
+    }
+  }
+
+  private static long policySerial(Directory answer) {
+    return answer.getRecordsPolicy().isEmpty()
+        ? 0
+        : RecordsPolicy.decode(answer.getRecordsPolicy().toByteArray()).serial();
+  }
+
+  private boolean isAhead(Duty held, @Nullable Duty told) {
+    return (told != null && held.handoverSerial() > told.handoverSerial())
+        || (revocations.stands(held.rota())
+            && (told == null || held.rota().serial() > told.rota().serial()));
   }
 
   /** For one that a search has found, or a handover that the authority has just taken. */
@@ -209,26 +256,36 @@ public final class KnownDecrees {
   }
 
   /** The newer rota and the newer handover, of those told and those held. */
-  private Optional<Duty> newer(RoleDuty told) {
-    Rota rota = Rota.decode(told.getRota().toByteArray());
-    Optional<Duty> held = duty(rota.role());
+  private Optional<Duty> newer(RoleDuty encoded) {
+    Duty told = decode(encoded);
+    Optional<Duty> held = duty(told.role());
     Optional<Handover> handover =
-        Optional.of(told.getHandover())
-            .filter(encoded -> !encoded.isEmpty())
-            .map(encoded -> Handover.decode(encoded.toByteArray()))
-            .filter(it -> it.head().index() > held.map(Duty::head).orElse(Head.ZERO).index())
-            .filter(it -> it.request().role().equals(rota.role()) && it.isAuthentic(trust))
+        told.handover()
+            .filter(it -> it.serial() > held.map(Duty::handoverSerial).orElse(0L))
+            .filter(it -> it.request().role().equals(told.role()) && it.isAuthentic(trust))
             .or(() -> held.flatMap(Duty::handover));
     return held.map(Duty::rota)
-        .filter(it -> it.serial() >= rota.serial())
-        .or(() -> Optional.of(rota).filter(it -> it.isAuthentic(trust)))
+        .filter(it -> it.serial() >= told.rota().serial())
+        .or(() -> Optional.of(told.rota()).filter(it -> it.isAuthentic(trust)))
         .map(it -> new Duty(it, handover));
   }
 
-  Decreed.Builder policyAndRotas() {
+  private static Duty decode(RoleDuty told) {
+    return new Duty(
+        Rota.decode(told.getRota().toByteArray()),
+        Optional.of(told.getHandover())
+            .filter(encoded -> !encoded.isEmpty())
+            .map(encoded -> Handover.decode(encoded.toByteArray())));
+  }
+
+  /** All but the restore notices, since the shards that a lost one names may be gone. */
+  Decreed.Builder toHandBack() {
     Decreed.Builder held = Decreed.newBuilder();
     policy.ifPresent(it -> held.setRecordsPolicy(Protos.bytes(it.encode())));
-    duties.values().forEach(duty -> held.addRotas(Protos.bytes(duty.rota().encode())));
+    for (Duty duty : duties.values()) {
+      held.addRotas(Protos.bytes(duty.rota().encode()));
+      duty.handover().ifPresent(it -> held.addHandovers(Protos.bytes(it.encode())));
+    }
     return held;
   }
 

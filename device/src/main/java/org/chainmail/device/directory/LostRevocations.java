@@ -13,8 +13,8 @@ import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.authority.HandBack;
 
 /**
- * Hands a restored authority the revocations that it has lost. Nothing is stored for that, because
- * every head that lacks them starts it again.
+ * Hands a restored authority the revocations and decrees that it has lost. Nothing is stored for
+ * that, because every head or answer that lacks them starts it again.
  */
 public final class LostRevocations {
   private static final int PER_REQUEST = 2000;
@@ -24,6 +24,7 @@ public final class LostRevocations {
   private final Task task;
   private final Backoff pause;
   private List<Revocation> owed = List.of();
+  private boolean owesDecrees;
   private boolean asking;
 
   public LostRevocations(Steps steps, KnownDecrees decrees, AuthorityAsker authority) {
@@ -40,20 +41,30 @@ public final class LostRevocations {
     }
   }
 
+  public void onDecreesLost() {
+    owesDecrees = true;
+    task.soon();
+  }
+
   private void handBackIfDue() {
-    if (asking || owed.isEmpty() || !pause.isReady()) {
+    if (asking || (owed.isEmpty() && !owesDecrees) || !pause.isReady()) {
       return;
     }
     int count = Math.min(owed.size(), PER_REQUEST);
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
     owed.subList(0, count).forEach(it -> change.addRevocations(Protos.bytes(it.encode())));
     if (count == owed.size()) {
-      change.setDecreed(decrees.policyAndRotas());
+      change.setDecreed(decrees.toHandBack());
     }
     asking = true;
     authority.ask(
         AuthorityRequest.newBuilder().setHandBack(HandBack.newBuilder().addChanges(change)),
-        Callback.of(_ -> onAnswer(count), _ -> onAnswer(0)));
+        Callback.of(_ -> onTaken(count), _ -> onAnswer(0)));
+  }
+
+  private void onTaken(int count) {
+    owesDecrees &= count < owed.size();
+    onAnswer(count);
   }
 
   private void onAnswer(int taken) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,9 +19,11 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.roster.RevocationNews;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Decree;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
+import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
 import org.chainmail.protocol.Trust;
@@ -53,6 +56,7 @@ public final class Revocations {
       MultimapBuilder.hashKeys(0).arrayListValues(1).build();
   private final Multimap<UserId, Revocation> departures =
       MultimapBuilder.hashKeys(0).arrayListValues(1).build();
+  private final Map<UserId, Long> supersededBelow = new HashMap<>(0);
   private final List<Revocation> unproven = new ArrayList<>(0);
   private final List<Revocation> list = new ArrayList<>(0);
   private Hash listHash = Hash.ZERO;
@@ -128,6 +132,20 @@ public final class Revocations {
     return byCertificate.containsKey(certificate);
   }
 
+  /** False once a later one has been signed. */
+  public boolean stands(Decree decree) {
+    return !isRevoked(decree.id()) && !isSuperseded(decree.subject(), decree.serial());
+  }
+
+  /** Up to release 0.3.0 policies were counted from 1, and only revoked by their ids. */
+  public boolean isPolicyReplaced(long serial) {
+    return isSuperseded(RecordsPolicy.SUBJECT, serial) || countOf(RecordsPolicy.SUBJECT) >= serial;
+  }
+
+  private boolean isSuperseded(UserId subject, long serial) {
+    return serial < supersededBelow.getOrDefault(subject, 0L);
+  }
+
   public Optional<Revocation> of(Hash certificate) {
     return Optional.ofNullable(byCertificate.get(certificate));
   }
@@ -160,12 +178,19 @@ public final class Revocations {
         .toList();
   }
 
-  /** The departures of members that a chain has not acted on. */
+  /**
+   * The departures of members that a chain has not acted on. Only each one's latest counts, since
+   * an earlier one may be handed back after a restore, when they have returned.
+   */
   public List<Revocation> departuresIn(Access access) {
     return departures.isEmpty()
         ? List.of()
         : access.members().keySet().stream()
-            .flatMap(user -> departures.get(user).stream())
+            .flatMap(
+                user ->
+                    departures.get(user).stream()
+                        .max(Comparator.comparingLong(Revocation::serial))
+                        .stream())
             .filter(access::awaitsDeparture)
             .limit(Limits.CARRIED_REVOCATIONS)
             .toList();
@@ -383,6 +408,9 @@ public final class Revocations {
 
   private void note(Revocation revocation) {
     learned.add(revocation);
+    if (revocation.isSupersession()) {
+      supersededBelow.merge(revocation.subject(), revocation.serial(), Math::max);
+    }
     // A retired spare key is listed again when its wraps are to go.
     if (byCertificate.put(revocation.certificate(), revocation) == null) {
       (revocation.isDeparture() ? departures : byUser).put(revocation.subject(), revocation);

@@ -36,7 +36,7 @@ final class RotaSeats {
             seat ->
                 access.isAdmin(seat.getKey())
                     || access.charter().isKeeper(seat.getKey())
-                    || !revocations.isRevoked(seat.getValue().id())
+                    || revocations.stands(seat.getValue())
                     || isListed(seat.getKey(), seat.getValue().role(), decrees));
     return seatedUnder.keySet();
   }

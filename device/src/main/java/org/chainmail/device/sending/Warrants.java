@@ -89,7 +89,7 @@ public record Warrants(
   public boolean awaitDecree(ConversationState state) {
     Access access = state.view().access();
     if (access.charter().guest().isPresent()
-        && revocations.countOf(RecordsPolicy.SUBJECT) >= access.charter().policy()) {
+        && revocations.isPolicyReplaced(access.charter().policy())) {
       return true;
     }
     return state
@@ -246,7 +246,7 @@ public record Warrants(
             .filter(rota -> rota.role().equals(role));
     return Stream.concat(decrees.rota(role).stream(), applied)
         .max(Comparator.comparingLong(Rota::serial))
-        .filter(rota -> !revocations.isRevoked(rota.id()))
+        .filter(revocations::stands)
         .or(() -> decrees.rota(role));
   }
 

@@ -3,6 +3,7 @@ package org.chainmail.lab.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.lab.client.Hospital.eventually;
 import static org.chainmail.lab.client.Hospital.found;
+import static org.chainmail.lab.client.Hospital.get;
 import static org.chainmail.lab.client.Hospital.saved;
 import static org.chainmail.lab.client.Hospital.summary;
 import static org.chainmail.lab.client.Hospital.texts;
@@ -12,12 +13,18 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.ListRole;
+import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -28,21 +35,138 @@ class RestoredAuthorityTest {
 
   @Test
   void devicesHandBackTheRevocationsThatTheBackupLacksAndGoOn() throws IOException {
-    LocalCluster cluster = hospital.cluster();
     Device ann = hospital.device("ann");
     Device ben = hospital.device("ben");
     UserId early = hospital.enrol("early").signer().certificate().subject();
     UserId late = hospital.enrol("late").signer().certificate().subject();
     Conversation ward = found(ann, ben);
     saved(ward.add(early));
-    Path file = cluster.authorityServer().dataDir().resolve("directory");
-    byte[] backup = Files.readAllBytes(file);
+    byte[] backup = Files.readAllBytes(file());
     hospital.order(authority -> authority.revokeLeaver(early));
     eventually(() -> !summary(ann, ward).members().containsKey(early));
     List.of(ann, ben).forEach(Device::suspend);
 
+    restore(backup);
+    // The two lists are now as long as each other.
+    hospital.order(authority -> authority.revokeLeaver(late));
+    List.of(ann, ben).forEach(Device::resume);
+
+    try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
+      eventually(() -> authority.person(early).orElseThrow().getLeft());
+      assertThat(authority.certificates(early)).isEmpty();
+    }
+    saved(ward.send("stop dose"));
+    assertThat(texts(ben, ward)).containsExactly("stop dose");
+  }
+
+  /** One restore serves every case, since it takes long. */
+  @Test
+  void whatIsOrderedAfterwardsOutranksWhatWasLostAndTheRestComesBack() throws IOException {
+    Device ada = hospital.device("ada");
+    Device ben = hospital.device("ben");
+    Device cleo = hospital.device("cleo");
+    Device rec = hospital.device("rec");
+    Device sue = hospital.device("sue");
+    UserId returner = hospital.enrol("back").signer().certificate().subject();
+    UserId retaken = list("retaken", ben, cleo);
+    UserId untouched = list("untouched", ben, cleo);
+    byte[] backup = Files.readAllBytes(file());
+    UserId relisted = list("relisted", ben);
+    UserId forgotten = list("forgotten", ben);
+    hospital.order(authority -> authority.nameKeeper(Optional.of(rec.user()), false));
+    hospital.order(authority -> authority.revokeLeaver(returner));
+    cleo.suspend();
+    for (UserId role : List.of(retaken, untouched, relisted, forgotten)) {
+      take(ben, role);
+      saved(get(ada.onCall().writeTo(role)).send("before"));
+    }
+    Conversation kept = found(ada, ben);
+    eventually(() -> summary(ada, kept).members().containsKey(rec.user()));
+    List.of(ada, ben, rec, sue).forEach(Device::suspend);
+
+    restore(backup);
+    list("relisted", cleo);
+    hospital.order(authority -> authority.nameKeeper(Optional.of(sue.user()), false));
+    hospital.order(authority -> authority.revokeLeaver(returner));
+    Order returns = Order.newBuilder().setUser(returner.name()).setReturning(true).build();
+    hospital.order(authority -> authority.draft(List.of(returns)).apply());
+    Device back = hospital.device("back");
+    cleo.resume();
+    Conversation ward = found(back, cleo);
+    take(cleo, retaken);
+    take(cleo, relisted);
+    List.of(ada, ben, rec, sue).forEach(Device::resume);
+
+    for (Device device : List.of(ada, ben, cleo)) {
+      eventually(
+          () ->
+              holders(device)
+                  .entrySet()
+                  .containsAll(
+                      Map.of(
+                              retaken,
+                              cleo.user(),
+                              relisted,
+                              cleo.user(),
+                              untouched,
+                              ben.user(),
+                              forgotten,
+                              ben.user())
+                          .entrySet()));
+    }
+    Conversation call = get(ada.onCall().writeTo(relisted));
+    saved(call.send("arrest in bed 4"));
+    assertThat(summary(ada, call).members()).doesNotContainKey(ben.user());
+    eventually(() -> summary(ada, call).members().containsKey(cleo.user()));
+    saved(kept.send("for the new keeper"));
+    assertThat(summary(ada, kept).members()).containsKey(sue.user()).doesNotContainKey(rec.user());
+    saved(cleo.conversation(ward.id()).send("welcome back"));
+    saved(ward.send("stop dose"));
+    hospital.order(authority -> authority.nameKeeper(Optional.empty(), false));
+  }
+
+  @Test
+  void aLostHandoverComesBackThoughNothingElseWasLost() throws IOException {
+    Device ben = hospital.device("ben");
+    UserId role = list("renal", ben);
+    byte[] backup = Files.readAllBytes(file());
+    take(ben, role);
+    ben.suspend();
+
+    restore(backup);
+    Device newcomer = hospital.device("newcomer");
+    ben.resume();
+
+    eventually(() -> ben.user().equals(holders(newcomer).get(role)));
+  }
+
+  private static Map<UserId, UserId> holders(Device device) {
+    Map<UserId, UserId> holders = new HashMap<>();
+    get(device.onCall().search("", 100))
+        .forEach(duty -> duty.holder().ifPresent(user -> holders.put(duty.role(), user)));
+    return holders;
+  }
+
+  private static void take(Device device, UserId role) {
+    get(device.onCall().handOver(role, device.user(), Optional.empty()));
+  }
+
+  private UserId list(String name, Device... people) throws IOException {
+    ListRole.Builder order = ListRole.newBuilder().setName(name);
+    Stream.of(people).forEach(device -> order.addPeople(device.user().name()));
+    try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
+      return authority.listRoles(List.of(order.build())).getFirst().role();
+    }
+  }
+
+  private Path file() {
+    return hospital.cluster().authorityServer().dataDir().resolve("directory");
+  }
+
+  private void restore(byte[] backup) throws IOException {
+    LocalCluster cluster = hospital.cluster();
     cluster.kill();
-    Files.write(file, backup);
+    Files.write(file(), backup);
     for (Server server : cluster.servers()) {
       if (!server.equals(cluster.authorityServer())) {
         MoreFiles.deleteRecursively(
@@ -50,15 +174,5 @@ class RestoredAuthorityTest {
       }
     }
     cluster.start();
-    // The two lists are now as long as each other.
-    hospital.order(authority -> authority.revokeLeaver(late));
-    List.of(ann, ben).forEach(Device::resume);
-
-    try (AuthorityClient authority = cluster.connectToAuthority()) {
-      eventually(() -> authority.person(early).orElseThrow().getLeft());
-      assertThat(authority.certificates(early)).isEmpty();
-    }
-    saved(ward.send("stop dose"));
-    assertThat(texts(ben, ward)).containsExactly("stop dose");
   }
 }

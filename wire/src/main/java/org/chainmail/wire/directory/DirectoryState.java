@@ -7,13 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Decree;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
@@ -42,7 +42,8 @@ public final class DirectoryState {
 
   private volatile Staff staff = new Staff();
   private volatile Decrees decrees = new Decrees();
-  private volatile Set<UserId> departed = ConcurrentHashMap.newKeySet();
+  private volatile Map<UserId, Long> departures = new ConcurrentHashMap<>();
+  private volatile Map<UserId, Long> supersessions = new ConcurrentHashMap<>();
   private volatile Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
   private final Map<Hash, byte[]> revoked = new ConcurrentHashMap<>();
   private volatile Map<UserId, List<Certificate>> retired = new ConcurrentHashMap<>();
@@ -57,7 +58,12 @@ public final class DirectoryState {
 
   /** Whether the revocation list holds a departure of this user. */
   public boolean hasDeparted(UserId user) {
-    return departed.contains(user);
+    return departures.containsKey(user);
+  }
+
+  /** The serial of their latest, or -1. */
+  public long lastDeparture(UserId user) {
+    return departures.getOrDefault(user, -1L);
   }
 
   /** Whether the user is a leaver now. */
@@ -92,13 +98,13 @@ public final class DirectoryState {
         .anyMatch(it -> ServerRole.of(it.role()).isPresent());
   }
 
-  /** How many rotas of a role, or how many records policies, have been revoked. */
-  public long replacedDecrees(UserId subject) {
-    return revocations(0).stream()
-        .filter(it -> it.subject().equals(subject))
-        .map(Revocation::certificate)
-        .distinct()
-        .count();
+  /** Rotas of a role, or records policies, with a lower serial than this have been replaced. */
+  public long supersededBelow(UserId subject) {
+    return supersessions.getOrDefault(subject, 0L);
+  }
+
+  public boolean stands(Decree decree) {
+    return !isRevoked(decree.id()) && decree.serial() >= supersededBelow(decree.subject());
   }
 
   public Staff staff() {
@@ -284,7 +290,8 @@ public final class DirectoryState {
     other.decrees.onNews(decrees.listener());
     staff = other.staff;
     decrees = other.decrees;
-    departed = other.departed;
+    departures = other.departures;
+    supersessions = other.supersessions;
     serversAndOperators = other.serversAndOperators;
     retired = other.retired;
     revocations = other.revocations;
@@ -346,7 +353,9 @@ public final class DirectoryState {
   private synchronized void revoke(Revocation revocation) {
     revocations.add(revocation.encode());
     if (revocation.isDeparture()) {
-      departed.add(revocation.subject());
+      departures.merge(revocation.subject(), revocation.serial(), Math::max);
+    } else if (revocation.isSupersession()) {
+      supersessions.merge(revocation.subject(), revocation.serial(), Math::max);
     }
     revoked.put(revocation.certificate(), revocations.getLast());
     revocationList = revocation.appendTo(revocationList);

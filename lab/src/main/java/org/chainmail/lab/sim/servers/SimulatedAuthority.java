@@ -157,7 +157,8 @@ public final class SimulatedAuthority {
   }
 
   public Handover handOver(Handover.Request request) {
-    Handover handover = Handover.issue(request, machine.wallMillis(), key);
+    Handover handover =
+        Handover.issue(request, machine.wallMillis(), request.previous().index() + 1, key);
     publish(
         DirectoryChange.newBuilder()
             .setDecreed(Decreed.newBuilder().addHandovers(Protos.bytes(handover.encode()))));

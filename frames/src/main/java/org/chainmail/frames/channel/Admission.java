@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Admission {
   /** Of the connection and its frames. What is signed or stored has a version of its own. */
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   public static final String PATH = "/chainmail";
 

@@ -39,14 +39,14 @@ class AdmissionTest {
   @Test
   void anUnknownVersionIsRefusedByNameAtEitherEnd() throws Disconnect {
     byte[] proof = Admission.prove(challenge, server, client);
-    proof[0] = 1;
+    proof[0] = 2;
     assertThatThrownBy(() -> Admission.check(proof, challenge, server, trust))
         .hasMessage(
-            "the client speaks protocol version 1, and its peer speaks 2: upgrade the older one");
-    challenge[0] = 3;
+            "the client speaks protocol version 2, and its peer speaks 3: upgrade the older one");
+    challenge[0] = 4;
     assertThatThrownBy(() -> Admission.prove(challenge, server, client))
         .hasMessage(
-            "the server speaks protocol version 3, and its peer speaks 2: upgrade the older one");
+            "the server speaks protocol version 4, and its peer speaks 3: upgrade the older one");
   }
 
   @Test

@@ -332,6 +332,8 @@ interface SearchResults {
   /** How many entries are left, and whether they need a connection that there is not. */
   unsearched: number;
   offline: boolean;
+  /** Whether the device had yet to catch up when the search began. */
+  behind: boolean;
 }
 
 interface OwnDevice {

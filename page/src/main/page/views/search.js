@@ -64,8 +64,11 @@ function messages() {
 }
 
 /** @param {SearchResults} results */
-function rest({ unsearched, offline, next }) {
+function rest({ unsearched, offline, behind, next }) {
   if (isSearchingFurther()) return "Searching further back…";
+  if (behind && !next)
+    return html`Some messages had not reached this device, and were not searched.
+      <button class="link" @click=${() => searchFor(search.text)}>Search again</button>`;
   const left =
     unsearched > 0
       ? `About ${counted(unsearched, "older message")} not searched yet.`

@@ -224,6 +224,10 @@ public final class DeviceCore {
     parts.readiness.whenCaughtUp(() -> result.accept(Done.DONE));
   }
 
+  public boolean isCaughtUp() {
+    return parts.readiness.isCaughtUp();
+  }
+
   /** Once those whom this device added or removed have had their keys made, or it is offline. */
   public void handOutKeys(Callback<Done> result) {
     parts.readiness.whenOthersAreServed(() -> result.accept(Done.DONE));

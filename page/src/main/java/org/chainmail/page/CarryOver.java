@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
@@ -12,7 +13,9 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.store.Notices;
 import org.chainmail.client.store.Outgoing;
+import org.chainmail.client.store.View;
 import org.chainmail.client.text.Legible;
+import org.chainmail.device.sending.Changes;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
@@ -55,9 +58,11 @@ final class CarryOver {
 
   private Leftovers leftovers() {
     List<String> notices =
-        Notices.in(store).stream()
-            .filter(notice -> notice.kind() == Notice.Kind.UNSENT)
-            .map(Notice::text)
+        Stream.concat(
+                Notices.in(store).stream()
+                    .filter(notice -> notice.kind() == Notice.Kind.UNSENT)
+                    .map(Notice::text),
+                store.openSends().stream().flatMap(send -> asDoubtfulChange(send).stream()))
             .toList();
     List<Draft> drafts = unfinished.drafts();
     List<WaitingMessage> messages = new ArrayList<>(unfinished.messages());
@@ -81,6 +86,18 @@ final class CarryOver {
       in.list(from -> WaitingMessage.read(from, LOCKED)).forEach(unfinished::put);
     }
     return this;
+  }
+
+  /** Nothing in a conversation shows that a removal did not happen. */
+  private Optional<String> asDoubtfulChange(Outgoing send) {
+    View view = store.view(send.conversation());
+    return Changes.unsent(send)
+        .filter(_ -> send.isPending())
+        .map(
+            change ->
+                "In “%s”, your change (%s) may NOT have been made before this computer locked. Check, and make it again if it was not."
+                    .formatted(view == null ? "" : view.title(), change.description()))
+        .map(Legible::line);
   }
 
   private static Optional<WaitingMessage> asWaiting(Outgoing send) {

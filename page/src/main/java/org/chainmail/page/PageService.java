@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.Subscription;
+import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.DeviceCore;
 
 /**
@@ -71,6 +72,23 @@ public final class PageService {
    */
   public void carryOver(StayStore store, List<byte[]> earlier, Consumer<Leftovers> onChanged) {
     new CarryOver(session, store, unfinished, updates::wake).start(earlier, onChanged);
+  }
+
+  /** For a user who signs out, in a step. What has left the device may land all the same. */
+  public void cancelUnsent(StayStore store) {
+    List.copyOf(unfinished.messages()).forEach(unfinished::remove);
+    for (Outgoing send : List.copyOf(store.openSends())) {
+      session.device().conversation(send.conversation()).cancel(send.id());
+    }
+  }
+
+  /** Warns readers of each message that landed although it was cancelled. In a step. */
+  public void explainOverruled(StayStore store) {
+    store.openSends().stream()
+        .map(Outgoing::conversation)
+        .distinct()
+        .toList()
+        .forEach(id -> session.device().conversation(id).explainOverruled());
   }
 
   /**

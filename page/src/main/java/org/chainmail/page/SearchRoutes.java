@@ -54,10 +54,15 @@ final class SearchRoutes {
 
   private MessageSearch start(String text) {
     Map<ConversationId, MessageSource> sources = new HashMap<>();
-    return new MessageSearch(
-        id -> sources.computeIfAbsent(id, _ -> device.conversation(id).history()),
-        device.conversations(),
-        text);
+    MessageSearch search =
+        new MessageSearch(
+            id -> sources.computeIfAbsent(id, _ -> device.conversation(id).history()),
+            device.conversations(),
+            text);
+    if (!device.isCaughtUp()) {
+      search.onDeviceBehind();
+    }
+    return search;
   }
 
   private MessageSearch resume(String token) {
@@ -120,9 +125,10 @@ final class SearchRoutes {
                 .map(summary -> summary.id().toString())
                 .toList(),
             hits,
-            next == null && search.unsearched() == 0,
+            next == null && search.unsearched() == 0 && !search.isBehind(),
             next,
             search.unsearched(),
+            search.isBehind(),
             search.needsRelay() && !session.isOnline()));
   }
 }

@@ -183,6 +183,7 @@ final class Shown {
       boolean complete,
       @Nullable String next,
       long unsearched,
+      boolean behind,
       boolean offline) {}
 
   record OwnDevice(

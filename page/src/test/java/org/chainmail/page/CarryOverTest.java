@@ -9,8 +9,10 @@ import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.host.SendWatcher;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,39 @@ class CarryOverTest extends WritingTest {
 
     assertThat(doctor.texts()).containsExactly("[urgent] stop dose");
     assertThat(left.worthKeeping()).isFalse();
+  }
+
+  @Test
+  void aChangeThatWasWaitingAtALockIsNotForgotten() {
+    nurse.cutOff();
+    nurse.inStep(
+        (device, _) ->
+            device
+                .conversation(ward)
+                .changeMembers(
+                    List.of(new UserId("nurse")), List.of(), device.newSendId(), SendWatcher.NONE));
+    assertThat(left.unsent()).isOne();
+
+    signIn();
+
+    nurse.inStep(
+        (device, _) ->
+            assertThat(device.notices())
+                .singleElement()
+                .matches(it -> it.text().contains("(remove nurse) may NOT have been made")));
+  }
+
+  @Test
+  void whatIsDiscardedAtSigningOutDoesNotGo() {
+    nurse.inStep((device, _) -> device.suspend());
+    send(1, "give 10 units", Map.of());
+
+    nurse.inStep((_, page) -> page.cancelUnsent(store));
+    nurse.inStep((device, _) -> device.resume());
+    hospital.pass(Duration.ofSeconds(3));
+
+    assertThat(outbox()).singleElement().asString().startsWith("refused");
+    assertThat(doctor.texts()).isEmpty();
   }
 
   @Test

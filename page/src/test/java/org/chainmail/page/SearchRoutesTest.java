@@ -33,6 +33,18 @@ class SearchRoutesTest extends WritingTest {
     assertThat(found.getBoolean("complete")).isFalse();
   }
 
+  @Test
+  void aDeviceThatHasNotCaughtUpDoesNotSayThatThereIsNoMatch() {
+    assertThat(search("penicillin").getBoolean("complete")).isTrue();
+    nurse.cutOff();
+    doctor.post(at + "send", Map.of("text", "allergic to penicillin", "seen", 0));
+
+    JsonObject found = search("penicillin");
+
+    assertThat(found.getBoolean("complete")).isFalse();
+    assertThat(found.getBoolean("behind")).isTrue();
+  }
+
   private JsonObject search(String text) {
     return nurse.get("search?seconds=1&text=" + URLEncoder.encode(text, StandardCharsets.UTF_8));
   }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Spans;
+import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Excerpt;
 import org.chainmail.frames.Folding;
@@ -63,6 +64,7 @@ public class MessageSearch {
   private int untouched;
   private int owedPages = LEAST_PAGES;
   private long locked;
+  private boolean behind;
 
   public MessageSearch(
       Function<ConversationId, MessageSource> sources, List<Summary> conversations, String typed) {
@@ -72,6 +74,11 @@ public class MessageSearch {
       conversations.forEach(it -> queue(new Cursor(it.id(), it.oldest(), it.shown())));
       locked = conversations.stream().mapToLong(it -> it.head().index() - it.shown()).sum();
     }
+    behind =
+        conversations.stream()
+            .map(Summary::status)
+            .anyMatch(
+                it -> it.missing().isPresent() || it.waitingFor().contains(Status.Wait.BACKLOG));
     untouched = onDevice.size();
   }
 
@@ -129,6 +136,16 @@ public class MessageSearch {
     return locked
         + onDevice.stream().mapToLong(cursor -> cursor.next + 1).sum()
         + onRelay.stream().mapToLong(cursor -> cursor.next + 1).sum();
+  }
+
+  /** For a device that may not have heard of every conversation, or of their newest messages. */
+  public synchronized void onDeviceBehind() {
+    behind = true;
+  }
+
+  /** Whether there may be messages that it does not even know of. */
+  public synchronized boolean isBehind() {
+    return behind;
   }
 
   public boolean matches(String title) {

@@ -71,6 +71,11 @@ public final class Readiness {
     return hasCaughtUp;
   }
 
+  /** Whether it is connected, and has taken in all that the relay listed. */
+  public boolean isCaughtUp() {
+    return relay.isOnline() && hasCaughtUp && !catchingUp;
+  }
+
   /** Whether what the relay pushes now was saved just now, and not while the device was away. */
   public boolean isListening() {
     return !catchingUp && !hasSlept() && steps.nowMillis() >= awakeAtMillis;

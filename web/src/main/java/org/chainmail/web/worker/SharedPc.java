@@ -146,6 +146,7 @@ final class SharedPc {
   private void end(Browser browser, BrowserHost host, PageService page, Call call) {
     if (call.request().json().flag("signOut")) {
       signedOut = true;
+      page.cancelUnsent(store);
       browser.forgetStay(nameOf(stay.signer()));
     }
     Runnable answer =
@@ -161,14 +162,15 @@ final class SharedPc {
         () ->
             host.device()
                 .whenReadyToClose(Callback.of(_ -> host.step(answer), _ -> host.step(answer)));
-    page.shareReadMarks(() -> onceSent(host, close));
+    page.shareReadMarks(() -> onceSent(host, page, close));
   }
 
-  private void onceSent(BrowserHost host, Runnable then) {
+  private void onceSent(BrowserHost host, PageService page, Runnable then) {
+    page.explainOverruled(store);
     if (store.withPendingSends().isEmpty()) {
       then.run();
     } else {
-      host.after(POLL, () -> onceSent(host, then));
+      host.after(POLL, () -> onceSent(host, page, then));
     }
   }
 }

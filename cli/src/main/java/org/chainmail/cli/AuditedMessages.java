@@ -48,8 +48,14 @@ final class AuditedMessages {
     private final List<Row> bearingOnEarlier = new ArrayList<>();
     private final Set<ConversationId> parts = new LinkedHashSet<>();
 
+    /** Each may be a correction of all that its author wrote before. */
+    private final Map<UserId, Row> lastUndisclosed = new HashMap<>();
+
     void add(Head head, Entry entry, Disclosure disclosure) {
       parts.add(entry.header().conversation());
+      if (entry.header().kind() == Kind.MESSAGE && isUndisclosed(entry, disclosure)) {
+        lastUndisclosed.put(entry.sender().subject(), new Row(head, entry, disclosure));
+      }
       if (entry.header().kind() == Kind.MESSAGE
           && citationIn(MessageBody.open(disclosure, entry))
               .filter(
@@ -91,6 +97,11 @@ final class AuditedMessages {
                 List.copyOf(survey.parts), cited -> Optional.ofNullable(later.get(cited.hash()))),
             _ -> Optional.empty());
     later.values().forEach(annotations::add);
+    survey.lastUndisclosed.values().forEach(row -> annotations.add(message(row)));
+  }
+
+  private static boolean isUndisclosed(Entry entry, Disclosure disclosure) {
+    return !entry.isErased() && disclosure.kind() == Disclosure.Kind.NOTHING;
   }
 
   /** In the order of the chain. */
@@ -171,7 +182,11 @@ final class AuditedMessages {
 
   private Message message(Row row) {
     Message.Legibility withoutLetter =
-        row.entry.isErased() ? Message.Legibility.ERASED : Message.Legibility.UNREADABLE;
+        row.entry.isErased()
+            ? Message.Legibility.ERASED
+            : isUndisclosed(row.entry, row.disclosure)
+                ? Message.Legibility.AWAITING_KEY
+                : Message.Legibility.UNREADABLE;
     Optional<Letter> letter = MessageBody.open(row.disclosure, row.entry);
     boolean miscorrects =
         citationIn(letter)

@@ -70,9 +70,11 @@ final class ExportCommand extends DeviceAction {
     if (!current) {
       tell(noAnswer() + " The file holds what this device has, and there may be newer messages.");
     }
+    boolean lacksKey =
+        (form.transcript || form.keys) && summary.status().waitingFor().contains(Status.Wait.KEY);
     return form.evidence
         ? Exit.DONE
-        : concludeShowing(conversation, current ? Exit.DONE : Exit.PENDING);
+        : concludeShowing(conversation, current && !lacksKey ? Exit.DONE : Exit.PENDING);
   }
 
   interface Writing<T, E extends Exception> {

@@ -15,7 +15,9 @@ import org.chainmail.client.content.ReadMark;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.content.ConversationReading;
+import org.chainmail.device.content.JoinedParts;
 import org.chainmail.device.content.MessageSource;
+import org.chainmail.device.content.Parts;
 import org.chainmail.device.content.TranscriptParts;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ExportParts;
@@ -88,14 +90,21 @@ public final class ConversationHistory implements MessageSource {
     return List.copyOf(active().state.view().keyring().keys().values());
   }
 
-  /** {@code time} words a Unix time. */
-  public TranscriptParts transcript(LongFunction<String> time) {
+  /** Of all the parts that this device has. {@code time} words a Unix time. */
+  public Parts transcript(LongFunction<String> time) {
     if (!active().state.exists()) {
       throw new MalformedException("there is no conversation " + id);
     }
+    List<ConversationId> held =
+        parts().stream().filter(it -> of(it).active().state.exists()).toList();
+    return new JoinedParts(held.stream().map(it -> of(it).transcriptAmong(held, time)).toList());
+  }
+
+  private TranscriptParts transcriptAmong(List<ConversationId> all, LongFunction<String> time) {
     return new TranscriptParts(
         parts.steps,
         summary(),
+        all,
         part -> parts.conversations.get(part).timeline(),
         new ConversationReading(parts.user(), this),
         parts.loadedColleagues(),

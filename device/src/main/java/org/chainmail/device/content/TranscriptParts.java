@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.chainmail.client.Item;
 import org.chainmail.client.MembershipChange;
 import org.chainmail.client.Message;
+import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Annotations;
 import org.chainmail.client.content.Caveats;
@@ -26,7 +27,7 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 
-/** A whole conversation as plain text, for people to read. It proves nothing by itself. */
+/** One part of a conversation as plain text, for people to read. It proves nothing by itself. */
 public final class TranscriptParts implements Parts {
 
   private static final int BATCH = 500;
@@ -41,6 +42,7 @@ public final class TranscriptParts implements Parts {
 
   private final Steps steps;
   private final Summary summary;
+  private final List<ConversationId> transcribed;
   private final Function<ConversationId, Timeline> timelines;
   private final ConversationReading reading;
   private final ColleagueLookups colleagues;
@@ -49,10 +51,11 @@ public final class TranscriptParts implements Parts {
   private Stage stage = Stage.FETCH;
   private long next;
 
-  /** {@code time} words a Unix time. */
+  /** {@code transcribed} has every part in the same file, and {@code time} words a Unix time. */
   public TranscriptParts(
       Steps steps,
       Summary summary,
+      List<ConversationId> transcribed,
       Function<ConversationId, Timeline> timelines,
       ConversationReading reading,
       ColleagueLookups colleagues,
@@ -60,6 +63,7 @@ public final class TranscriptParts implements Parts {
       LongFunction<String> time) {
     this.steps = steps;
     this.summary = summary;
+    this.transcribed = transcribed;
     this.timelines = timelines;
     this.reading = reading;
     this.colleagues = colleagues;
@@ -117,6 +121,12 @@ public final class TranscriptParts implements Parts {
 
   private String heading() {
     return "%s\nConversation %s\n".formatted(Legible.line(summary.title()), summary.id())
+        + summary
+            .predecessor()
+            .map(Control.Predecessor::conversation)
+            .filter(earlier -> !transcribed.contains(earlier))
+            .map("It continues %s, which this transcript does not hold.\n"::formatted)
+            .orElse("")
         + (summary.status().state().accuses()
             ? "WARNING: tampering was detected in this conversation.\n"
             : "")
@@ -131,9 +141,22 @@ public final class TranscriptParts implements Parts {
     next = items.isEmpty() ? Long.MAX_VALUE : items.getLast().index() + 1;
     if (next > summary.shown()) {
       stage = Stage.WHOLE;
-      text.append("\nEnd of transcript.\n");
+      text.append(omissions());
+      text.append(
+          summary.id().equals(transcribed.getLast())
+              ? "\nEnd of transcript.\n"
+              : "\nThe relay was restored here, and the numbers start again.\n\n");
     }
     return text.toString();
+  }
+
+  private String omissions() {
+    long last = summary.status().missing().map(Status.Missing::through).orElse(0L);
+    last = Math.max(last, summary.head().index());
+    return last > summary.shown()
+        ? "\nINCOMPLETE: this device lacks entries #%d to #%d, or their key.\n"
+            .formatted(summary.shown() + 1, last)
+        : "";
   }
 
   private String members() {

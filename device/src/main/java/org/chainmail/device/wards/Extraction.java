@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.chainmail.client.Extracted;
 import org.chainmail.client.Item;
 import org.chainmail.client.Letter;
@@ -33,6 +35,7 @@ import org.chainmail.device.link.CallerRequests;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
@@ -160,9 +163,18 @@ public final class Extraction implements Parts {
                         .end()
                         .ifPresentOrElse(
                             this::onRangeFound,
-                            () -> result.fail("no message there is of those dates"));
+                            () -> result.fail("no message there is of those dates" + otherParts()));
                   }
                 }));
+  }
+
+  private String otherParts() {
+    Summary summary = active().summary();
+    return Stream.concat(
+            summary.predecessor().map(Control.Predecessor::conversation).stream(),
+            summary.successor().stream())
+        .map(other -> "; part of this conversation lies in " + other + ", so try that")
+        .collect(Collectors.joining());
   }
 
   private void onRangeFound(Spans.Span span) {

@@ -169,12 +169,9 @@ class VersionsModelTest {
     }
 
     private void checkTranscriptsAndExtracts(List<Message> versions) throws IOException {
-      StringBuilder transcripts = new StringBuilder();
-      for (ConversationId part : partsOn(nurse)) {
-        byte[] text = whole(nurse, it -> it.conversation(part).history().transcript(_ -> "when"));
-        transcripts.append(new String(text, UTF_8));
-      }
-      List<String> entries = List.of(transcripts.toString().split("\n#"));
+      ConversationId newest = partsOn(nurse).getLast();
+      byte[] text = whole(nurse, it -> it.conversation(newest).history().transcript(_ -> "when"));
+      List<String> entries = List.of(new String(text, UTF_8).split("\n#"));
       for (Message version : versions) {
         assertThat(entries)
             .filteredOn(entry -> entry.contains(" " + words(version) + "\n"))

@@ -160,7 +160,7 @@ final class ConversationFinder {
               .formatted(name, Joiner.on(", ").join(found.members().keySet()), found.id()));
     }
     Conversation conversation = device.conversation(found.id());
-    return writes && !caughtUp && found.title().equals(name)
+    return !caughtUp && found.title().equals(name)
         ? conversation.requiringTitle(name)
         : conversation;
   }
@@ -196,7 +196,7 @@ final class ConversationFinder {
     } catch (ExecutionException _) {
       return Optional.empty(); // The relay no longer has it for this user.
     }
-    return Optional.of(writes ? conversation.requiringTitle(last.title()) : conversation);
+    return Optional.of(conversation.requiringTitle(last.title()));
   }
 
   /** Whether no conversation that the user has taken part in or read has that name. */

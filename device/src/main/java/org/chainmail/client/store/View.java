@@ -47,8 +47,11 @@ public record View(
     return chain.head();
   }
 
-  /** The newest that an admin gave it, or until this device can read that, the first. */
+  /** The newest that an admin gave it. Empty without its key: another may now have the old one. */
   public String title() {
+    if (rename().filter(last -> !keyring.has(last.epoch())).isPresent()) {
+      return "";
+    }
     return rename().flatMap(it -> Sealing.openTitle(keyring.keys(), it)).orElse(keyring.title());
   }
 
@@ -58,7 +61,7 @@ public record View(
 
   /** Whether it has no title and two members at most, besides a records keeper. */
   public boolean isChat() {
-    return chosenMembers().size() <= 2 && title().isEmpty();
+    return chosenMembers().size() <= 2 && keyring.title().isEmpty() && rename().isEmpty();
   }
 
   /** Without a records keeper who is there only as that. */

@@ -2,6 +2,7 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
@@ -10,7 +11,9 @@ import org.chainmail.client.SendId;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.ConversationCore;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
 
 /** A send goes only into a conversation that still has the title that it was addressed to. */
@@ -58,6 +61,22 @@ class AddressedByTitleTest extends RestorableWard {
     settle();
 
     assertThat(texts()).containsExactly("stop the infusion");
+  }
+
+  @Test
+  void aDeviceThatLacksTheKeyToANewTitleDoesNotGoByTheOldOne() {
+    nurse.run(DeviceCore::suspend);
+    change(doctor, new Control.Members(List.of(sister.user()), List.of()));
+    rename();
+    List<String> titles = new ArrayList<>();
+    nurse.run(
+        it -> {
+          it.resume();
+          it.conversation(ward).catchUp(Callback.of(now -> titles.add(now.title()), _ -> {}));
+        });
+    settle();
+
+    assertThat(titles).singleElement().isIn("", "Gone");
   }
 
   private void restoreAndResume() {

@@ -56,7 +56,9 @@ public sealed interface Control {
     /** What a founding binds the successor to. */
     public enum Terms {
       NONE,
-      /** For an admin's. Its shard takes no other with the same predecessor and admins. */
+      /**
+       * For an admin's. Its shard then takes none from its members that makes its founder an admin.
+       */
       SOLE,
       /** It also starts under a legal hold. */
       SOLE_AND_HELD,

@@ -16,7 +16,7 @@ import java.util.Set;
  * @param appointments in order, the changes of members that made the order's author an admin, and
  *     the release's author the keeper. They show what no relay could vouch for
  * @param receipt covers the order, and so says that those rights still stood
- * @param release the keeper's lifting of a hold that stood at the restore
+ * @param release the keeper's lifting of a hold that stood at the restore, in any later part
  * @param notice of the part's restore, if there is no founding to carry one
  */
 public record LateErasure(
@@ -155,18 +155,7 @@ public record LateErasure(
   }
 
   private boolean leadsToReceipt(Trust trust) {
-    ConversationId reached = part();
-    for (Entry founding : foundings) {
-      if (!founding.isFounding()
-          || !founding.isAuthentic(founding.headAfter(Head.NONE), trust)
-          || !(Control.of(founding) instanceof Control.Found found)
-          || found.notice().isEmpty()
-          || !found.predecessor().orElseThrow().conversation().equals(reached)) {
-        return false;
-      }
-      reached = founding.header().conversation();
-    }
-    return reached.equals(receipt.conversation())
+    return LateSeat.leadFrom(part(), foundings, trust).equals(Optional.of(receipt.conversation()))
         && notice.map(it -> it.shard() == part().shard() && it.isAuthentic(trust)).orElse(true);
   }
 
@@ -182,7 +171,9 @@ public record LateErasure(
         .filter(
             it ->
                 comesAfter(old, it)
-                    && it.isUnder(receipt, trust)
+                    && (it.entry.header().conversation().equals(receipt.conversation())
+                        ? it.isUnder(receipt, trust)
+                        : it.isSigned(trust))
                     && it.isFrom(keepers, old.access()))
         .filter(it -> Control.of(it.entry).equals(new Control.Hold(false)))
         .isPresent();
@@ -190,7 +181,7 @@ public record LateErasure(
 
   public byte[] encode() {
     Encoder out = new Encoder();
-    out.list(foundings, (entry, o) -> entry.header().conversation().write(o).blob(entry.encode()));
+    out.list(foundings, LateSeat::write);
     order
         .write(receipt.write(out.list(appointments, Placed::write)))
         .optional(release, Placed::write);
@@ -204,7 +195,7 @@ public record LateErasure(
         "late erasure",
         in ->
             new LateErasure(
-                in.list(d -> Entry.decode(ConversationId.read(d), d.blob())),
+                in.list(LateSeat::read),
                 in.list(Placed::read),
                 Receipt.read(in),
                 Placed.read(in),

@@ -54,6 +54,11 @@ public final class Sealing {
     return sealed.length > UNTITLED_BYTES && sealed.length != UNTITLED_BYTES + Hash.BYTES;
   }
 
+  /** Whether a successor's box is as long as one with earlier keys and no title. */
+  public static boolean mayHoldOnlyKeys(byte[] sealed) {
+    return (sealed.length - UNTITLED_BYTES) % Hash.BYTES == 0;
+  }
+
   public static Optional<EpochSecrets> openEpoch(EpochKey key, byte[] sealed) {
     // A member's nonsense is unreadable, and nothing worse.
     return MalformedException.orEmpty(

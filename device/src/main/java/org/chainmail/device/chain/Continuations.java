@@ -3,8 +3,6 @@ package org.chainmail.device.chain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
@@ -12,6 +10,7 @@ import org.chainmail.client.store.View;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Entry;
 
 /** The successors that admins have founded by hand, among this device's conversations. */
 public final class Continuations {
@@ -30,12 +29,16 @@ public final class Continuations {
         .findFirst();
   }
 
-  /** Anyone can cite a predecessor, and so can an admin who was put out in lost entries. */
   static boolean isFoundedByAdmin(ConversationId successor, View old, DeviceStore store) {
+    return store.entries(successor, 0, 0).stream()
+        .anyMatch(first -> isFromAdmin(first.entry(), old, store));
+  }
+
+  /** Anyone can cite a predecessor, and so can an admin who was put out in lost entries. */
+  public static boolean isFromAdmin(Entry first, View old, DeviceStore store) {
     WitnessedLosses lost = WitnessedLosses.of(old.id(), store);
     long head = old.head().index();
-    return store.entries(successor, 0, 0).stream()
-        .map(StoredEntry::entry)
+    return Stream.of(first)
         .filter(founding -> !old.access().revoked().contains(founding.header().device()))
         .map(founding -> founding.sender().subject())
         .filter(user -> !lost.demotedAfter(head).contains(user))
@@ -53,12 +56,11 @@ public final class Continuations {
             .map(Citing::successor)
             .filter(other -> !other.equals(own) && other.shard() == own.shard())
             .flatMap(other -> store.entries(other, 0, 0).stream())
-            .map(first -> (Control.Found) Control.of(first.entry()))
-            .anyMatch(rival -> rival.terms().isSole() && admins(rival).equals(admins(found)));
-  }
-
-  private static Set<Control.Seat> admins(Control.Found found) {
-    return found.members().stream().filter(Control.Seat::admin).collect(Collectors.toSet());
+            .map(StoredEntry::entry)
+            .filter(rival -> ((Control.Found) Control.of(rival)).terms().isSole())
+            .anyMatch(
+                rival ->
+                    found.members().contains(new Control.Seat(rival.sender().subject(), true)));
   }
 
   static void onFounded(ConversationId id, Control.Predecessor cited, DeviceStore store) {

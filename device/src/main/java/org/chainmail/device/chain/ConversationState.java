@@ -227,9 +227,13 @@ public final class ConversationState {
     return shared.isRestored.test(id) && !view().standing().isForked();
   }
 
-  /** See {@link OldChain#unexamined}. */
+  /** An earlier part of which the device must learn more before it seals or grants anything. */
   public Optional<ConversationId> unexaminedPart() {
-    return OldChain.unexamined(view(), user(), shared.store);
+    return examinations().awaitedBefore(view());
+  }
+
+  public Examinations examinations() {
+    return new Examinations(user(), shared.store);
   }
 
   /** The index before which a verified order erases bodies, on this chain or in a successor. */
@@ -240,6 +244,15 @@ public final class ConversationState {
   public boolean isMember() {
     Access access = view().access();
     return access.isMember(user()) && !access.revoked().contains(device());
+  }
+
+  /** Whether the relay owes it every entry: as a member, or as one seated after a restore. */
+  public boolean readsAll() {
+    return isMember() || wasJoinedLater();
+  }
+
+  public boolean wasJoinedLater() {
+    return isRestored() && OldChain.wasJoinedLater(view(), user(), shared.store);
   }
 
   /** Whether there is anything to show: a chain, a founding on its way, or word of a chain. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.View;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
@@ -71,6 +72,14 @@ public record KnownSuccessor(
   /** Whether the device has met no founding that continues it, sound or not. */
   public boolean isOpen() {
     return successor.isEmpty() && claims.isEmpty() && !refuted;
+  }
+
+  /**
+   * The successor, or while the device has nothing to check them by, the first that claims to be.
+   */
+  public Optional<ConversationId> likeliest(View old) {
+    return successor.or(
+        () -> claims.stream().map(Claim::id).findFirst().filter(_ -> old.chain().isEmpty()));
   }
 
   /** The successor first, and then those that it has displaced. */

@@ -52,19 +52,17 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
         .isPresent();
   }
 
-  /**
-   * An earlier part of which the device has yet to learn all that it can. Until then it seals and
-   * grants nothing. Whoever was added only later knows of none, and was added by one who had asked.
-   */
-  public static Optional<ConversationId> unexamined(
-      View successor, UserId user, DeviceStore store) {
-    return of(successor, store)
-        .filter(it -> successor.access().isFoundingMember(user) || !it.old.chain().isEmpty())
-        .flatMap(
-            it ->
-                WitnessedLosses.of(it.old.id(), store).complete()
-                    ? unexamined(it.old, user, store)
-                    : Optional.of(it.old.id()));
+  /** Whether a user was seated in a later part, and so reads all of this one. */
+  static boolean wasJoinedLater(View old, UserId user, DeviceStore store) {
+    return KnownSuccessor.of(old.id(), store)
+        .likeliest(old)
+        .map(store::view)
+        .filter(next -> isNewcomer(user, next) || wasJoinedLater(next, user, store))
+        .isPresent();
+  }
+
+  public static boolean isNewcomer(UserId user, View successor) {
+    return successor.access().isMember(user) && !successor.access().isFoundingMember(user);
   }
 
   /** Whether sends that were queued in an earlier part have yet to move on. */

@@ -21,15 +21,17 @@ import org.chainmail.protocol.Warrant;
  * @param knownThrough the highest index that the device has heard of and lacked
  * @param complete whether it has asked the witness since, and has all that the relay would give
  * @param holdIndex of the newest legal hold that the witness has shown, or 0
+ * @param unanswered whether it would be complete, but that no witness answered
  */
 public record WitnessedLosses(
     List<Warrant.LostRemoval> removals,
     List<Demotion> demotions,
     long knownThrough,
     boolean complete,
-    long holdIndex) {
+    long holdIndex,
+    boolean unanswered) {
   private static final WitnessedLosses UNASKED =
-      new WitnessedLosses(List.of(), List.of(), 0, false, 0);
+      new WitnessedLosses(List.of(), List.of(), 0, false, 0, false);
   private static final String NOTE = "losses/";
 
   public record Demotion(long index, UserId user) {}
@@ -42,7 +44,7 @@ public record WitnessedLosses(
   public static void onHeardOf(ConversationId old, long index, DeviceStore store) {
     WitnessedLosses known = of(old, store);
     if (index > known.knownThrough) {
-      new WitnessedLosses(known.removals, known.demotions, index, false, known.holdIndex)
+      new WitnessedLosses(known.removals, known.demotions, index, false, known.holdIndex, false)
           .save(old, store);
     }
   }
@@ -61,16 +63,25 @@ public record WitnessedLosses(
       }
     }
     return new WitnessedLosses(
-        List.copyOf(removed.values()), List.copyOf(demoted), knownThrough, complete, holdIndex);
+        List.copyOf(removed.values()),
+        List.copyOf(demoted),
+        knownThrough,
+        complete,
+        holdIndex,
+        unanswered);
   }
 
   public WitnessedLosses completed() {
-    return new WitnessedLosses(removals, demotions, knownThrough, true, holdIndex);
+    return new WitnessedLosses(removals, demotions, knownThrough, true, holdIndex, false);
+  }
+
+  public WitnessedLosses withoutAnswer() {
+    return new WitnessedLosses(removals, demotions, knownThrough, complete, holdIndex, true);
   }
 
   public WitnessedLosses withHoldAt(long index) {
     return new WitnessedLosses(
-        removals, demotions, knownThrough, complete, Math.max(holdIndex, index));
+        removals, demotions, knownThrough, complete, Math.max(holdIndex, index), unanswered);
   }
 
   /** Once the device holds an entry itself, the chain says whether it still stands. */
@@ -85,7 +96,8 @@ public record WitnessedLosses(
   public void save(ConversationId old, DeviceStore store) {
     Encoder out = new Encoder().list(removals, Warrant::write);
     out.list(demotions, (each, o) -> each.user.write(o.u64(each.index)));
-    store.putNote(NOTE + old, out.u64(knownThrough).bool(complete).u64(holdIndex).toBytes());
+    store.putNote(
+        NOTE + old, out.u64(knownThrough).bool(complete).u64(holdIndex).bool(unanswered).toBytes());
   }
 
   private static WitnessedLosses read(Decoder in) {
@@ -94,6 +106,7 @@ public record WitnessedLosses(
         in.list(d -> new Demotion(d.u64(), UserId.read(d))),
         in.u64(),
         in.bool(),
-        in.hasMore() ? in.u64() : 0);
+        in.hasMore() ? in.u64() : 0,
+        in.hasMore() && in.bool());
   }
 }

@@ -31,6 +31,7 @@ import org.chainmail.device.sending.SendingServices;
 import org.chainmail.device.step.Task;
 import org.chainmail.device.syncing.ErasureScout;
 import org.chainmail.device.syncing.Fetcher;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -92,6 +93,7 @@ public final class ActiveConversation
   private @Nullable RosterCheck rosterCheck;
   private @Nullable RevocationDating dating;
   private @Nullable Grants grants;
+  private @Nullable EarlierParts earlierParts;
   private @Nullable Task nextPage;
   private boolean receiving;
   private boolean catchingUp;
@@ -153,8 +155,10 @@ public final class ActiveConversation
     considerUpkeep();
     receiving |= state.roster().awaitsRevocationList();
     receiving |= dateRevocations();
+    takeKeysFromSuccessor();
     announcer.recallLocked();
     receiving |= keys.seek();
+    receiving |= openEarlierParts();
     boolean awaitsDating = state.view().awaitsDating();
     if (!awaitsDating) {
       announcer.announce();
@@ -176,6 +180,7 @@ public final class ActiveConversation
             || (dating != null && dating.isAsking())
             || keys.isWorthAwaiting()
             || keys.isAsking()
+            || (earlierParts != null && earlierParts.areOnTheirWay())
             || announcer.isPaused();
     if (farBehind != gap.isWide()) {
       farBehind = !farBehind;
@@ -203,6 +208,28 @@ public final class ActiveConversation
       fetcher.closeGap();
     }
     return loading || gap.isOpen();
+  }
+
+  private void takeKeysFromSuccessor() {
+    if (state.isRestored()) {
+      KnownSuccessor.of(state.id(), state.store())
+          .likeliest(state.view())
+          .map(all::view)
+          .ifPresent(keys::takeFrom);
+    }
+  }
+
+  /** False while there is nothing to do. */
+  private boolean openEarlierParts() {
+    Charter.Restored restored = state.view().access().charter().restored().orElse(null);
+    if (restored == null) {
+      return false;
+    }
+    if (earlierParts == null) {
+      earlierParts =
+          new EarlierParts(this, all, catchUp, device.summaries().decrees()::noticesVersion);
+    }
+    return earlierParts.advance(restored.predecessor());
   }
 
   /** False while there is nothing to ask. */
@@ -281,18 +308,23 @@ public final class ActiveConversation
    */
   boolean hasFalseSuccessor() {
     KnownSuccessor known = KnownSuccessor.of(state.id(), state.store());
-    boolean turnedAway =
-        known.claims().isEmpty()
-            && known
-                .founding()
-                .flatMap(own -> all.get(own).outboxInUse())
-                .filter(Outbox::isFrozen)
-                .isPresent();
+
     return known
         .successor()
         .map(all::view)
         .map(next -> LostRights.in(next, state.store()).isBeyondRepair())
-        .orElse(known.refuted() || turnedAway);
+        .orElseGet(() -> known.refuted() || isTurnedAway());
+  }
+
+  /** Whether the relay says that it has a successor, and has shown this user none. */
+  public boolean isTurnedAway() {
+    KnownSuccessor known = KnownSuccessor.of(state.id(), state.store());
+    return known.claims().isEmpty()
+        && known
+            .founding()
+            .flatMap(own -> all.get(own).outboxInUse())
+            .filter(Outbox::isFrozen)
+            .isPresent();
   }
 
   /** Has whatever the authority's word calls for posted, without waiting for a send. */
@@ -465,7 +497,10 @@ public final class ActiveConversation
   }
 
   private void examineEarlierParts() {
-    state.unexaminedPart().ifPresent(old -> device.features().restorer().examine(old, state.id()));
+    state
+        .unexaminedPart()
+        .or(() -> state.examinations().incompleteBefore(state.view()))
+        .ifPresent(old -> device.features().restorer().examine(old, state.id()));
   }
 
   public Outbox outbox() {

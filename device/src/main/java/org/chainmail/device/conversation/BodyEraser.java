@@ -137,7 +137,7 @@ public record BodyEraser(
             && next.map(conversations::view)
                 .filter(it -> LostHolds.hasHoldEntry(it, store))
                 .isEmpty();
-    return !state.isMember() || (!lacksHold && (next.isPresent() || kept.of(Kind.FOUND).isEmpty()));
+    return !state.readsAll() || (!lacksHold && (next.isPresent() || kept.of(Kind.FOUND).isEmpty()));
   }
 
   private void eraseDue(ConversationId id, Runnable then) {

@@ -264,6 +264,11 @@ public final class HeadFindings implements Chains {
   }
 
   @Override
+  public boolean wasJoinedLater(ConversationId conversation) {
+    return conversations.get(conversation).state.wasJoinedLater();
+  }
+
+  @Override
   public void forked(Evidence evidence) {
     conversations.review(evidence.conversation()).state.freeze(evidence);
   }

@@ -12,7 +12,6 @@ import org.chainmail.client.heads.Confirmation;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.chain.WitnessedLosses;
 import org.chainmail.device.content.Partners;
 import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.directory.RevocationWatch;
@@ -157,7 +156,7 @@ public record Summaries(
     }
     if (outbox.filter(Outbox::isBusy).isPresent()
         && (state.unexaminedPart().isPresent()
-            || (state.isRestored() && !WitnessedLosses.of(state.id(), state.store()).complete()))) {
+            || (state.isRestored() && !state.examinations().mayLeave(state.id())))) {
       waits.add(Status.Wait.WITNESS);
     }
     if (conversation.awaitsWitness()) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.StoredChain;
@@ -78,7 +79,13 @@ final class Witnessing {
     Optional<RosterProof> successor =
         index >= 0
             ? Optional.empty()
-            : KnownSuccessor.of(id, store).successor().flatMap(next -> proof(next, 0));
+            : KnownSuccessor.of(id, store)
+                .successor()
+                .or(
+                    () ->
+                        Optional.ofNullable(conversations.view(id))
+                            .flatMap(old -> Continuations.of(old, store)))
+                .flatMap(next -> proof(next, 0));
     return Stream.concat(own, successor.stream()).toList();
   }
 
@@ -162,7 +169,7 @@ final class Witnessing {
     }
     Ruling own = Ruling.provedBy(proof, subject);
     return kept.rulings().stream().anyMatch(ruling -> ruling.covers(own))
-        || kept.of(own.kind()).size() >= PostLimits.SUCCESSORS;
+        || kept.rulings().stream().filter(own::isLike).count() >= PostLimits.SUCCESSORS;
   }
 
   private Optional<RosterProof> proof(ConversationId id, long index) {

@@ -23,6 +23,11 @@ public interface Chains {
   /** The verified head's index, or -1. Called very often, so it must not load the conversation. */
   long headIndex(ConversationId conversation);
 
+  /** Whether it was restored, and the user reads it by a seat in a later part. */
+  default boolean wasJoinedLater(ConversationId conversation) {
+    return false;
+  }
+
   /** Whether a new device knows of it, and has not asked the relay for it yet. */
   default boolean awaitsItsTurn(ConversationId conversation) {
     return false;

@@ -188,7 +188,11 @@ final class Examiner {
       chains.forked(evidence);
     } else if (through > chains.headIndex(receipt.conversation())) {
       // An honest relay refuses an outsider, so only a member is owed the entries.
-      boolean owed = admitted || (chain != null && chain.access().isMember(self.subject()));
+      boolean owed =
+          admitted
+              || (chain != null
+                  && (chain.access().isMember(self.subject())
+                      || chains.wasJoinedLater(receipt.conversation())));
       if (owed && receipt.isAuthentic(trust)) {
         chains.behind(receipt, through);
       }
@@ -221,7 +225,7 @@ final class Examiner {
 
   List<Ruling> rulingsIn(ConversationId conversation, Dossier dossier) {
     return dossier.getRulingsList().stream()
-        .limit(PostLimits.SUCCESSORS + PostLimits.RULINGS)
+        .limit(2 * PostLimits.SUCCESSORS + PostLimits.RULINGS)
         .flatMap(
             proof ->
                 MalformedException.orEmpty(() -> Optional.of(Ruling.provedBy(proof, conversation)))

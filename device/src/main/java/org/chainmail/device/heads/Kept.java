@@ -9,8 +9,13 @@ import org.chainmail.protocol.Kind;
 public record Kept(List<RosterChange> removals, List<Ruling> rulings) {
   public static final Kept NOTHING = new Kept(List.of(), List.of());
 
+  /** Without those that are {@linkplain #byHand by hand}. */
   public List<Ruling> of(Kind kind) {
-    return rulings.stream().filter(ruling -> ruling.kind() == kind).toList();
+    return rulings.stream().filter(ruling -> ruling.kind() == kind && !ruling.isByHand()).toList();
+  }
+
+  public List<Ruling> byHand() {
+    return rulings.stream().filter(Ruling::isByHand).toList();
   }
 
   /** The index of the newest legal hold, or -1. */

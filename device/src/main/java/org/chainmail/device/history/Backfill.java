@@ -162,7 +162,7 @@ public final class Backfill {
       if (!stored.entry().isErased()) {
         continue;
       }
-      boolean unordered = stored.index() >= erasedBefore && state.isMember();
+      boolean unordered = stored.index() >= erasedBefore && state.readsAll();
       if (stored.entry().header().kind() != Kind.MESSAGE
           || (unordered && gap.isCurrent() && failures.failures() > 2)) {
         throw new BrokenChain(stored.index(), Fault.MISSING_BODY);

@@ -206,7 +206,8 @@ public final class Join {
     }
     Access access = newer.state().access();
     long erased = whole.page().lastErased();
-    if (erased >= access.erasedBefore() && access.isMember(state.user())) {
+    if (erased >= access.erasedBefore()
+        && (access.isMember(state.user()) || state.wasJoinedLater())) {
       // The order may have come after this join began, and a read from the start will tell.
       gap.abandonJoin();
       return;

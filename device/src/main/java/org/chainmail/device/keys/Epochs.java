@@ -113,10 +113,10 @@ public final class Epochs {
 
   /** Only the founding record gives the title, since any member can open a later epoch. */
   static Keyring afterFoundingKey(Keyring keyring, Keyring.Founding founding, EpochKey key) {
-    return keyring
-        .with(key)
-        .withTitle(
-            Sealing.openEpoch(key, founding.sealed()).map(Sealing.EpochSecrets::title).orElse(""));
+    Optional<Sealing.EpochSecrets> secrets = Sealing.openEpoch(key, founding.sealed());
+    List<EpochKey> earlier = secrets.map(Sealing.EpochSecrets::earlierKeys).orElse(List.of());
+    return withEarlierKeys(keyring.with(key), key, earlier)
+        .withTitle(secrets.map(Sealing.EpochSecrets::title).orElse(""));
   }
 
   /** Whether this device has taken all that it can from the keys that it holds. */

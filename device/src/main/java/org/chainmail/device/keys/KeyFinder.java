@@ -172,6 +172,13 @@ public final class KeyFinder {
     events.onNewKey();
   }
 
+  /** Takes the keys that this restored conversation's successor has brought. */
+  public void takeFrom(View successor) {
+    for (EpochKey key : EarlierKeys.brought(state.view(), successor)) {
+      state.put(state.view().with(KeyProof.withUnproved(state.view().keyring(), key)));
+    }
+  }
+
   /** As many of the epochs whose keys are missing as one request can name. */
   public List<Hash> newestMissing() {
     Keyring keyring = state.view().keyring();

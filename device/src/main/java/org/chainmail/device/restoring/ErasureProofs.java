@@ -31,16 +31,32 @@ record ErasureProofs(ActiveConversations conversations) {
   LateErasure ofSuccessorsOrder(StoredEntry order, List<Entry> foundings, ConversationId part) {
     ConversationState holder = stateOf(order.entry());
     StoredChain chain = chainOf(holder);
-    Optional<StoredEntry> release =
+    Optional<LateErasure.Placed> release =
         conversations.get(part).state.view().access().charter().held()
-            ? holder.lastOf(Kind.HOLD, chain.firstIndex(), order.index())
+            ? holder
+                .lastOf(Kind.HOLD, chain.firstIndex(), order.index())
+                .map(it -> placed(it, chain))
+                .or(() -> lastHoldIn(foundings.subList(0, foundings.size() - 1)))
             : Optional.empty();
     return new LateErasure(
         foundings,
         appointments(order, Lists.transform(foundings, this::stateOf)),
         chain.receipt(),
         placed(order, chain),
-        release.map(it -> placed(it, chain)));
+        release);
+  }
+
+  /** Placed or lifted, in the newest of these parts that has one. */
+  private Optional<LateErasure.Placed> lastHoldIn(List<Entry> foundings) {
+    return foundings.reversed().stream()
+        .map(this::stateOf)
+        .flatMap(
+            part ->
+                part
+                    .lastOf(Kind.HOLD, part.view().origin().oldest(), part.view().head().index())
+                    .stream())
+        .findFirst()
+        .map(stored -> placed(stored, List.of()));
   }
 
   /** The part's own furthest order, if it is among the entries from an index on. */

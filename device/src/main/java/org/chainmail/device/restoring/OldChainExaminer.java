@@ -8,6 +8,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.View;
+import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.chain.WitnessedLosses;
 import org.chainmail.device.conversation.ActiveConversation;
@@ -78,7 +79,9 @@ final class OldChainExaminer {
   }
 
   private void onWitnessed(ConversationId id, Optional<Kept> shown) {
-    if (shown.isEmpty() && heads.hasWitness()) {
+    boolean unanswered = shown.isEmpty() && heads.hasWitness();
+    if (unanswered
+        && (WitnessedLosses.of(id, store).unanswered() || KnownSuccessor.of(id, store).isOpen())) {
       steps.task(() -> release(id)).in(steps.jittered(RETRY_MILLIS));
       return;
     }
@@ -98,7 +101,7 @@ final class OldChainExaminer {
             return false;
           }
           // In the next step, since a successor reads the old view from the store.
-          steps.task(() -> complete(id, losses.knownThrough())).in(0);
+          steps.task(() -> complete(id, losses.knownThrough(), unanswered)).in(0);
           return true;
         });
   }
@@ -115,10 +118,10 @@ final class OldChainExaminer {
     }
   }
 
-  private void complete(ConversationId id, long askedThrough) {
+  private void complete(ConversationId id, long askedThrough, boolean unanswered) {
     WitnessedLosses losses = WitnessedLosses.of(id, store);
     if (losses.knownThrough() == askedThrough) {
-      losses.completed().save(id, store);
+      (unanswered ? losses.withoutAnswer() : losses.completed()).save(id, store);
     }
     release(id);
   }

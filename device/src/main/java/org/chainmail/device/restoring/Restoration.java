@@ -2,14 +2,17 @@ package org.chainmail.device.restoring;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Origin;
 import org.chainmail.client.store.View;
@@ -30,6 +33,8 @@ import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.Kept;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.device.keys.EarlierKeys;
+import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.step.Steps;
@@ -53,6 +58,7 @@ import org.chainmail.wire.relay.Directory;
 public final class Restoration implements ActiveConversation.Restorer {
 
   private static final long RETRY_MILLIS = 1000;
+  private static final long ADMISSION_MILLIS = 60_000;
 
   private final ActiveConversations conversations;
   private final Steps steps;
@@ -66,6 +72,7 @@ public final class Restoration implements ActiveConversation.Restorer {
 
   private final Successors successors;
   private final Set<ConversationId> preparing = new HashSet<>(0);
+  private final Map<ConversationId, Long> turnedAwayAtMillis = new HashMap<>(0);
 
   public Restoration(
       ActiveConversations conversations,
@@ -197,7 +204,7 @@ public final class Restoration implements ActiveConversation.Restorer {
   @Override
   public void carryOn(ActiveConversation old) {
     ConversationId id = old.state.id();
-    if (!WitnessedLosses.of(id, store).complete()) {
+    if (!old.state.examinations().mayLeave(id)) {
       examiner.examine(id, id);
       return;
     }
@@ -211,7 +218,22 @@ public final class Restoration implements ActiveConversation.Restorer {
       // The relay may list one that was founded after an earlier restore.
       readiness.whenCaughtUp(
           () -> heads.kept(id, Long.MAX_VALUE, kept -> onWitnessAsked(id, kept)));
+    } else if (isLeftOut(old)) {
+      old.outbox().refuseAll(Refusal.NOT_A_MEMBER);
     }
+  }
+
+  /**
+   * A rival's founding that seats the user is on its way, and an admin may be about to add them.
+   */
+  private boolean isLeftOut(ActiveConversation old) {
+    ConversationId id = old.state.id();
+    if (!old.isTurnedAway() || !readiness.hasCaughtUp()) {
+      turnedAwayAtMillis.remove(id);
+      return false;
+    }
+    long since = turnedAwayAtMillis.computeIfAbsent(id, _ -> steps.nowMillis());
+    return steps.nowMillis() - since >= ADMISSION_MILLIS;
   }
 
   private boolean lacksSuccessor(KnownSuccessor known) {
@@ -227,10 +249,16 @@ public final class Restoration implements ActiveConversation.Restorer {
         answer.orElse(Kept.NOTHING).of(Kind.FOUND).stream()
             .filter(founding -> founding.receipt().conversation().shard() != shard)
             .toList();
+    View old = conversations.get(id).state.view();
+    List<Ruling> byHand =
+        answer.orElse(Kept.NOTHING).byHand().stream()
+            .filter(founding -> Continuations.isFromAdmin(founding.entry(), old, store))
+            .toList();
     if (!earlier.isEmpty()) {
       steps.task(() -> revive(conversations.get(id), earlier)).in(0);
     } else if (answer.isPresent() || !heads.hasWitness()) {
-      steps.task(() -> tryToFound(conversations.get(id))).in(0);
+      byHand.forEach(founding -> handBack(founding, conversations.get(id)));
+      steps.task(() -> tryToFound(conversations.get(id), !byHand.isEmpty())).in(0);
     }
   }
 
@@ -238,18 +266,8 @@ public final class Restoration implements ActiveConversation.Restorer {
   private void revive(ActiveConversation old, List<Ruling> foundings) {
     boolean seated = false;
     for (Ruling founding : foundings) {
-      ConversationId next = founding.receipt().conversation();
       seated |= Seats.usersAddedBy(Control.of(founding.entry())).contains(old.state.user());
-      old.state
-          .requests()
-          .ask(
-              next.shard(),
-              LostEntries.showing(
-                  founding.receipt(),
-                  founding.previous(),
-                  List.of(founding.entry()),
-                  founding.path()),
-              _ -> conversations.get(next).gap.refresh());
+      handBack(founding, old);
     }
     KnownSuccessor known = KnownSuccessor.of(old.state.id(), store);
     if (!seated && lacksSuccessor(known)) {
@@ -258,7 +276,22 @@ public final class Restoration implements ActiveConversation.Restorer {
     }
   }
 
-  private void tryToFound(ActiveConversation old) {
+  private void handBack(Ruling founding, ActiveConversation old) {
+    ConversationId next = founding.receipt().conversation();
+    old.state
+        .requests()
+        .ask(
+            next.shard(),
+            LostEntries.showing(
+                founding.receipt(),
+                founding.previous(),
+                List.of(founding.entry()),
+                founding.path()),
+            _ -> conversations.get(next).gap.refresh());
+  }
+
+  /** {@code continued} says that the witness knows of a successor that an admin founded by hand. */
+  private void tryToFound(ActiveConversation old, boolean continued) {
     ConversationState state = old.state;
     if (old.gap.isRolledBack()) {
       // By a node's word, which may be out of date or false.
@@ -278,9 +311,11 @@ public final class Restoration implements ActiveConversation.Restorer {
     }
     RestoreNotice notice = successors.noticeFor(view).orElse(null);
     String title = titleOf(view).orElse(null);
-    if (lacksSuccessor(known) && Continuations.of(view, store).isPresent()) {
+    boolean removed = lost.stream().anyMatch(removal -> removal.removed().contains(state.user()));
+    if (lacksSuccessor(known)
+        && (removed || continued || Continuations.of(view, store).isPresent())) {
       if (OldChainExaminer.hasAllItCanGet(old) && !old.outbox().endThoseThatStay()) {
-        old.outbox().refuseAll(Refusal.CONTINUED);
+        old.outbox().refuseAll(removed ? Refusal.NOT_A_MEMBER : Refusal.CONTINUED);
       }
       return;
     }
@@ -291,7 +326,6 @@ public final class Restoration implements ActiveConversation.Restorer {
         || state.roster().awaitsRevocationList()
         || title == null
         || !state.isMember()
-        || lost.stream().anyMatch(removal -> removal.removed().contains(state.user()))
         || seats.stream().noneMatch(seat -> seat.user().equals(state.user()))) {
       return;
     }
@@ -302,9 +336,13 @@ public final class Restoration implements ActiveConversation.Restorer {
             Hash.ZERO,
             Optional.of(notice),
             asGuest ? Control.Predecessor.Terms.KEEPER_FIRST : Control.Predecessor.Terms.NONE);
+    List<EpochKey> earlier = EarlierKeys.of(view).stream().limit(Epochs.MOST_EARLIER_KEYS).toList();
     Founding founding =
         Founding.of(
-            new NewConversation(title, seats, Optional.of(cited)), state.self(), steps.secrets());
+            new NewConversation(title, seats, Optional.of(cited)),
+            earlier,
+            state.self(),
+            steps.secrets());
     // A departure that the old chain had not acted on must still drop its leaver.
     List<Revocation> carried =
         revocations.ofNewcomers(seats, Access.NONE).stream()

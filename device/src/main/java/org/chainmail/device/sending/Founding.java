@@ -18,6 +18,15 @@ public record Founding(String title, EpochKey key, Control.Found draft) {
   /** Throws a {@code MalformedException} for what no chain would take. */
   public static Founding of(
       NewConversation conversation, Certificate founder, RandomGenerator secrets) {
+    return of(conversation, List.of(), founder, secrets);
+  }
+
+  /** For a successor, which passes on the keys of the part before it. */
+  public static Founding of(
+      NewConversation conversation,
+      List<EpochKey> earlier,
+      Certificate founder,
+      RandomGenerator secrets) {
     Map<UserId, Control.Seat> seats = new LinkedHashMap<>();
     // After a restore the founder is whoever came first, and gains nothing by it.
     if (conversation.predecessor().flatMap(Control.Predecessor::notice).isEmpty()) {
@@ -28,7 +37,7 @@ public record Founding(String title, EpochKey key, Control.Found draft) {
     byte[] sealed =
         Sealing.sealEpoch(
             key,
-            new Sealing.EpochSecrets(Optional.of(founder.id()), conversation.title(), List.of()),
+            new Sealing.EpochSecrets(Optional.of(founder.id()), conversation.title(), earlier),
             secrets);
     Control.Found draft =
         new Control.Found(

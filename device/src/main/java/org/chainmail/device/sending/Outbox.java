@@ -366,7 +366,7 @@ public final class Outbox {
       task.soon();
     } else if (SendOutcomes.isFounding(sends.getFirst())) {
       abandonFounding();
-    } else if (!state.isMember() && !state.view().chain().isEmpty()) {
+    } else if (!state.readsAll() && !state.view().chain().isEmpty()) {
       refuseOutsider();
     } else if (adopted || outcomes.hasTicket(sends.getFirst().id())) {
       task.in(OTHER_PARTS_MILLIS);

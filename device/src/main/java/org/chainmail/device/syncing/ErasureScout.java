@@ -97,9 +97,7 @@ public final class ErasureScout {
       end();
       return;
     }
-    if (claimedBefore > erased
-        && state.isRestored()
-        && ahead.state().access().isMember(state.user())) {
+    if (claimedBefore > erased && state.isRestored() && readsAll()) {
       // An entry that came back since may have voided the order. No node has those bodies then, and
       // a device that stopped here could never write in the successor.
       state.brokenLink(new BrokenChain(erased, Fault.MISSING_BODY));
@@ -107,7 +105,7 @@ public final class ErasureScout {
       end();
       return;
     }
-    if (ahead.state().access().isMember(state.user()) || ahead.state().head().index() < erased) {
+    if (readsAll() || ahead.state().head().index() < erased) {
       if (!gap.isClosed() && !state.isRestored()) {
         throw new BrokenChain(erased, Fault.MISSING_BODY);
       }
@@ -118,6 +116,10 @@ public final class ErasureScout {
     // The order may lie past this user's removal. The messages will show as unreadable.
     intake.allowErasure(ahead.state().head().index() + 1, false);
     end();
+  }
+
+  private boolean readsAll() {
+    return ahead.state().access().isMember(state.user()) || state.wasJoinedLater();
   }
 
   /** A restore may have taken the order since, and with it the erasure or the entry itself. */

@@ -31,7 +31,7 @@ public final class PostLimits {
   /** In one report. */
   public static final int RULINGS = 4;
 
-  /** Of one conversation. An honest relay takes one for each restore. */
+  /** Of one conversation, and as many again by hand. An honest relay takes one for each restore. */
   public static final int SUCCESSORS = 8;
 
   private PostLimits() {}

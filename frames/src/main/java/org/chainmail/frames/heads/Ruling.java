@@ -17,7 +17,7 @@ import org.chainmail.wire.witness.RosterProof;
 
 /**
  * A saved entry that must outlast a restore, other than a change of members: a legal hold, an order
- * to erase, or the founding of a restored conversation's successor.
+ * to erase, or the founding of a successor.
  *
  * @param path from the entry to the receipt's root
  */
@@ -30,7 +30,7 @@ public record Ruling(Head previous, Entry entry, List<Hash> path, Receipt receip
     return switch (Control.of(entry)) {
       case Control.Hold(boolean held) when held -> Optional.of(entry.header().conversation());
       case Control.Erase _ -> Optional.of(entry.header().conversation());
-      case Control.Found found when found.notice().isPresent() && entry.isFounding() ->
+      case Control.Found found when entry.isFounding() ->
           found.predecessor().map(Control.Predecessor::conversation);
       default -> Optional.empty();
     };
@@ -67,6 +67,16 @@ public record Ruling(Head previous, Entry entry, List<Hash> path, Receipt receip
 
   public Kind kind() {
     return entry.header().kind();
+  }
+
+  /** Whether it founds a successor without a restore notice, as anyone can. */
+  public boolean isByHand() {
+    return Control.of(entry) instanceof Control.Found found && found.notice().isEmpty();
+  }
+
+  /** Whether both count towards one limit. */
+  public boolean isLike(Ruling other) {
+    return kind() == other.kind() && isByHand() == other.isByHand();
   }
 
   /** Whether it makes the other needless. */

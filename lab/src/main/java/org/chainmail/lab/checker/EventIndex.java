@@ -115,6 +115,13 @@ public final class EventIndex {
         .toList();
   }
 
+  /** Whether an entry of a later part added the user. A seat in its founding is not enough. */
+  boolean wasAddedLater(String user, String part) {
+    return partsOfWard(part).stream()
+        .filter(later -> !later.equals(part) && partsThrough(later).contains(part))
+        .anyMatch(later -> chain(later).isAddedAfter(user, 0));
+  }
+
   /** Whether some part of its ward has been continued twice. */
   boolean hasRivalSuccessors(String conversation) {
     return partsOfWard(conversation).stream()

@@ -259,6 +259,7 @@ final class LivenessRules {
         .anyMatch(
             part ->
                 heldALostEntry(ledger, sending.device(), part)
+                    || wasRemovedInALostEntry(ledger, user, part, by)
                     || LongStream.rangeClosed(lastSeen(sending, part), ledger.newestBy(part, by))
                         .anyMatch(index -> !ledger.chain(part).isMember(user, index)));
   }
@@ -270,6 +271,16 @@ final class LivenessRules {
 
   private static long lastSeen(Sending sending, String part) {
     return part.equals(sending.conversation()) ? sending.seen() : 0;
+  }
+
+  /** Only the witness had it. Whatever successor there is shows that it was true. */
+  private static boolean wasRemovedInALostEntry(
+      EventIndex ledger, String user, String part, long by) {
+    List<String> later = partsFrom(ledger, part).filter(it -> !it.equals(part)).toList();
+    return ledger.closedAt(part).isPresent()
+        && ledger.newestBy(part, by) > ledger.chain(part).headIndex()
+        && (later.isEmpty()
+            || later.stream().anyMatch(it -> !ledger.chain(it).isAlwaysMember(user)));
   }
 
   /** It may have been a removal. */

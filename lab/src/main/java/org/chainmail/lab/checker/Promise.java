@@ -91,7 +91,9 @@ public enum Promise {
     FinalChain chain = ledger.chain(shown.conversation());
     String user = ledger.userOf(shown.device());
     // An entry that the relay has lost is for another rule.
-    return chain.mayRead(user, shown.index()) || shown.index() > chain.headIndex();
+    return chain.mayRead(user, shown.index())
+        || shown.index() > chain.headIndex()
+        || ledger.wasAddedLater(user, shown.conversation());
   }
 
   private static Stream<String> each(EventIndex ledger, Class<? extends Observation> type) {

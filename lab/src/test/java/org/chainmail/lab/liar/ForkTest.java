@@ -224,7 +224,7 @@ class ForkTest extends Story {
     compare(alice, bob);
     awaitEvidence(alice, bob);
     Send founding = get(in(alice).continueInSuccessor());
-    saved(founding);
+    inForce(alice, founding);
     ward = founding.conversation().id();
 
     get(in(bob).catchUp());

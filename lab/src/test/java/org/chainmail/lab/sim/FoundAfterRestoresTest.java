@@ -284,7 +284,7 @@ class FoundAfterRestoresTest extends SimulatedWard {
     world.runFor(SendOptions.DEFAULT.expiry());
 
     Optional<Outcome> outcome = ask(agency, it -> it.outcome(id));
-    assertThat(outcome).contains(new Outcome.Refused(Refusal.EXPIRED));
+    assertThat(outcome).contains(new Outcome.Refused(Refusal.NOT_A_MEMBER));
     world.runFor(Duration.ofSeconds(20));
     int asked = agency.requests();
     world.runFor(Duration.ofMinutes(1));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
@@ -41,6 +42,23 @@ class HoldsAfterRestoreTest extends DisasterWard {
     assertThat(outcomeOf(sister, new Control.Erase(3))).isEqualTo(ON_HOLD);
     post(nurse, Content.of("we go on"));
     assertThat(wordsOn(doctor)).containsExactly("evidence", "we go on");
+  }
+
+  @Test
+  void aHoldThatWasLiftedStaysLiftedThroughASecondRestore() {
+    long index = held(doctor, "evidence").index();
+    outcomeOf(keeper, new Control.Hold(true));
+    restoreAndGoOn();
+    assertThat(outcomeOf(keeper, new Control.Hold(false))).isInstanceOf(Outcome.Saved.class);
+    restoreAndGoOn();
+
+    assertThat(outcomeOf(sister, new Control.Erase(index + 1))).isInstanceOf(Outcome.Saved.class);
+
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+    assertThat(messagesOn(tablet))
+        .map(Message::legibility)
+        .containsExactly(Message.Legibility.ERASED);
   }
 
   @Test

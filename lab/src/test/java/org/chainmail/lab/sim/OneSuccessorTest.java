@@ -17,6 +17,8 @@ import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a restore a ward has one successor, whatever its admins do by hand. */
 class OneSuccessorTest extends DisasterWard {
@@ -58,6 +60,22 @@ class OneSuccessorTest extends DisasterWard {
   }
 
   @Test
+  void aWardThatWasContinuedByHandSinceTheBackupGetsNoSecondSuccessor() {
+    List<Long> backup = relay.backUp();
+    suspend(doctor, nurse);
+    foundCitingTheWard(sister);
+    switchOff(sister);
+    restore(backup);
+    wake(doctor);
+
+    post(doctor, Content.of("stop dose"));
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.CONTINUED));
+    assertThat(partsOn(doctor)).containsExactly(ward);
+    assertThat(doctor.recorder().heardOf()).hasSize(2);
+  }
+
+  @Test
   void anOutsiderWhoCitesTheWardStopsNothing() {
     SimulatedDevice outsider = enrol("porter");
     settle();
@@ -80,8 +98,9 @@ class OneSuccessorTest extends DisasterWard {
     settle();
   }
 
-  @Test
-  void ofTwoSuccessorsThatAreFoundedAtOnceTheRelayTakesOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ofTwoSuccessorsThatAreFoundedAtOnceTheRelayTakesOne(boolean withTheSameAdmins) {
     Control.Predecessor cited =
         new Control.Predecessor(
             ward,
@@ -89,14 +108,15 @@ class OneSuccessorTest extends DisasterWard {
             Hash.ZERO,
             Optional.empty(),
             Control.Predecessor.Terms.SOLE);
-    NewConversation byHand =
-        new NewConversation(
-            "Ward 7",
-            Stream.of(sister, doctor, nurse).map(it -> new Control.Seat(it.user(), true)).toList(),
-            Optional.of(cited));
-
-    List.of(sister, doctor)
-        .forEach(admin -> admin.run(it -> it.found(byHand, it.newSendId(), noted())));
+    for (SimulatedDevice admin : List.of(sister, doctor)) {
+      List<Control.Seat> seats =
+          List.of(
+              new Control.Seat(sister.user(), true),
+              new Control.Seat(doctor.user(), true),
+              new Control.Seat(nurse.user(), withTheSameAdmins || admin.equals(sister)));
+      NewConversation byHand = new NewConversation("Ward 7", seats, Optional.of(cited));
+      admin.run(it -> it.found(byHand, it.newSendId(), noted()));
+    }
     settle();
 
     assertThat(outcomes).hasSize(2).containsOnlyOnce(new Outcome.Refused(Refusal.CONTINUED));

@@ -64,7 +64,6 @@ class ReadingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "what the newcomer reads")
   void aNewcomerReadsWhatCameBeforeTheRestore() {
     send(doctor, "allergic to penicillin");
     restore(relay.backUp());

@@ -8,6 +8,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Payload;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Status;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
@@ -58,7 +59,6 @@ class SendingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "her send has ended")
   void aMemberWhoIsLeftOutOfTheSuccessorIsToldSo() {
     SimulatedDevice agency = enrol("agency");
     List<Long> backup = relay.backUp();
@@ -77,7 +77,6 @@ class SendingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "her send is refused")
   void aSenderWhoseRemovalTheRestoreTookIsToldSo() {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);
@@ -118,14 +117,34 @@ class SendingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "a send while the witness is down")
+  void aNewDeviceGoesByItsOwnersWordWhileTheWitnessIsDown() {
+    goOnFrom(relay.backUp());
+    site.witnesses().forEach(witness -> witness.machine().kill());
+
+    assertThat(soonAfterSending(enrol("sister"))).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void aNewDeviceDoesNotGoByOneColleagueWhoMayHaveBeenRemoved() {
+    goOnFrom(relay.backUp());
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+
+    assertThat(soonAfterSending(tablet)).isEqualTo(Outcome.PENDING);
+    assertThat(summaryOn(tablet, newestOn(tablet)).status().waitingFor())
+        .contains(Status.Wait.WITNESS);
+  }
+
+  @Test
   void aWardThatHasLongGoneOnNeedsNoWitness() {
     goOnFrom(relay.backUp());
+    send(doctor, "so do I");
     world.runFor(Duration.ofMinutes(10));
     site.witnesses().forEach(witness -> witness.machine().kill());
     SimulatedDevice tablet = enrol("nurse");
     settle();
-    assertThat(wordsOn(tablet)).containsExactly("we go on");
+    assertThat(wordsOn(tablet)).containsExactly("we go on", "so do I");
 
     assertThat(soonAfterSending(tablet))
         .as("a send while the witness is down")

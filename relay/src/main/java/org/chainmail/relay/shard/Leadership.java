@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
@@ -28,17 +29,20 @@ import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.LateSeat;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Operation;
+import org.chainmail.relay.command.Reader;
 import org.chainmail.relay.contention.ProposedRun;
 import org.chainmail.relay.peer.Traffic;
 import org.chainmail.relay.space.Payer;
 import org.chainmail.relay.space.SpaceCheck;
 import org.chainmail.relay.store.ChainStore;
 import org.chainmail.relay.store.LateOrders;
+import org.chainmail.relay.store.LateReaders;
 import org.chainmail.relay.timing.Timings;
 import org.chainmail.storage.StorageException;
 import org.chainmail.wire.relay.Append;
@@ -168,7 +172,7 @@ final class Leadership {
               op().setUser(user.name()).setMark(frame.getPutMark()));
       case GRANT -> grant(caller, frame.getGrant());
       case WANT_KEYS -> wish(caller, frame.getWantKeys());
-      case SHOW_RECEIPT -> examine(frame.getShowReceipt());
+      case SHOW_RECEIPT -> examine(user, frame.getShowReceipt());
       case IMPORT_RUNS -> load(frame.getImportRuns().getRunsList());
       case APPEND, LOOKUP, SEARCH, PING, CLUSTER_COMMAND, KIND_NOT_SET ->
           throw new RequestRefused(Failure.Reason.MALFORMED, "a shard does not serve this request");
@@ -331,7 +335,31 @@ final class Leadership {
             });
   }
 
-  private CompletableFuture<RelayFrame> examine(ShowReceipt shown) {
+  private CompletableFuture<RelayFrame> admit(UserId user, LateSeat seat) {
+    Reader.Builder reader =
+        Reader.newBuilder()
+            .setConversation(Protos.bytes(seat.part()))
+            .addAllSponsors(Lists.transform(seat.sponsors(), UserId::name));
+    return stored(
+            () -> {
+              long reach = LateReaders.reachOf(seat.sponsors(), store, seat.part());
+              if (reach < 0
+                  || services.directory().isRevoked(seat.receipt().node().id())
+                  || !seat.admits(user, services.trust())) {
+                throw RequestRefused.noSuchConversation();
+              }
+              return reach > LateReaders.reachOf(List.of(user), store, seat.part())
+                  ? List.of(op().setUser(user.name()).setReader(reader).build())
+                  : List.<Operation>of();
+            })
+        .thenCompose(sequencer::commit)
+        .thenApply(_ -> DONE);
+  }
+
+  private CompletableFuture<RelayFrame> examine(UserId user, ShowReceipt shown) {
+    if (!shown.getLateSeat().isEmpty()) {
+      return admit(user, LateSeat.decode(shown.getLateSeat().toByteArray()));
+    }
     if (!shown.getLateErasure().isEmpty()) {
       return obey(LateErasure.decode(shown.getLateErasure().toByteArray()));
     }

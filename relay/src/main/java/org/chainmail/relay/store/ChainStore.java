@@ -182,8 +182,12 @@ public final class ChainStore implements AutoCloseable {
     if (state.access().isMember(user)) {
       return state.head().index();
     }
-    byte[] record = facts.get(Table.READER, Table.readerKey(user, state.conversation()));
-    return record == null ? -1 : Math.min(number(record), state.head().index());
+    return Math.min(readerBound(state.conversation(), user), state.head().index());
+  }
+
+  long readerBound(ConversationId conversation, UserId user) {
+    byte[] record = facts.get(Table.READER, Table.readerKey(user, conversation));
+    return record == null ? -1 : number(record);
   }
 
   /** In the order of their founding hashes, starting at one. */

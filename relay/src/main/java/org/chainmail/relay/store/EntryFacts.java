@@ -62,8 +62,7 @@ final class EntryFacts {
     }
   }
 
-  private static void setReadable(
-      ConversationId conversation, UserId user, long through, Changes changes) {
+  static void setReadable(ConversationId conversation, UserId user, long through, Changes changes) {
     changes.put(Table.READER, Table.readerKey(user, conversation), ChainStore.number(through));
   }
 }

@@ -12,7 +12,8 @@ import org.chainmail.wire.relay.Wrap;
  *
  * @param previous the head before them
  * @param state the state after them
- * @param removed users whom the last of them removed, and who are owed it all the same
+ * @param removed users who are owed them though they are no members: those whom the last removed,
+ *     and after a restore those who joined a later part
  * @param wraps those that their senders asked to have pushed ahead of them
  */
 public record Landed(

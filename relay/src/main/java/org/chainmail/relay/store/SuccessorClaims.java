@@ -1,19 +1,19 @@
 package org.chainmail.relay.store;
 
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
-import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
 
 /**
  * Lets one successor of each conversation be founded. Anyone can cite a predecessor without a
- * notice, so such a founding shuts out only those that have the same admins.
+ * notice, so such a founding shuts out only those of its members who name its founder as an admin.
  */
 public final class SuccessorClaims {
   private SuccessorClaims() {}
@@ -23,30 +23,46 @@ public final class SuccessorClaims {
     if (comesTooLate(store, founding)) {
       return false;
     }
-    keyOf(founding)
+    claiming(founding)
         .ifPresent(
-            key -> changes.put(Table.SUCCESSOR, key, founding.header().conversation().encode()));
+            found ->
+                changes.put(
+                    Table.SUCCESSOR,
+                    keyOf(found, founding.sender().subject()),
+                    founding.header().conversation().encode()));
     return true;
   }
 
   /** Whether this founds the successor of a conversation that has one already. */
   public static boolean comesTooLate(ChainStore store, Entry entry) {
-    return keyOf(entry).filter(key -> store.facts().get(Table.SUCCESSOR, key) != null).isPresent();
+    Control.Found found = claiming(entry).orElse(null);
+    if (found == null) {
+      return false;
+    }
+    UserId founder = entry.sender().subject();
+    if (found.notice().isPresent()) {
+      return store.facts().get(Table.SUCCESSOR, keyOf(found, founder)) != null;
+    }
+    return found.members().stream()
+        .filter(Control.Seat::admin)
+        .map(admin -> store.facts().get(Table.SUCCESSOR, keyOf(found, admin.user())))
+        .filter(Objects::nonNull)
+        .anyMatch(
+            first ->
+                store.readerBound(Decoder.whole(first, "successor", ConversationId::read), founder)
+                    >= 0);
   }
 
-  private static Optional<byte[]> keyOf(Entry entry) {
-    if (entry.header().kind() != Kind.FOUND
-        || !(Control.of(entry) instanceof Control.Found found)
-        || (found.notice().isEmpty() && !found.terms().isSole())) {
-      return Optional.empty();
-    }
+  private static Optional<Control.Found> claiming(Entry entry) {
+    return entry.header().kind() == Kind.FOUND
+            && Control.of(entry) instanceof Control.Found found
+            && (found.notice().isPresent() || found.terms().isSole())
+        ? Optional.of(found)
+        : Optional.empty();
+  }
+
+  private static byte[] keyOf(Control.Found found, UserId founder) {
     Encoder key = Table.SUCCESSOR.key(found.predecessor().orElseThrow().conversation());
-    if (found.notice().isEmpty()) {
-      Map<UserId, Boolean> rights = new TreeMap<>();
-      found.members().forEach(seat -> rights.put(seat.user(), seat.admin()));
-      rights.values().removeIf(admin -> !admin);
-      key.hash(Hash.digest(new Encoder().list(rights.keySet(), UserId::write).toBytes()));
-    }
-    return Optional.of(key.toBytes());
+    return (found.notice().isPresent() ? key : key.name(founder.name())).toBytes();
   }
 }

@@ -28,8 +28,10 @@ enum Table implements KeySpace {
   SEAT('a', Family.FACTS),
   /** Conversation, index of a linked entry: for the first, the roster before it. */
   ROSTER_LINK('r', Family.FACTS),
-  /** A restored conversation of another shard: the id of its one successor. */
+  /** A predecessor, and unless it was restored a founder: the id of the one successor. */
   SUCCESSOR('n', Family.FACTS),
+  /** A restored conversation, and a user who reads all of it by a seat in a later part: nothing. */
+  LATE_READER('L', Family.FACTS),
   /** The hashes of two users, or of a user and a role: the id of their one conversation. */
   SOLE('o', Family.FACTS),
   /**

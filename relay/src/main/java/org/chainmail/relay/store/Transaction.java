@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Certificate;
@@ -23,6 +24,7 @@ import org.chainmail.protocol.UserId;
 import org.chainmail.relay.command.Discard;
 import org.chainmail.relay.command.Operation;
 import org.chainmail.relay.command.Prepared;
+import org.chainmail.relay.command.Reader;
 import org.chainmail.relay.space.Payer;
 import org.chainmail.storage.Changes;
 import org.chainmail.wire.relay.Append;
@@ -120,6 +122,7 @@ public final class Transaction {
             write(
                 changes ->
                     LateOrders.obey(store, operation.getLateErasure().toByteArray(), changes));
+        case READER -> admit(new UserId(operation.getUser()), operation.getReader());
         case FREEZE -> freeze(Protos.conversation(operation.getFreeze()));
         case KIND_NOT_SET ->
             throw new IllegalStateException("the log holds an operation of a later release");
@@ -245,11 +248,20 @@ public final class Transaction {
     }
     Access earlier = store.chain(conversation).state().access();
     boolean unsettling = !push;
+    List<UserId> lateReaders = chain.isFrozen() ? LateReaders.of(store, conversation) : List.of();
     for (int i = 0; i < run.entries().size(); i++) {
       Entry entry = run.entries().get(i);
       ChainState after = run.fits().steps().get(i).state();
       List<UserId> removed = EntryFacts.put(store, entry, earlier, after, changes);
       earlier = after.access();
+      if (!lateReaders.isEmpty()) {
+        // A removal that comes back is older than their seat.
+        removed.stream()
+            .filter(lateReaders::contains)
+            .forEach(
+                user -> EntryFacts.setReadable(conversation, user, ChainStore.UNBOUNDED, changes));
+        removed = Stream.concat(removed.stream(), lateReaders.stream()).distinct().toList();
+      }
       outcome.unsettled.addAll(removed);
       unsettling |= entry.header().kind() != Kind.MESSAGE && entry.header().kind() != Kind.FOUND;
       if (push) {
@@ -321,6 +333,13 @@ public final class Transaction {
     ChainRecord chain = chains.edit(conversation.founding());
     setFlags(chain, chain.isFrozen(), true);
     unsettledChains.add(conversation);
+  }
+
+  private void admit(UserId user, Reader reader) {
+    ConversationId old = Protos.conversation(reader.getConversation());
+    List<UserId> sponsors = Lists.transform(reader.getSponsorsList(), UserId::new);
+    write(changes -> LateReaders.admit(store, old, user, sponsors, changes));
+    outcome.unsettled.add(user);
   }
 
   private void freeze(ConversationId conversation) {

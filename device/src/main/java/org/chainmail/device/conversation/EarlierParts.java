@@ -1,0 +1,170 @@
+package org.chainmail.device.conversation;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.history.RangeFetch;
+import org.chainmail.device.host.Callback;
+import org.chainmail.device.keys.EarlierKeys;
+import org.chainmail.device.step.Backoff;
+import org.chainmail.device.step.Task;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.LateSeat;
+import org.chainmail.protocol.MalformedException;
+import org.chainmail.protocol.Receipt;
+import org.chainmail.wire.relay.Delivery;
+import org.chainmail.wire.relay.DeviceFrame;
+import org.chainmail.wire.relay.ShowReceipt;
+
+/**
+ * Opens the parts from before a restore to someone who was seated in this successor. Their shards
+ * know nothing of that, so each is shown the seating, and again after any later restore.
+ */
+final class EarlierParts {
+  private static final String NOTE = "seat-shown/";
+
+  /** The relay's word, which only another shard checks. */
+  private record Saved(Head previous, Entry entry, Receipt receipt) {}
+
+  private final ActiveConversation own;
+  private final ConversationState state;
+  private final ActiveConversations all;
+  private final Task task;
+  private final LongSupplier restores;
+  private final Backoff retries;
+  private boolean underWay;
+
+  /** {@code restores} changes with each restore. */
+  EarlierParts(ActiveConversation own, ActiveConversations all, Task task, LongSupplier restores) {
+    this.own = own;
+    this.all = all;
+    this.task = task;
+    this.restores = restores;
+    state = own.state;
+    retries = new Backoff(task, 1000, 600_000);
+  }
+
+  /** Whether a reader should wait for them. */
+  boolean areOnTheirWay() {
+    return retries.failures() == 0 && isDue();
+  }
+
+  /** False while there is nothing to do. */
+  boolean advance(ConversationId predecessor) {
+    shareKeys(predecessor);
+    // The keys come first, so that the old messages do not show as locked.
+    if (!underWay
+        && isDue()
+        && !own.keys.isAsking()
+        && !own.keys.isWorthAwaiting()
+        && retries.isReady()) {
+      underWay = true;
+      long version = version();
+      read(
+          state.id(), admittedAt(), seating -> openBefore(state.id(), List.of(), seating, version));
+    }
+    return underWay || isDue();
+  }
+
+  private void shareKeys(ConversationId predecessor) {
+    View old = all.view(predecessor);
+    if (old == null) {
+      return;
+    }
+    if (!EarlierKeys.brought(old, state.view()).isEmpty()) {
+      all.review(predecessor).keys.takeFrom(state.view());
+    }
+    if (state.isMember() && own.gap.isCurrent() && EarlierKeys.adopt(state, old)) {
+      own.onNewKey();
+    }
+  }
+
+  private boolean isDue() {
+    return OldChain.isNewcomer(state.user(), state.view())
+        && !state.view().standing().isForked()
+        && !state.store().note(NOTE + state.id(), Decoder::u64).equals(Optional.of(version()));
+  }
+
+  private long admittedAt() {
+    return Objects.requireNonNull(state.view().access().members().get(state.user())).admittedAt();
+  }
+
+  private long version() {
+    return restores.getAsLong() + admittedAt();
+  }
+
+  private void openBefore(ConversationId part, List<Entry> later, Saved seating, long version) {
+    read(
+        part,
+        0,
+        first -> {
+          if (MalformedException.orEmpty(() -> LateSeat.continuedBy(first.entry)).isEmpty()) {
+            state.store().putNote(NOTE + state.id(), new Encoder().u64(version).toBytes());
+            retries.reset();
+            underWay = false;
+            return;
+          }
+          List<Entry> foundings = Stream.concat(Stream.of(first.entry), later.stream()).toList();
+          LateSeat seat = new LateSeat(foundings, seating.previous, seating.entry, seating.receipt);
+          show(seat, () -> openBefore(seat.part(), foundings, seating, version));
+        });
+  }
+
+  private void show(LateSeat seat, Runnable then) {
+    ShowReceipt.Builder shown = ShowReceipt.newBuilder().setLateSeat(Protos.bytes(seat.encode()));
+    state
+        .requests()
+        .ask(
+            seat.part().shard(),
+            DeviceFrame.newBuilder().setShowReceipt(shown),
+            task.after(
+                reply -> {
+                  if (reply.hasDone()) {
+                    all.get(seat.part())
+                        .whenCaughtUp(
+                            Callback.of(task.after(_ -> then.run()), task.after(_ -> fail())));
+                  } else {
+                    fail();
+                  }
+                }));
+  }
+
+  private void read(ConversationId part, long index, Consumer<Saved> then) {
+    state
+        .requests()
+        .ask(
+            part.shard(),
+            RangeFetch.read(part, index, 1),
+            task.after(
+                reply -> savedIn(reply.getDelivery(), part).ifPresentOrElse(then, this::fail)));
+  }
+
+  private static Optional<Saved> savedIn(Delivery delivery, ConversationId part) {
+    return MalformedException.orEmpty(
+        () ->
+            Protos.entries(part, delivery.getEntriesList()).stream()
+                .findFirst()
+                .map(
+                    entry ->
+                        new Saved(
+                            Protos.headBefore(delivery.getIndex(), delivery.getPrevious()),
+                            entry,
+                            Receipt.decode(delivery.getReceipt().toByteArray()))));
+  }
+
+  private void fail() {
+    underWay = false;
+    retries.fail();
+  }
+}

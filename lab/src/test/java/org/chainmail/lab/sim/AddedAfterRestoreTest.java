@@ -1,0 +1,165 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.chainmail.client.NewConversation;
+import org.chainmail.client.Outcome;
+import org.chainmail.client.Summary;
+import org.chainmail.client.content.Content;
+import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Whoever is added after a restore reads all that came before it. */
+class AddedAfterRestoreTest extends DisasterWard {
+  private static final String ALLERGY = "allergic to penicillin";
+
+  @BeforeEach
+  void write() {
+    send(doctor, ALLERGY);
+  }
+
+  @Test
+  void aNewcomerReadsEveryPartWithNoMemberOnline() {
+    restoreAndGoOn();
+    restoreAndGoOn();
+    SimulatedDevice agency = enrol("agency");
+    switchOff(agency);
+    add(agency);
+    switchOff(sister, doctor, nurse);
+
+    agency.start();
+    settle();
+
+    assertThat(wordsOn(agency)).containsExactly(ALLERGY, "we go on", "we go on");
+    partsOn(agency)
+        .forEach(part -> assertThat(summaryOn(agency, part).status().alarms()).isEmpty());
+  }
+
+  @Test
+  void catchingUpWithTheNewestPartBringsTheEarlier() {
+    restoreAndGoOn();
+    SimulatedDevice agency = enrol("agency");
+    suspend(agency);
+    add(agency);
+    ConversationId newest = newestOn(sister);
+
+    agency.run(DeviceCore::resume);
+    summaryOn(agency, newest);
+
+    assertThat(held(agency)).map(RestorableWard::words).containsExactly(ALLERGY, "we go on");
+  }
+
+  @Test
+  void herAnswerToAnOldMessageGoesToTheSuccessor() {
+    restoreAndGoOn();
+    SimulatedDevice agency = enrol("agency");
+    add(agency);
+
+    post(agency, ward, Content.of("noted"), PATIENT.withSeen(1));
+
+    assertThat(wordsOn(nurse)).containsExactly(ALLERGY, "we go on", "noted");
+  }
+
+  @Test
+  void someoneWhoIsAddedAgainReadsWhatSheMissed() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    send(doctor, "while she was away");
+    restoreAndGoOn();
+    assertThat(wordsOn(nurse)).containsExactly(ALLERGY);
+
+    add(nurse);
+
+    assertThat(wordsOn(nurse)).containsExactly(ALLERGY, "while she was away", "we go on");
+  }
+
+  @Test
+  void sheReadsWhatComesBackLateUnderAKeyThatTheFounderLacked() {
+    change(
+        doctor,
+        new Control.Members(List.of(), List.of(new Control.Seat(enrol("porter").user(), false))));
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    change(doctor, new Control.Members(List.of(new UserId("porter")), List.of()));
+    send(doctor, "stop dose");
+    switchOff(doctor);
+    restore(backup);
+    wake(sister, nurse);
+    SimulatedDevice agency = enrol("agency");
+    add(agency);
+
+    doctor.start();
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(wordsOn(agency)).containsExactly(ALLERGY, "stop dose");
+  }
+
+  @Test
+  void sheJoinsLongPartsAndStillReadsTheStart() {
+    fill();
+    restoreAndGoOn();
+    fill();
+    SimulatedDevice agency = enrol("agency");
+    add(agency);
+
+    assertThat(messagesOn(agency)).map(RestorableWard::words).startsWith(ALLERGY);
+  }
+
+  @Test
+  void aNewKeeperReadsAWardWhoseStaffHaveAllLeft() {
+    enrol("keeper");
+    site.authority().nameKeeper(Optional.of(new UserId("keeper")));
+    settle();
+    for (SimulatedDevice leaver : List.of(sister, doctor, nurse)) {
+      switchOff(leaver);
+      leaver.revoke();
+      site.authority().recordDeparture(leaver.user());
+    }
+    world.runFor(Duration.ofMinutes(1));
+    restore(relay.backUp());
+
+    SimulatedDevice auditor = enrol("auditor");
+    site.authority().nameKeeper(Optional.of(auditor.user()));
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(wordsOn(auditor)).containsExactly(ALLERGY);
+  }
+
+  @Test
+  void aStrangerGainsNothingByFoundingASuccessorOfHerOwn() {
+    restore(relay.backUp());
+    SimulatedDevice stranger = enrol("stranger");
+    SimulatedDevice friend = enrol("friend");
+    Summary old = summaryOn(sister, ward);
+    NewConversation hers =
+        new NewConversation(
+            "Ward 7",
+            List.of(new Control.Seat(stranger.user(), true)),
+            Optional.of(new Control.Predecessor(ward, old.head(), Hash.ZERO, old.restore())));
+    stranger.run(it -> it.found(hers, it.newSendId(), SendWatcher.NONE));
+    settle();
+    Control seating =
+        new Control.Members(List.of(), List.of(new Control.Seat(friend.user(), false)));
+    for (ConversationId id : stranger.recorder().heardOf()) {
+      stranger.run(it -> it.conversation(id).change(seating, it.newSendId(), SendWatcher.NONE));
+    }
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(friend.view(ward).filter(view -> !view.chain().isEmpty())).isEmpty();
+  }
+
+  private void add(SimulatedDevice device) {
+    Control.Seat seat = new Control.Seat(device.user(), false);
+    assertThat(outcomeOf(sister, new Control.Members(List.of(), List.of(seat))))
+        .isInstanceOf(Outcome.Saved.class);
+  }
+}

@@ -89,7 +89,7 @@ function untimely({ sender, timing, stopped, returnedLate, unsure }) {
     unsure && "This may have been corrected. Messages that could replace it cannot be read here yet.",
     stopped === "cancelled" &&
       `${isMe(sender) ? "You" : "Its sender"} cancelled this, but too late. Check that it applies.`,
-    stopped === "expired" && "This went after its time had run out. Check that it applies.",
+    stopped === "expired" && "Its sender cannot tell that this went in time. Check that it applies.",
     returnedLate &&
       "This was missing for a while after the restore. Later messages may have been written without it.",
     timing?.kind === "late" &&

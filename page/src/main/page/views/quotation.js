@@ -7,7 +7,7 @@ import { directed } from "./text.js";
 export const disownment = () =>
   html`<b class="disownment">From a revoked device: do not act on it.</b>`;
 
-const STOPPED = { cancelled: "Its sender cancelled this, but too late.", expired: "Sent after its time had run out." };
+const STOPPED = { cancelled: "Its sender cancelled this, but too late.", expired: "It may have gone late." };
 
 /** @typedef {{ text: string } & Partial<import("../quotes.js").Marks>} Quoted */
 

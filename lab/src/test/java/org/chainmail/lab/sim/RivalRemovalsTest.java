@@ -72,10 +72,12 @@ class RivalRemovalsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1500", "2000"})
+  @CsvSource({"1500", "2000", "2400", "3000", "4500"})
   void aDeviceThatIsSecondsAwayGetsIntoAWardThatIsNeverQuiet(int roundTripMillis) {
-    SimulatedDevice doctor = start("doctor", roundTripMillis);
+    // Past 2.5 s a device cannot connect in time, so that link slows down once it is up.
+    SimulatedDevice doctor = start("doctor", roundTripMillis > 2500 ? 100 : roundTripMillis);
     found(3, doctor);
+    doctor.machine().setTrouble(new Machine.Uplink(roundTripMillis * 500_000L, 0, 3_000_000));
     world.runFor(Duration.ofMinutes(1));
 
     List<Outcome> outcomes = new ArrayList<>();

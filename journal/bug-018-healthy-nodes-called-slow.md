@@ -8,6 +8,6 @@
 
 **Test.** `SlowNodesTest.aNodeThatHasOnlyJustStartedIsNotJudged` and `twoNodesThatHaveLostTheirThirdAreNotJudgedButManyAre`.
 
-**Still open.** A node that is busy with an operator's bulk load can still be named, for 10 s at a time.
+**A bulk load** did the same, by its signature checks. A node is not judged while it takes one, or for 10 s after (`norIsOneThatIsBusyWithABulkLoad`). That was not rerun on a benchmark.
 
 **Cost.** A node that is really slow from its start is named up to 20 s later.

@@ -14,3 +14,6 @@ It may now do so until one of its replicas is confirmed (`aNodeWhoseEarlierRunHa
 **Not taken:** keeping the last process heard, with no order. Two that start together could each win one peer. Nor does the replaced process exit, since its service manager would start it again and the two would take turns.
 
 **Cost.** A small file, `runs`, and a longer greeting, which 0.3.0 ignores. A node cannot go back to 0.3.0 beside nodes that have heard its new run. A shard of one replica has no peer to fence it.
+
+**A host that was rebooted** took the name back, as an independent check by a model suspected: its new run was the highest, so at any break in the replacement's links it fenced that for good, from an address that devices were not sent to.
+A folder now notes its last run in which a replica was confirmed. If another has run since, peers take it only over a link that they dialled, which is at the map's address (`aHungHostThatIsRebootedDoesNotTakeItsNameBack`). An old disk at a new address needs `cluster add` first.

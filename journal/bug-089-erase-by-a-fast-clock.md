@@ -13,3 +13,5 @@
 **What was weighed, or went wrong.** The device's corrected time was not enough: it learns that its clock is fast only some moments after it connects, or never if the authority is away.
 
 **Cost.** `--keep-days` orders nothing while the authority is down.
+
+**On nodes,** a leader whose clock was a month fast discarded files whose messages had yet to be saved. A draft's age now goes by the earlier of the leader's clock and the authority's last signed head (`DraftsTest.aDraftIsOldOnlyIfTheAuthoritysClockAgreesWithTheLeaders`). Nothing ages while the authority is down.

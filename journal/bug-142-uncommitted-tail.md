@@ -10,4 +10,7 @@
 
 **Not taken:** always cutting. After a power cut the survivor's record of commits is a quarter of a second old, so saved messages would go for no reason.
 
-**Cost.** One more sync when a leader steps down. A cut can drop up to half a second of entries that were committed, which devices then hand back. A leader that crashed with such a tail, and whose witnesses never heard of the later term, still keeps it.
+**Cost.** One more sync when a leader steps down. A cut can drop up to half a second of entries that were committed, which devices then hand back.
+
+**A leader that crashed** never saw its term end, and kept such a tail if no witness had heard of a later term. Its vote for itself now counts as reason for doubt (`norIsWhatALeaderHadNotCommittedWhenItCrashed`).
+What the witnesses know to be committed is kept, and they now hear of each commit before its receipt. So a cut drops saved entries only if the witnesses were down or lost too. A backup by 0.3.0 does not say what was committed, and is taken whole.

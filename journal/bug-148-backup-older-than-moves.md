@@ -8,4 +8,4 @@
 
 **Test.** `ClosedShardTest.backupsFromBeforeMovesAreServedByTheNodesOfTheNewerMap`, for one move and for two.
 
-**Cost.** None. If every replica has moved since the backup, its data is only in the drained nodes' backups, and is not used.
+**Cost.** None. If every replica has moved since the backup, its data is only in the drained nodes' backups. The operator copies it to a present node, which [gives it back](bug-new-set-aside-files-not-served.md).

@@ -10,4 +10,4 @@
 
 **Cost.** The files that a closed shard sets aside stay until the operator deletes them. Raft messages say whether their sender is closed.
 
-**The first fix missed a second restore,** as an independent check by a model showed: the earlier notice passed for a resume, and a backup that was already closed was compared with nothing. A shard that closed empty now gives way to either. Two closed histories that both hold something are still not compared.
+**The first fix missed a second restore,** as an independent check by a model showed: the earlier notice passed for a resume, and a backup that was already closed was compared with nothing. A shard that closed empty now gives way to either. [Two closed histories](bug-new-returning-closed-replica-wins.md) are told apart by their terms.

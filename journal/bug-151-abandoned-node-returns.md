@@ -8,4 +8,4 @@
 
 **Test.** `ClosedShardTest.anAbandonedNodeThatReturnsIsFollowedUnlessTheShardWasResumed`.
 
-**Cost.** After a resume, what only that node held is not served. It stays in `shard-N.damaged`.
+**Cost.** A refill. What only that node held is [given back](bug-new-set-aside-files-not-served.md).

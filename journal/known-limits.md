@@ -26,7 +26,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A member can falsely doubt, or falsely vouch for, a revoked device's entries | Inherent, for the same reason: members are the only witnesses of when it came |
 | A correction in a successor does not mark its original in the old part, on a device that joined the successor at a checkpoint, or after 10,000 entries there | [**Fixed**](bug-027-withdrawn-dose-before-successor-is-fetched.md) |
 | A majority that is rolled back beside a replica that lags reuses an index, although a witness knows better | **Fixed**, and the manual had promised otherwise (`RolledBackTest`) |
-| Disks that are rolled back go unnoticed if the witnesses were too, or within a fifth of a second | Inherent unless every commit waits for a witness, and chat must go on without one. A restart now [waits for every witness](bug-026-rollback-without-witness.md). A reused index is still exposed |
+| Disks that are rolled back go unnoticed if the witnesses were too, or were down | [Inherent](bug-026-rollback-without-witness.md): nothing that is online differs from an honest restart. A reused index is still exposed |
 | A device over 1.2 s away gets into a busy channel only at a quiet moment | [**Fixed**](bug-011-far-device-gets-no-turn.md) up to 5 s |
 | A forward jump of the clock expires a send early | Inherent after a restart, when only the wall clock says how long the device was off. The refusal is true |
 | A listener can miss a call in a crash. One id posts once only on one device | Inherent for the first: a call and a commit cannot be one step, and `follow` repeats instead. Longer memory of ids is *not done* |

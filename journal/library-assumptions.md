@@ -14,7 +14,7 @@ were wrong. The fault runs had found none: each needs a narrow moment, a fault t
 | We assumed | The source | What would have happened | Test |
 |---|---|---|---|
 | JRaft takes a repeated snapshot request | `SnapshotExecutorImpl.registerDownloadingSnapshot` accepts it even while the first copy loads, and `installSnapshot` then throws on a null copier | A link lost during a load stopped the whole node. `Inbound` now lets one request in at a time | `ReturningReplicaTest` |
-| A read barrier stays on its node | `NodeImpl.readFollower` forwards it if the leader was deposed meanwhile, and `AbstractClientService.invokeWithDone` reports only a `RemotingException` | The barrier never completed | None: the moment cannot be staged from outside |
+| A read barrier stays on its node | `NodeImpl.readFollower` forwards it if the leader was deposed meanwhile, and `AbstractClientService.invokeWithDone` reports only a `RemotingException` | The barrier never completed | `FailoverTest` |
 | RocksDB notices a missing file when it opens | It does for a table. A blob file is opened at its first read, and the error is an `IOError` whose subcode `portal.h` turns into `Undefined` | It counted as a failing disk, so the node stopped after every start, and the replica was never refilled | `ChainStoreTest` |
 | `SQLiteConfig.enableFullSync` works | It sends `PRAGMA fullsync`. The name is `fullfsync`, and SQLite ignores what it does not know | On macOS a power cut could undo a commit, and with it a queued send or part of a view | `SqliteStoreTest` |
 | Netty's `connect` never blocks | `DefaultNameResolver.doResolve` asks the system on the event loop | A silent name server, met while dialling the witness, stalled the device's open connections | `HostLookupTest` |

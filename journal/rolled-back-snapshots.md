@@ -14,12 +14,12 @@ each other. The shard went on, and the first send in each conversation reused an
 | The authority | Nodes are already connected to it, so it is the least code. But it usually lives on the same storage, and is rolled back with them |
 | **Every witness** | Chosen. They are meant to be run apart. The authority names them to the nodes, so there is no setting to forget |
 
-Each leader lodges its term and applied index ten times a second, if they have changed. The node signs that, since a witness must not be able to close a shard. A witness keeps
+Each leader lodges its term and committed index before it gives a receipt. The node signs that, since a witness must not be able to close a shard. A witness keeps
 one opaque record for each node and merges nothing. A revoked node's earlier word still counts, since the keys of lost hosts are revoked just before such a restart.
 
 ## When it is checked
 
-Only a replica that is starting, and that finds a majority not serving, looks at it. A failover or the restart of one node therefore waits for nothing. The position is read *before*
+Only a replica that is starting, and that finds a majority not serving, waits for it. A failover or the restart of one node therefore waits for nothing. The position is read *before*
 the round of probes, and Raft keeps a committed entry in the best log, so an honest restart can never be found behind.
 
 At first it looked only if it found *no* other serving. A reader who compared that with the manual's promise found the gap: two disks are rolled back, and the third replica never stopped,
@@ -43,11 +43,7 @@ and the log names the node. Raft itself trusts every node that is in the cluster
 
 ## What remains
 
-- A snapshot taken within about a fifth of a second of the crash is not behind the lodged position, yet may lack an entry.
-- The witnesses may have been rolled back or emptied too.
-- A snapshot that includes memory resumes a process that never restarted.
-
-In those cases a member's receipt still freezes the conversation, and a reused index is still exposed as a fork.
+[The later entry](bug-026-rollback-without-witness.md) has the cases that were closed since, and those that cannot be.
 
 ## On real processes
 

@@ -59,7 +59,6 @@ A first check of five replicas had one term. It passed in four seconds, and coul
 Three local nodes with start-up caches, three senders, and one node dead for 10 s. From killing a second to the next receipt took
 3.7 and 2.1 s with its own disk, 2.2 s with an old one and 2.2 s with an empty one, at a load average of 30 to 50. Nearly all of it is Java starting.
 
-## Left as it is
+## Later
 
-An old disk that was copied while its replica shunned C, and is put back while A is dead, leaves B shunning both. It cannot tell which pledge is
-the newer, so it waits for A, and `cluster status` says so.
+[One more case](bug-014-waiting-for-a-third.md) no longer waits.

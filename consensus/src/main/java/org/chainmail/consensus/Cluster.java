@@ -36,6 +36,9 @@ public interface Cluster extends AutoCloseable {
   /** Whether this node is much slower than the others, so that its devices are better off there. */
   boolean isSlow();
 
+  /** This node is working on an operator's bulk load, and must not be called slow for that. */
+  default void onBulkLoad() {}
+
   /** Whether a majority of the shard's replicas are known to have lost their data. */
   boolean mayHaveLostData(int shard);
 

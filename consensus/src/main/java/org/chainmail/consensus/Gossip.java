@@ -16,6 +16,7 @@ import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.ReplicaReport;
 import org.chainmail.consensus.placement.Groups;
 import org.chainmail.consensus.placement.NodeReports;
+import org.chainmail.consensus.placement.OwnExertion;
 import org.chainmail.consensus.placement.SlowNodes;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Trades reports and maps with the linked nodes, and tells the listener what they show. It needs no
  * meta group, so messages find their leaders while that is down. Network thread only, but for
- * {@link #leaderOf}.
+ * {@link #leaderOf} and {@link #onBulkLoad}.
  */
 final class Gossip {
   private static final Logger log = LoggerFactory.getLogger(Gossip.class);
@@ -37,7 +38,7 @@ final class Gossip {
   private final NodeReports reports;
   private final Cluster.Listener listener;
   private final Map<Integer, Hint> hints = new ConcurrentHashMap<>();
-  private final long startedNanos = System.nanoTime();
+  private final OwnExertion exertion = new OwnExertion(System.nanoTime());
   private final SlowNodes slowNodes = new SlowNodes();
   private final Set<Integer> lostShards = new HashSet<>();
   private final Set<String> strangers = new HashSet<>();
@@ -64,6 +65,10 @@ final class Gossip {
     return hint == null ? null : hint.node;
   }
 
+  void onBulkLoad() {
+    exertion.onBulkLoad(System.nanoTime());
+  }
+
   /** Whether the node has shown that it belongs to another cluster. */
   boolean isStranger(String node) {
     return strangers.contains(node);
@@ -85,7 +90,7 @@ final class Gossip {
             .putAllReplicas(replicas)
             .setFull(spareBytes == 0)
             .setSpareMib(spareBytes >> 20)
-            .setWarmingUp(System.nanoTime() - startedNanos < SlowNodes.WARM_UP_NANOS)
+            .setWarmingUp(exertion.explainsDelay(System.nanoTime()))
             .setCutOff(listener.whyCutOff().orElse(""))
             .setDelayMillis(Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(links.delayNanos())))
             .addAllSlow(

@@ -121,6 +121,14 @@ public final class RaftCluster implements Cluster {
   }
 
   @Override
+  public void onBulkLoad() {
+    ClusterNode started = node;
+    if (started != null) {
+      started.gossip().onBulkLoad();
+    }
+  }
+
+  @Override
   public boolean mayHaveLostData(int shard) {
     ClusterNode started = node;
     return started != null && started.services().reports().mayHaveLostData(shard);

@@ -14,11 +14,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.chainmail.consensus.admin.Init;
 import org.chainmail.consensus.admin.ReplicaStatus;
+import org.chainmail.consensus.replica.ReplicaInsides;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FailoverTest {
   @TempDir Path folder;
+
+  @Test
+  void aReadBarrierWhoseLeaderIsDeposedAsItStartsStillEnds() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      cluster.commit(0, "stop dose");
+      TestNode deposed = cluster.without(cluster.leader(0)).getFirst();
+      cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
+
+      var barrier = ReplicaInsides.continueBarrier(deposed.machines.get(0).replica());
+
+      await().until(barrier::isDone);
+    }
+  }
 
   @Test
   void committedCommandsSurviveTheLeadersCrashAndEveryNodesRestart() throws IOException {

@@ -64,6 +64,33 @@ class SilentReplicaTest {
   }
 
   @Test
+  void anOldDiskThatShunsTheOnlyOtherSurvivorServesWithIt() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      TestNode a = cluster.nodes.get(0);
+      TestNode b = cluster.nodes.get(1);
+      TestNode c = cluster.nodes.get(2);
+      c.crash();
+      awaitPledges(List.of(a, b), c);
+      b.crash();
+      Path shunningC = b.copyDisk();
+      b.start();
+      c.start();
+      cluster.awaitSettled();
+      await().until(() -> cluster.nodes.stream().allMatch(node -> isUnbound(stateOf(node))));
+      cluster.commit(0, "admit");
+      a.crash();
+      awaitPledges(List.of(b, c), a);
+
+      b.crash();
+      b.restoreDisk(shunningC);
+      b.start();
+
+      cluster.commit(0, "stop dose");
+      cluster.awaitAgreement(0, List.of(b, c), List.of("admit", "stop dose"));
+    }
+  }
+
+  @Test
   void threeOfFiveServeAfterOneOfThemLosesItsDisk() throws IOException {
     Init.Builder five = Init.newBuilder().setShards(1).setReplicas(5);
     try (TestCluster cluster = new TestCluster(folder, 0).create(5, five)) {

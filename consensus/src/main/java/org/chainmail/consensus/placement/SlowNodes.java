@@ -22,9 +22,6 @@ public final class SlowNodes {
   /** Less would not be noticed beside a device's own round trip. */
   public static final int LEAST_DELAY_MILLIS = 15;
 
-  /** A node that has just started loads its stores and compiles its code, however well it is. */
-  public static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(20);
-
   private static final int SLOWER_BY = 4;
 
   /** A node that has given up its work may look well only for that reason. */

@@ -54,6 +54,14 @@ interface PledgeRule {
     return Sets.union(Set.copyOf(own), Set.copyOf(heldByOthers));
   }
 
+  /**
+   * What is left of the pledges on a pledger's disk. One of three shuns one voter at a time. So if
+   * a voter that has been confirmed holds its pledge, any pledge to shun that voter was taken back.
+   */
+  default Set<String> notTakenBack(int voters, Set<String> own, Set<String> servingHolders) {
+    return voters == 3 ? Sets.difference(own, servingHolders) : own;
+  }
+
   private static boolean isMinority(List<String> voters, Set<String> nodes) {
     return voters.stream().filter(voter -> !nodes.contains(voter)).count()
         >= Groups.majority(voters.size());

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import static org.chainmail.consensus.replica.PledgeRule.SAFE;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.Collection;
@@ -78,7 +79,12 @@ final class Pledges {
         replies.values().stream()
             .flatMap(reply -> reply.getPledgedList().stream())
             .collect(toUnmodifiableSet());
-    shun(SAFE.shunnedAfterStart(Sets.union(shunned(), Set.copyOf(inherited)), heldByOthers));
+    Set<String> own =
+        SAFE.notTakenBack(
+            context.placement().getVotersCount(),
+            Sets.union(shunned(), Set.copyOf(inherited)),
+            Maps.filterValues(replies, it -> it.getServing() && it.getPledgedCount() > 0).keySet());
+    shun(SAFE.shunnedAfterStart(own, heldByOthers));
     pledge = Pledge.getDefaultInstance();
   }
 

@@ -50,6 +50,16 @@ class SlowNodesTest {
   }
 
   @Test
+  void norIsOneThatIsBusyWithABulkLoad() {
+    OwnExertion exertion = new OwnExertion(0);
+    exertion.onBulkLoad(TimeUnit.SECONDS.toNanos(60));
+    warmingUp = exertion.explainsDelay(TimeUnit.SECONDS.toNanos(65));
+    assertThat(review(65, 0, 1, 400, 2)).isEmpty();
+    warmingUp = exertion.explainsDelay(TimeUnit.SECONDS.toNanos(71));
+    assertThat(review(71, 0, 1, 400, 2)).containsExactly("n1");
+  }
+
+  @Test
   void twoNodesThatHaveLostTheirThirdAreNotJudgedButManyAre() {
     assertThat(review(0, 0, 1, 400, DOWN)).isEmpty();
     assertThat(review(1, 0, 1, 400, DOWN, 2)).containsExactly("n1");

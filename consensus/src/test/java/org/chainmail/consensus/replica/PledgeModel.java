@@ -77,7 +77,8 @@ record PledgeModel(int shunned, int pledging, int term, int position, int told, 
   }
 
   /** The round gave whom each node still pledges to shun, and whom any holds this one to shun. */
-  PledgeModel confirmed(int stillPledged, int heldByOthers, PledgeRule rule) {
+  PledgeModel confirmed(
+      int voters, int stillPledged, int heldByOthers, int holders, PledgeRule rule) {
     int kept = 0;
     for (int maker = 0; maker < 5; maker++) {
       kept |=
@@ -85,7 +86,9 @@ record PledgeModel(int shunned, int pledging, int term, int position, int told, 
               maker,
               mask(rule.heldAfterStart(names(of(maker, held)), names(of(maker, stillPledged)))));
     }
-    int all = mask(rule.shunnedAfterStart(names(shunned), names(heldByOthers)));
+    Set<String> own =
+        rule.notTakenBack(voters, Set.copyOf(names(shunned)), Set.copyOf(names(holders)));
+    int all = mask(rule.shunnedAfterStart(own, names(heldByOthers)));
     return new PledgeModel(all, 0, 0, 0, 0, kept);
   }
 

@@ -114,6 +114,12 @@ class PledgeRuleTest {
         });
   }
 
+  @Test
+  void norDoesDroppingAnOldPledgeForOneThatIsHeldNow() {
+    assertSafe(
+        new Bounds(3, false, 2, 1, 0, new Shunning(2, FOLLOWER, 0b101, FOLLOWER, ALL, true)));
+  }
+
   private static void assertSafe(Bounds bounds) {
     RaftModel.Result result = new RaftModel(bounds, ReturnRule::floor).explore();
     assertThat(result.violation()).isEmpty();

@@ -67,6 +67,7 @@ final class RaftModel {
    * @param missed nodes that restarted during the round, and so cannot answer in it
    * @param heldByAll whom the prober has pledged to shun, by the word of every voter that answered
    * @param pledging five bits for each node that answered: whom it pledges to shun
+   * @param holders those that serve and hold a pledge of the prober's, though it shuns them
    */
   private record Round(
       int answered,
@@ -76,10 +77,19 @@ final class RaftModel {
       boolean namesProber,
       int heldByAll,
       int heldByAny,
-      int pledging) {
+      int pledging,
+      int holders) {
     Round missing(int nodes) {
       return new Round(
-          answered, missed | nodes, term, position, namesProber, heldByAll, heldByAny, pledging);
+          answered,
+          missed | nodes,
+          term,
+          position,
+          namesProber,
+          heldByAll,
+          heldByAny,
+          pledging,
+          holders);
     }
   }
 
@@ -150,6 +160,7 @@ final class RaftModel {
           mix(hash, log.size(), term, voted ? 1 : 0, role.hashCode(), support, floor, hurt ? 1 : 0);
       hash = mix(hash, round.answered, round.missed, round.term, round.position);
       hash = mix(hash, round.namesProber ? 1 : 0, round.heldByAll, round.heldByAny, round.pledging);
+      hash = mix(hash, round.holders);
       hash = mix(hash, pledges.shunned(), pledges.pledging(), pledges.term(), pledges.position());
       return mix(hash, pledges.told(), pledges.held());
     }
@@ -224,7 +235,7 @@ final class RaftModel {
 
   private static final int SERVING = 0;
   private static final int UNCONFIRMED = 255;
-  private static final Round NO_REPLIES = new Round(0, 0, 0, 0, false, -1, 0, 0);
+  private static final Round NO_REPLIES = new Round(0, 0, 0, 0, false, -1, 0, 0, 0);
 
   private final Bounds bounds;
   private final Function<Answers, Optional<Floor>> rule;
@@ -639,6 +650,7 @@ final class RaftModel {
           (firstVoters & bit(id)) == 0 && other.log.stream().anyMatch(entry -> names(entry, id));
       int held = PledgeModel.of(id, other.pledges.held());
       boolean votes = (voters(world) & bit(otherId)) != 0;
+      boolean holds = held != 0 && other.floor == SERVING && node.shuns(otherId);
       // Only what the prober holds can be kept, so the rest would just multiply states.
       int pledging = PledgeModel.placed(otherId, other.pledges.pledging()) & node.pledges.held();
       reach(
@@ -655,7 +667,8 @@ final class RaftModel {
                       round.namesProber || named,
                       votes ? round.heldByAll & held : round.heldByAll,
                       round.heldByAny | held,
-                      round.pledging | pledging))));
+                      round.pledging | pledging,
+                      round.holders | (holds ? bit(otherId) : 0)))));
     }
   }
 
@@ -676,7 +689,11 @@ final class RaftModel {
                       ? node.as((int) floor.term(), floor.term() > 0, Role.FOLLOWER, 0)
                           .with(
                               node.pledges.confirmed(
-                                  node.round.pledging, node.round.heldByAny, pledgeRule))
+                                  bounds.voters,
+                                  node.round.pledging,
+                                  node.round.heldByAny,
+                                  node.round.holders,
+                                  pledgeRule))
                       : node;
               int position = (int) (floor.position().getTerm() * 16 + floor.position().getIndex());
               reach(

@@ -50,6 +50,8 @@ class DamagedFilesTest {
           "directory/.*",
           "(meta|shard-0)/state",
           "shard-0/log/.*log",
+          "meta/log/.*log",
+          "shard-0/machine/db/(OPTIONS.*|IDENTITY)",
           "shard-0/snapshots/[0-9]+/(manifest|files/MANIFEST.*)",
           "shard-0/machine/db/entries-.*",
           "shard-0/machine/db/table-.*",
@@ -63,6 +65,7 @@ class DamagedFilesTest {
           "heads/.*(sst|log)",
           "heads/(MANIFEST.*|CURRENT)",
           "directory/.*",
+          "heads/(OPTIONS.*|IDENTITY)",
           "positions/.*");
 
   private enum Harm {
@@ -107,6 +110,9 @@ class DamagedFilesTest {
           damageNode(kinds.get(round), harms.get(round % 4), copying.get(round % 3));
         }
         failWrites(replica(true));
+        failSyncs(replica(true));
+        failSyncs(replica(false));
+        failSyncs(cluster.witnesses().getFirst());
         Server leader = replica(true);
         readBack("tablet");
         leader.stop();
@@ -163,6 +169,33 @@ class DamagedFilesTest {
       eventually(() -> write() && !node.isUp());
       cluster.start(List.of(node));
     }
+  }
+
+  /** Left out on a system that has no {@code strace}, or does not let it attach. */
+  private void failSyncs(Server server) {
+    Process tracer;
+    try {
+      tracer =
+          new ProcessBuilder(
+                  "strace",
+                  "--follow-forks",
+                  "--trace=fsync,fdatasync",
+                  "--inject=fsync,fdatasync:error=EIO",
+                  "--attach=" + server.pid().orElseThrow())
+              .redirectError(ProcessBuilder.Redirect.DISCARD)
+              .start();
+    } catch (IOException notInstalled) {
+      System.out.printf("No sync of %s was made to fail: %s%n", server, notInstalled);
+      return;
+    }
+    try {
+      eventually(() -> write() && (!server.isUp() || !tracer.isAlive()));
+    } finally {
+      tracer.destroy();
+    }
+    System.out.printf("Syncs of %s failed: %s%n", server, !server.isUp());
+    server.kill();
+    cluster.start(List.of(server));
   }
 
   /** Repeats it, as an operator would while the meta group changes its leader. */

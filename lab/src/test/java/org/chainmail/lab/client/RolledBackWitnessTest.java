@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The nodes' disks and the witness's go back together, as with one snapshot of a whole site. */
+/** The nodes' disks go back, and no witness knows of anything that they have lost. */
 class RolledBackWitnessTest {
   @RegisterExtension final Hospital hospital = new Hospital(RolledBackWitnessTest.class);
 
@@ -50,7 +50,39 @@ class RolledBackWitnessTest {
       Disks.copy(snapshots.resolve(server.name()), server.dataDir());
     }
     cluster.start(servers);
-    cluster.awaitReady();
+    assertNotGivenOutAgain(index, ward, bens);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the index of a second message")
+  void norIsOneThatWasGivenOutWhileTheWitnessWasDown(@TempDir Path snapshots) throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    Device ann = hospital.device("ann");
+    Credentials bens = hospital.enrol("ben");
+    Conversation ward = get(ann.create("Ward 7", List.of(hospital.user("ben"))));
+    saved(ward.send("good morning"));
+    cluster.witnesses().forEach(Server::kill);
+    cluster.nodes().forEach(Server::pause);
+    for (Server node : cluster.nodes()) {
+      Hospital.eventually(() -> Disks.isStill(node.pid().orElseThrow()));
+      Disks.copy(node.dataDir(), snapshots.resolve(node.name()));
+    }
+    cluster.nodes().forEach(Server::resume);
+    long index = saved(ward.send("stop dose")).index();
+    ann.suspend();
+    ann.close();
+
+    cluster.nodes().forEach(Server::kill);
+    for (Server node : cluster.nodes()) {
+      Disks.copy(snapshots.resolve(node.name()), node.dataDir());
+    }
+    cluster.start(cluster.witnesses());
+    cluster.start(cluster.nodes());
+    assertNotGivenOutAgain(index, ward, bens);
+  }
+
+  private void assertNotGivenOutAgain(long index, Conversation ward, Credentials bens) {
+    hospital.cluster().awaitReady();
     Conversation bensWard = hospital.open(bens, new MemoryStore()).conversation(ward.id());
     get(bensWard.catchUp());
     Send give = bensWard.send("give dose");

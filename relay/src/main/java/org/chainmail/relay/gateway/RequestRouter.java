@@ -107,13 +107,14 @@ final class RequestRouter {
         requireOwnSpareKey(session.peer(), frame.getFetchKeys().getSpareKey());
         forward(session, frame, screening.shardOf(frame));
       }
-      case IMPORT_RUNS ->
-          later(
-              session,
-              frame,
-              CompletableFuture.supplyAsync(
-                  () -> screening.shardOf(frame.getImportRuns()), slowWork),
-              shard -> forward(session, frame, shard));
+      case IMPORT_RUNS -> {
+        cluster.onBulkLoad();
+        later(
+            session,
+            frame,
+            CompletableFuture.supplyAsync(() -> screening.shardOf(frame.getImportRuns()), slowWork),
+            shard -> forward(session, frame, shard));
+      }
       case CLUSTER_COMMAND ->
           later(
               session,

@@ -10,6 +10,8 @@
 
 **Tests.** `VersionsTest.aCorrectionThatWouldKeepAnErasedFileIsRefused`, and `ErasureTest.theRelaySavesNoMessageThatCitesAFileWhichItHasErased`.
 
-**Still possible.** A correction that is already on its way can land in the moment between the order and its being carried out on each replica.
+**The rest.** A correction that was on its way could land between the order and its being carried out, which each replica does in its own time.
+The leader now judges a run's files by the orders on the chain as it appends the run (`DraftsTest.aMessageIsRejectedIfAnOrderThatIsYetToBeCarriedOutTakesItsFile`).
+That costs a message with a file one more read, in a conversation where something has been erased.
 
 **Cost.** The relay keeps a digest for each erased chunk.

@@ -19,7 +19,7 @@ public interface Tail {
 
   /**
    * Accepts a run that {@link #attempt} has just judged. Gives false, and tells its sender, if a
-   * signature turns out to be bad.
+   * signature turns out to be bad, or its file is gone.
    */
   boolean append(ProposedRun run, Extension.Fits fits);
 

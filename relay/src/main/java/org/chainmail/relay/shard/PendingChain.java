@@ -105,6 +105,13 @@ final class PendingChain implements Tail, History {
       run.reject(Failures.of(Failure.Reason.MALFORMED, ProposedRun.BAD_SIGNATURE));
       return false;
     }
+    long erasedBefore = state.access().erasedBefore();
+    if (erasedBefore > 0
+        && run.frame().getChunksCount() > 0
+        && store.chunks().citesErased(run.frame(), erasedBefore)) {
+      run.reject(Failures.of(Failure.Reason.NOT_FOUND, "its file was erased; upload it again"));
+      return false;
+    }
     for (Verdict.Extends step : fits.steps()) {
       uncommitted.put(step.state().head().index(), step.link().hash());
     }

@@ -2,7 +2,6 @@ package org.chainmail.relay.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.chainmail.protocol.ConversationId;
@@ -76,24 +75,10 @@ final class Eraser {
   }
 
   private static void eraseChunks(Records facts, Order order) {
-    byte[] prefix = Table.CITED_CHUNK.key(order.conversation).toBytes();
     Changes changes = new Changes();
-    Set<Hash> expired = new HashSet<>();
     List<byte[]> citations = new ArrayList<>();
-    facts.scan(
-        Table.CITED_CHUNK,
-        prefix,
-        (key, _) -> {
-          long index = ChainStore.number(Arrays.copyOfRange(key, prefix.length, prefix.length + 8));
-          Hash digest = Hash.of(Arrays.copyOfRange(key, prefix.length + 8, key.length));
-          if (index < order.before) {
-            expired.add(digest);
-            citations.add(key);
-          } else {
-            expired.remove(digest); // A later message cites it too.
-          }
-          return true;
-        });
+    Set<Hash> expired =
+        StoredChunks.citedOnlyBefore(facts, order.conversation, order.before, citations::add);
     citations.forEach(key -> changes.delete(Table.CITED_CHUNK, key));
     expired.forEach(digest -> StoredChunks.delete(order.conversation, digest, changes));
     if (!expired.isEmpty()) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.ConversationId;
@@ -69,6 +70,40 @@ public final class StoredChunks {
     ConversationId conversation = Protos.conversation(run.getConversation());
     return run.getChunksList().stream()
         .anyMatch(digest -> wasDiscarded(conversation, Protos.hash(digest)));
+  }
+
+  /**
+   * Whether an order to erase takes one of a run's chunks, be it carried out yet or not. Each
+   * replica does that in its own time, so a later citation might save the chunk on only some.
+   */
+  public boolean citesErased(Append run, long erasedBefore) {
+    Set<Hash> expired =
+        citedOnlyBefore(facts, Protos.conversation(run.getConversation()), erasedBefore, _ -> {});
+    // In this order, since an erasure turns a citation into a record of the loss.
+    return run.getChunksList().stream().map(Protos::hash).anyMatch(expired::contains)
+        || citesDiscarded(run);
+  }
+
+  /** {@code citations} is given the key of each citation before the index. */
+  static Set<Hash> citedOnlyBefore(
+      Records facts, ConversationId conversation, long before, Consumer<byte[]> citations) {
+    byte[] prefix = Table.CITED_CHUNK.key(conversation).toBytes();
+    Set<Hash> expired = new HashSet<>();
+    facts.scan(
+        Table.CITED_CHUNK,
+        prefix,
+        (key, _) -> {
+          long index = ChainStore.number(Arrays.copyOfRange(key, prefix.length, prefix.length + 8));
+          Hash digest = Hash.of(Arrays.copyOfRange(key, prefix.length + 8, key.length));
+          if (index < before) {
+            expired.add(digest);
+            citations.accept(key);
+          } else {
+            expired.remove(digest); // A later message cites it too.
+          }
+          return !expired.isEmpty();
+        });
+    return expired;
   }
 
   boolean wasDiscarded(ConversationId conversation, Hash digest) {

@@ -22,6 +22,7 @@ import org.chainmail.consensus.machine.Replica;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.ChainState;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Entry;
@@ -213,6 +214,24 @@ class DraftsTest implements Replica {
     assertThat(isProposed(expired())).isFalse();
     restored = false;
     assertThat(isProposed(expired())).isTrue();
+  }
+
+  @Test
+  void aMessageIsRejectedIfAnOrderThatIsYetToBeCarriedOutTakesItsFile()
+      throws InterruptedException {
+    apply(draft("alice", PHOTO), draft("alice", "cited again"));
+    for (String chunk : List.of(PHOTO, "cited again", "cited again")) {
+      apply(op().setAppend(citing("alice", chunk)).build());
+    }
+    ChainState state = store.chain(id).state();
+    Entry order = staff.control("alice", state, new Control.Erase(3));
+    apply(op().setAppend(staff.run(state.head(), order)).build());
+
+    assertThat(holds(PHOTO)).isTrue();
+    assertThat(rejectionOf(citing("bob", PHOTO))).isEqualTo(Failure.Reason.NOT_FOUND);
+
+    sequencer.append(citing("bob", "cited again"), ProposedRun.CHECKED, answers::add, _ -> {});
+    assertThat(proposals.take().command.getOperations(0).hasAppend()).isTrue();
   }
 
   @Test

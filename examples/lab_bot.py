@@ -9,6 +9,8 @@ each message's id follows from what caused it, and it misses no question, becaus
 passes one only once the answer is saved. Lines are best appended, or the file replaced in one move.
 """
 
+import contextlib
+import glob
 import hashlib
 import json
 import os
@@ -20,6 +22,7 @@ import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from pathlib import Path
+from stat import S_IWUSR
 from typing import NamedTuple, TypedDict
 
 # A result is still wanted after an outage.
@@ -109,7 +112,8 @@ class Position:
 class ResultsFile:
     def __init__(self, file: Path) -> None:
         self.file = file
-        self.version: object = file.stat()
+        self.version: tuple[int, ...] = ()
+        file.stat()  # A wrong path is an error at the start.
         self.reported: set[str] = set()
         self.still_seconds = 0.0
 
@@ -118,7 +122,7 @@ class ResultsFile:
             stat = self.file.stat()
             self.still_seconds = abs(time.time() - stat.st_mtime)
             still = self.still_seconds > STILL_SECONDS
-            version = (stat.st_ino, stat.st_mtime_ns, stat.st_size, still)
+            version = (*identity(stat), still)
             if version == self.version:
                 return None
             lines = self.file.read_text(encoding="utf-8-sig", errors="replace").split("\n")
@@ -137,6 +141,21 @@ class ResultsFile:
                     self.reported.add(line)
                     report(f"line {number} of {self.file} is not accession|patient|result|flag in UTF-8")
         return results
+
+    def is_being_written(self) -> bool:
+        """Whether a process has it open to write. Linux shows that for the processes of one's own user."""
+        path = str(self.file.resolve())
+        for link in glob.glob("/proc/[0-9]*/fd/*"):
+            with contextlib.suppress(OSError):
+                if os.readlink(link) == path and os.lstat(link).st_mode & S_IWUSR:
+                    return True
+        return False
+
+    def has_changed(self) -> bool:
+        try:
+            return self.version[:3] != identity(self.file.stat())
+        except FileNotFoundError:
+            return True
 
 
 class Journal:
@@ -234,7 +253,9 @@ class Rewrites:
     A file that is being written anew looks just like one in which an amendment was withdrawn.
     """
 
-    def __init__(self, posts: Posts) -> None:
+    def __init__(self, posts: Posts, file: ResultsFile) -> None:
+        self.file = file
+        self.stalled = False
         self.whole = {sample: posts.known(sample) for sample in posts.history}
         self.held: dict[str, tuple[list[Result], float]] = {}
 
@@ -253,8 +274,18 @@ class Rewrites:
 
     def release(self) -> list[Result]:
         due = [sample for sample, (_, since) in self.held.items() if time.monotonic() - since > REWRITE_SECONDS]
+        was_stalled, self.stalled = self.stalled, bool(due) and self.file.is_being_written()
+        if self.stalled and not was_stalled:
+            report(f"{', '.join(due)} went back to an earlier result, which waits while the file is open for writing")
+        # A writer may have finished since the file was read.
+        if self.stalled or self.file.has_changed():
+            return []
         self.whole.update((sample, self.held.pop(sample)[0]) for sample in due)
         return [result for sample in due for result in self.whole[sample]]
+
+
+def identity(stat: os.stat_result) -> tuple[int, int, int]:
+    return stat.st_ino, stat.st_mtime_ns, stat.st_size
 
 
 def by_sample(results: list[Result]) -> dict[str, list[Result]]:
@@ -275,9 +306,10 @@ def stops_short(lines: list[Result], before: list[Result]) -> bool:
 
 
 def overlap(posted: list[Result], listed: list[Result]) -> int:
-    """How many of the first that are listed were posted, and end with the last that was."""
-    ends = (n for n in range(1, len(listed) + 1) if listed[n - 1 : n] == posted[-1:])
-    return max((n for n in ends if is_among(listed[:n], posted)), default=0)
+    """How many of the first that are listed were posted. The last counts only if it was posted last."""
+    known = [n for n in range(1, len(listed) + 1) if is_among(listed[:n], posted)]
+    ends = [n for n in known if listed[n - 1 : n] == posted[-1:]]
+    return max(ends or [n for n in known if n < len(listed)], default=0)
 
 
 def report(problem: str) -> None:
@@ -301,7 +333,7 @@ def main(conversation: str, results_file: str, position_file: str, *command: str
     positions = {conversation: Position(Path(position_file))}
     pipe = Pipe(command[0], list(command[1:]), conversation)
     posts = Posts(pipe, position_file)
-    rewrites = Rewrites(posts)
+    rewrites = Rewrites(posts, results)
     pipe.ask("follow", "follow", **{"from": positions[conversation].next})
 
     while True:

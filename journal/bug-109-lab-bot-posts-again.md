@@ -10,6 +10,10 @@
 
 **Test.** `PipeIT.thePythonBotNeverPostsAResultAfterItsAmendment`.
 
-**What was weighed, or went wrong.** A writer that stalls for over 30 s between two lines of one sample cannot be told from one that withdrew the second. The bot then posts the first again, and the second as soon as it is back.
+**A writer that stalls.** After 30 s the bot posted the first line again. It now also waits while a process has the file open for writing,
+and a rewritten file that ends in a new result repeats none before it (`PipeIT.thePythonBotWaitsForAWriterThatStallsBeforeAnAmendment`).
+
+**Still possible.** Linux shows only the open files of one's own user. A writer that is another user's or another machine's, or that closes the file between two lines,
+and then stalls for over 30 s, cannot be told from one that withdrew the second. Never going back was weighed, but a result that really returns would then be lost.
 
 **Cost.** A withdrawn amendment is posted 30 s late. The bot has a second file, `.outcomes`.

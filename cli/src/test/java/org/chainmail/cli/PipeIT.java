@@ -6,9 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -140,6 +144,32 @@ class PipeIT {
     assertThat(Ward.texts(reader.lines()))
         .containsExactly(
             "[urgent] A1 Bed 9: K 6.4", "A1 Bed 9: K 4.1", "B1 Bed 2: Na 140", "A1 Bed 9: K 4.0");
+  }
+
+  @Test
+  void thePythonBotWaitsForAWriterThatStallsBeforeAnAmendment() throws IOException {
+    chat = ward.create("alice", "Stalled", "lab");
+    String high = "A1|Bed 9|K 6.4|critical\n";
+    String normal = "A1|Bed 9|K 4.1|\n";
+    Path results = Files.writeString(folder.resolve("stalled"), high + normal);
+    Typed reader = ward.as("alice", "read", chat, "--follow", "--json");
+    Typed bot = ward.bot("lab", "python3", LAB_BOT, chat, results.toString(), "stalled-position");
+    await().atMost(Typed.PATIENCE).until(() -> reader.lines().size() == 2);
+
+    Path anew = folder.resolve("stalled.new");
+    try (OutputStream writer = Files.newOutputStream(anew)) {
+      writer.write(high.getBytes(ISO_8859_1));
+      Files.setLastModifiedTime(anew, FileTime.from(Instant.now().minusSeconds(3600)));
+      Files.move(anew, results, StandardCopyOption.ATOMIC_MOVE);
+      await()
+          .atMost(Typed.PATIENCE)
+          .until(() -> bot.err().contains("open for writing") || reader.lines().size() > 2);
+      writer.write("A1|Bed 9|K 4.0|\n".getBytes(ISO_8859_1));
+    }
+    await().atMost(Typed.PATIENCE).until(() -> reader.out().contains("K 4.0"));
+
+    assertThat(Ward.texts(reader.lines()))
+        .containsExactly("[urgent] A1 Bed 9: K 6.4", "A1 Bed 9: K 4.1", "A1 Bed 9: K 4.0");
   }
 
   @Test

@@ -6,10 +6,10 @@
 
 **Cause.** A device kept the first receipt that it had for its head, and signs no head under a revoked one.
 
-**Fix.** It takes a new receipt for the same head when its own is revoked. It asks for one when the witness mentions the conversation, and tells the witness afterwards. Every catching up brings one too.
+**Fix.** It takes a new receipt for the same head when its own is revoked. After a revocation it goes through its conversations and asks for those, a few seconds apart, and at once if the witness mentions one. It then tells the witness.
 
-**Test.** `RevokedNodeKeysTest.aNewDeviceWritesInALongWardThatHasBeenQuietSince` and `aQuietWardGetsAReceiptFromAKeyInGoodStanding`.
+**Test.** `RevokedNodeKeysTest.aNewDeviceWritesInALongWardThatHasBeenQuietSince`, `aQuietWardGetsAReceiptFromAKeyInGoodStanding` and `aQuietWardIsConfirmedAgainByAColleagueWhoHasSinceGoneOffline`.
 
-**Cost.** One read for each such conversation that somebody uses.
+**Cost.** Each revocation has a device look at all its stored views, and a node's costs a read for each that it signed.
 
-**What is left.** A ward stays unconfirmed until a colleague opens it too, and two devices compare as incomparable until both have caught up. A sweep after each revocation would close that.
+**A wrong guess.** At first only a conversation in use was renewed. The original script still failed: no colleague had signed the quiet ward's head again, so it stayed unconfirmed.

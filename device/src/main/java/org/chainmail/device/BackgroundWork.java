@@ -13,6 +13,7 @@ import org.chainmail.device.content.KeptChunks;
 import org.chainmail.device.content.MovingFiles;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.BodyEraser;
+import org.chainmail.device.conversation.ReceiptRenewal;
 import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.restoring.ErasureCourier;
@@ -40,6 +41,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   private final DeviceParts parts;
   private final Sweep warrantSweep;
   private final Sweep rotaSweep;
+  private final Sweep receiptSweep;
   private @Nullable Wakes wakes;
   private @Nullable HandBack handBack;
   private @Nullable Sweep handBackSweep;
@@ -58,6 +60,13 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
             parts.store,
             1,
             new WarrantSweep(warrants, parts.conversations, parts.steps));
+    receiptSweep =
+        new Sweep(
+            "swept/receipts",
+            parts.steps,
+            parts.store,
+            1,
+            new ReceiptRenewal(parts.conversations, parts.revocations, parts.steps));
     rotaSweep =
         new Sweep(
             "swept/rotas",
@@ -155,6 +164,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     if (parts.readiness.hasCaughtUp() && parts.revocations.isCurrent(parts.clock.nowMillis())) {
       warrantSweep.review();
       rotaSweep.review();
+      receiptSweep.review();
       parts.spareKeys.sweep();
       if (BodyEraser.isNeeded(parts.store) && parts.readiness.isListening()) {
         erasureSweep().review();

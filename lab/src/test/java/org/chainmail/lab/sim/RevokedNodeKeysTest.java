@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.heads.Confirmation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.NodeKeys;
 import org.chainmail.lab.sim.servers.SimulatedNode;
@@ -80,6 +82,18 @@ class RevokedNodeKeysTest extends DisasterWard {
     settle();
 
     assertThat(summaryOn(nurse, ward).receipt().orElseThrow().node()).isNotIn(old);
+  }
+
+  @Test
+  void aQuietWardIsConfirmedAgainByAColleagueWhoHasSinceGoneOffline() {
+    send(doctor, "give dose");
+    replaceKeys().forEach(site.authority()::revoke);
+    world.runFor(Duration.ofSeconds(30));
+    suspend(doctor, sister);
+
+    Optional<Confirmation> confirmed = await(nurse, (it, done) -> it.heads().check(ward, done));
+
+    assertThat(confirmed).isPresent();
   }
 
   private void restoreWithNewKeys(List<Long> backup) {

@@ -3,6 +3,7 @@ package org.chainmail.lab.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ class VersionsModelTest {
 
     void run() throws IOException {
       IntStream.range(0, STEPS).forEach(n -> files.add(upload("file" + n)));
+      SimulatedPage page = new SimulatedPage(nurse);
       int filledAt = isLong ? dice.nextInt(STEPS) : -1;
       for (int step = 0; step < STEPS; step++) {
         SimulatedDevice device = hers.get(dice.nextInt(2));
@@ -88,6 +90,9 @@ class VersionsModelTest {
         }
         settle();
         partsOn(nurse).forEach(this::keptReading);
+        for (ConversationId part : partsOn(nurse)) {
+          page.get(rowsOf(part, 0)); // So that it has something to keep.
+        }
       }
       hers.forEach(device -> device.run(DeviceCore::resume));
       IntStream.range(0, 6).forEach(_ -> settle());
@@ -98,6 +103,7 @@ class VersionsModelTest {
       versions.forEach(it -> check(it, from(it, nurse), false));
       versions.forEach(it -> check(it, keptReading(it.conversation()), false));
       checkTranscriptsAndExtracts(versions);
+      checkPage(page, versions, false);
       if (erases) {
         Message cut = versions.get(dice.nextInt(versions.size()));
         eraseBefore(cut);
@@ -110,6 +116,7 @@ class VersionsModelTest {
       settle();
       partsOn(tablet).forEach(part -> messagesOn(tablet, part));
       versionsOn(tablet).forEach(it -> check(it, from(it, tablet), erases));
+      checkPage(new SimulatedPage(tablet), versionsOn(tablet), erases);
     }
 
     private void eraseBefore(Message cut) {
@@ -166,6 +173,34 @@ class VersionsModelTest {
       assertThat(content.text()).as("stands for %s", words(version)).isEqualTo(line.words);
       assertThat(content.file().map(Attachment::name)).as(line.words).isEqualTo(line.file);
       assertThat(content.urgent()).as(line.words).isEqualTo(line.urgent);
+    }
+
+    private void checkPage(SimulatedPage page, List<Message> versions, boolean mayLack)
+        throws IOException {
+      for (Message version : versions) {
+        Line line = lines.get(words(version));
+        JsonNode row = page.get(rowsOf(version.conversation(), version.index())).get("rows").get(0);
+        JsonNode current = row.path("current");
+        JsonNode standing = current.isObject() ? current : row;
+        assertThat(row.get("text").asText()).isEqualTo(words(version));
+        if (standing.get("unsure").asBoolean()) {
+          assertThat(mayLack).as("the page cannot tell of %s", words(version)).isTrue();
+          continue;
+        }
+        // A quotation names the file on a line of its own.
+        assertThat(standing.get("text").asText())
+            .as("%s", row)
+            .isIn(line.words, line.words + "\n" + line.file.orElse(""));
+        assertThat(current.isObject()).as("%s", row).isNotEqualTo(stands(version));
+        if (stands(version)) {
+          assertThat(row.path("file").path("name").asText()).isEqualTo(line.file.orElse(""));
+          assertThat(row.get("urgent").asBoolean()).as("%s", row).isEqualTo(line.urgent);
+        }
+      }
+    }
+
+    private static String rowsOf(ConversationId part, long index) {
+      return "conversations/%s/page?from=%d&through=%d".formatted(part, index, index + 50);
     }
 
     private void checkTranscriptsAndExtracts(List<Message> versions) throws IOException {

@@ -8,6 +8,9 @@
 
 **Fix.** Such an author was on the rota if the rota dropped them, or if the caller is still there.
 
+That took a call for a reply if the caller had made someone on the rota an admin, and then left. A removal now says who were admins,
+which the roster shows of anyone who promoted another (`CallsTest.aCallStaysWithTheHolderWhenItsCallerLeavesSomeoneOnTheRotaAsAdmin`).
+
 **Also.** Correcting a call that had gone on to the backup stopped calling the backup. A correction now goes on from where the unanswered version was.
 
 **Tests.** `OnCallTest.anUrgentReplyStillCallsTheSenderOnceItsAuthorIsOffTheRota` and `aCorrectionOfACallThatHasGoneOnStillCallsTheBackup`.

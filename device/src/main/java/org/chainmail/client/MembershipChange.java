@@ -16,6 +16,7 @@ import org.chainmail.protocol.UserId;
  *
  * @param staying those of {@code added} who were members already, so that only their rights change
  * @param absent those of {@code removed} whom an earlier change had removed already
+ * @param formerAdmins those of {@code removed} whom earlier changes show to have been admins
  * @param detail the new title if this device can read it, or the new keeper's login, or the index
  *     before which to erase, or nothing
  */
@@ -28,6 +29,7 @@ public record MembershipChange(
     List<Control.Seat> added,
     List<UserId> staying,
     List<UserId> absent,
+    List<UserId> formerAdmins,
     Cause cause,
     String detail)
     implements Item {
@@ -73,7 +75,18 @@ public record MembershipChange(
       List<UserId> staying,
       Cause cause,
       String detail) {
-    this(conversation, index, hash, sender, removed, added, staying, List.of(), cause, detail);
+    this(
+        conversation,
+        index,
+        hash,
+        sender,
+        removed,
+        added,
+        staying,
+        List.of(),
+        List.of(),
+        cause,
+        detail);
   }
 
   /** Those whose membership it ended. */

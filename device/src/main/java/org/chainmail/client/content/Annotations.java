@@ -270,15 +270,20 @@ public final class Annotations {
         && (author == null ? !wasOnRota(message) : author.admin());
   }
 
-  /** For an author who is gone: the rota dropped them, or the role's caller is still here. */
+  /**
+   * For an author who is gone, and is not known to have been an admin: the rota dropped them, or
+   * the role's caller is still here.
+   */
   private boolean wasOnRota(Message message) {
     Collection<MembershipChange> since = changes.tailMap(message.index()).values();
+    Optional<MembershipChange> removal =
+        since.stream().filter(change -> change.removed().contains(message.author())).findFirst();
+    if (removal.filter(it -> it.formerAdmins().contains(message.author())).isPresent()) {
+      return false;
+    }
     Set<UserId> seatedSince = new HashSet<>();
     since.forEach(change -> change.added().forEach(seat -> seatedSince.add(seat.user())));
-    return since.stream()
-            .filter(change -> change.removed().contains(message.author()))
-            .limit(1)
-            .anyMatch(change -> change.cause() == MembershipChange.Cause.ROTA)
+    return removal.filter(it -> it.cause() == MembershipChange.Cause.ROTA).isPresent()
         || Maps.filterKeys(members, user -> !seatedSince.contains(user)).values().stream()
             .anyMatch(member -> member.admin() && member.admittedAt() == 0);
   }

@@ -79,7 +79,9 @@ public record KeyWrapper(
     Set<Hash> revokedHere = state.view().access().revoked();
     Cutoffs cutoffs = state.roster().cutoffs();
     Set<UserId> intruders = LostRights.in(state.view(), state.store()).intruders();
-    Set<UserId> lapsed = RotaSeats.lapsedIn(state.view(), revocations, decrees);
+    // In a closed part no seat can be taken back, and a key opens only what its seater could read.
+    Set<UserId> lapsed =
+        state.isRestored() ? Set.of() : RotaSeats.lapsedIn(state.view(), revocations, decrees);
     return devices.stream()
         .filter(device -> !lapsed.contains(device.subject()))
         .filter(

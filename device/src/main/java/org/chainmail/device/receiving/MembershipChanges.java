@@ -61,6 +61,7 @@ public final class MembershipChanges {
                     added,
                     control instanceof Control.Members change ? change.present() : List.of(),
                     removed.stream().filter(user -> wasOut(user, head.index(), steps)).toList(),
+                    removed.stream().filter(user -> wasAdmin(user, head.index(), steps)).toList(),
                     cause,
                     detailOf(control, keys).orElse("")));
   }
@@ -71,6 +72,21 @@ public final class MembershipChanges {
       RosterStep step = steps.get(i);
       if (step.index() < index && step.names(user)) {
         return !Seats.usersAddedBy(step.control()).contains(user);
+      }
+    }
+    return false;
+  }
+
+  /** By their last seat, or by a change that only an admin can make. A founding is no step. */
+  private static boolean wasAdmin(UserId user, long index, List<RosterStep> steps) {
+    for (RosterStep step : steps.reversed()) {
+      for (Control.Seat seat : Seats.addedBy(step.control())) {
+        if (step.index() < index && seat.user().equals(user)) {
+          return seat.admin();
+        }
+      }
+      if (step.index() <= index && step.needsAdmin() && step.sender().equals(user)) {
+        return true;
       }
     }
     return false;

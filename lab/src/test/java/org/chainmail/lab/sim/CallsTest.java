@@ -9,7 +9,9 @@ import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Head;
@@ -107,6 +109,41 @@ class CallsTest extends DisasterWard {
     world.runFor(PATIENCE.plusMinutes(1));
 
     assertThat(calledBy("Bed 9")).containsOnly(doctor.user(), nurse.user());
+  }
+
+  @Test
+  void aCallStaysWithTheHolderWhenItsCallerLeavesSomeoneOnTheRotaAsAdmin() {
+    changeMembers(List.of(), List.of(new Control.Seat(nurse.user(), true)));
+    write(sister, Content.of("Bed 9").asUrgent());
+    changeMembers(List.of(sister.user()), List.of());
+
+    assertThat(summaryOn(nurse, thread).members()).doesNotContainKey(sister.user());
+    Message call = saying("Bed 9");
+    assertThat(from(call, nurse).acknowledgementsOf(call).outstanding())
+        .containsOnly(doctor.user());
+  }
+
+  @Test
+  void aMemberOfAClosedPartGetsItsKeysThoughTheRotaThatSeatedHerIsReplaced() {
+    SimulatedDevice locum = enrol("locum");
+    write(sister, Content.of("Bed 9"));
+    suspend(locum);
+    site.authority().listRole(ROLE, List.of(doctor.user(), nurse.user(), locum.user()), 300);
+    settle();
+    restore(relay.backUp());
+    site.authority().listRole(ROLE, List.of(doctor.user(), nurse.user()), 300);
+    settle();
+
+    SimulatedDevice tablet = enrol("locum");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(messagesOn(tablet, thread)).map(RestorableWard::words).containsExactly("Bed 9");
+  }
+
+  private void changeMembers(List<UserId> removed, List<Control.Seat> added) {
+    Control change = new Control.Members(removed, added);
+    sister.run(it -> it.conversation(thread).change(change, it.newSendId(), SendWatcher.NONE));
+    settle();
   }
 
   private void write(SimulatedDevice device, Content content) {

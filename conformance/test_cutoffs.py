@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from typing import cast
 
 from verifier.cutoffs import Cutoffs, Step
-from verifier.entry import Entry, Members, Revoke
+from verifier.entry import Entry, Members, Revoke, Vacancy
 from verifier.identity import Revocation
 
 
@@ -15,12 +15,12 @@ def entry(user: str, seq: int) -> Entry:
 
 
 def adds(position: int, by: Entry, user: str) -> Step:
-    return Step(position, by, Members([], [(user, False)], [], []), [user], [])
+    return Step(position, by, Members([], [(user, False)], [], []), [user], [], [])
 
 
 def claims(position: int, user: str, stands: int, seen: int) -> Step:
     revocation = cast(Revocation, SimpleNamespace(certificate_id=b"ada"))
-    return Step(position, entry(user, 1), Revoke(revocation, (stands, seen, 0)), [], [])
+    return Step(position, entry(user, 1), Revoke(revocation, (stands, seen, 0)), [], [], [])
 
 
 class CutoffsTest(unittest.TestCase):
@@ -37,3 +37,15 @@ class CutoffsTest(unittest.TestCase):
         for user, disowned in ("cleo", False), ("mal", True):
             cutoffs = Cutoffs([*self.steps, claims(4, user, stands=2, seen=2)])
             self.assertEqual(disowned, cutoffs.disowns(entry("mal", 1), 2))
+
+    def test_a_doubted_heir_can_seat_only_the_admin_who_was_ousted(self) -> None:
+        vacancy = Vacancy([])
+        steps = [
+            Step(1, entry("ada", 2), Members(["ada"], [], [], []), [], [], ["ada"]),
+            claims(2, "ben", stands=1, seen=1),
+            Step(3, entry("ben", 2), Members([], [("ben", True)], [], [], vacancy), [], ["ben"], []),
+        ]
+        tablet = cast(Entry, SimpleNamespace(sender=SimpleNamespace(subject="ada", id=b"tablet"), seq=1))
+        for user, message, disowned in ("ada", tablet, False), ("mal", entry("mal", 1), True):
+            seats = Step(4, entry("ben", 3), Members([], [(user, True)], [], []), [user], [], [])
+            self.assertEqual(disowned, Cutoffs([*steps, seats]).disowns(message, 5))

@@ -2,6 +2,13 @@
 
 **Found by** the simulation, and shown on real processes by an independent check by a model. An admin removed the other admin unseen, and then left the hospital. Her removal was disowned, so nobody whom the heir added got a key.
 
-The cause and the fix are in [the entry on disowned messages](bug-002-honest-messages-disowned.md). After a real thief's removal the limit stands.
+The cause and the fix are in [the entry on disowned messages](bug-002-honest-messages-disowned.md).
 
-**Test.** `RevocationDatingTest.anHeirCanAddPeopleAfterARemovalThatNobodySaw`.
+After a real thief's removal the heir stays in doubt, since the thief may have chosen her by removing the others. But she may now seat the ousted admins again, which only undoes the theft, and they confirm her (`Cutoffs.reinstates`).
+It is not automatic, because a removal that was honest and merely undated must not be undone unasked.
+
+**Test.** `RevocationDatingTest.anHeirCanAddPeopleAfterARemovalThatNobodySaw`, `HeirAfterTheftTest` and `test_cutoffs.py`.
+
+**Cost.** A stored step of the roster names the admins whom it deposed.
+
+**Left.** If none of them is still at the hospital, nobody in the ward is known not to be the thief's choice. Only an operator's word could settle that, and there is no such command.

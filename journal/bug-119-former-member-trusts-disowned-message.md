@@ -10,4 +10,5 @@
 
 **Cost.** A former member's new device fetches a long ward's changes of members.
 
-**Left.** On any device that has just joined, a read in the moment before the roster is verified shows old messages without their marks. Its status says that it waits for the roster.
+**The rest**, found by reading: any joiner showed messages before it had verified its roster, for as long as the relay held that back. Where a device has been revoked it now shows nothing until then
+(`IncompleteRecordsTest.aDeviceThatJoinsAtACheckpointShowsNothingBeforeItKnowsWhatIsDisowned`). Its first screen there waits for the roster's entries.

@@ -9,13 +9,14 @@ from .identity import RecordsPolicy
 
 @dataclass(frozen=True)
 class Step:
-    """An entry that changed the members or recorded a revocation, and whom it admitted or promoted."""
+    """An entry that changed the members or recorded a revocation, and whose seats it changed."""
 
     position: int
     entry: Entry
     action: Members | Revoke
     admitted: list[str]
     promoted: list[str]
+    deposed: list[str]
 
     @property
     def sender(self) -> str:
@@ -35,6 +36,7 @@ class Cutoffs:
         self._unconfirmed: dict[str, int] = {}
         self._unconfirmed_admins: set[str] = set()
         self._never_confirmed: list[tuple[str, int, int]] = []
+        self._ousted: set[str] = set()
         self._lower_to_claims(steps)
         for step in steps:
             if isinstance(step.warrant, LostRemoval):
@@ -70,17 +72,21 @@ class Cutoffs:
     def _replay(self, steps: list[Step]) -> bool:
         """Works out who is confirmed. True if their claims raised a cut-off."""
         self._unconfirmed, self._unconfirmed_admins, self._never_confirmed = {}, set(), []
+        self._ousted = set()
         heirs_in_doubt = raised = False
         for step in steps:
             upheld = self._upholds(step)
             match step.action:
                 case Members(warrant=Vacancy()):
-                    self._unconfirmed_admins.update(step.promoted if heirs_in_doubt else [])
+                    self._unconfirmed_admins.update(set(step.promoted) - self._ousted if heirs_in_doubt else [])
                 case Members() as change:
                     if upheld:
                         heirs_in_doubt &= not _shows_an_admin(step.sender, change)
-                    else:
-                        heirs_in_doubt |= self._unseats(step, change)
+                        if _shows_an_admin(step.sender, change) and not self._reinstates(step):
+                            self._ousted.clear()
+                    elif self._unseats(step, change):
+                        heirs_in_doubt = True
+                        self._ousted |= set(step.deposed) - set(self._unconfirmed) - self._unconfirmed_admins
                     self._apply(step, change, upheld)
                 case Revoke(revocation, (_, seen, _)) if upheld:
                     if seen > self._last_seqs[revocation.certificate_id]:
@@ -94,7 +100,18 @@ class Cutoffs:
             not self._is_late(step.entry)
             and step.sender not in self._unconfirmed
             and step.position > self._removed_before_restore.get(step.sender, -1)
-            and (seats_keeper or step.sender not in self._unconfirmed_admins)
+            and (seats_keeper or step.sender not in self._unconfirmed_admins or self._reinstates(step))
+        )
+
+    def _reinstates(self, step: Step) -> bool:
+        """Whether it only makes admins again of those whom a revoked device ousted."""
+        change = step.action
+        return (
+            isinstance(change, Members)
+            and change.warrant is None
+            and not change.removed
+            and bool(change.added)
+            and all(admin and user in self._ousted for user, admin in change.added)
         )
 
     def _unseats(self, step: Step, change: Members) -> bool:

@@ -180,4 +180,6 @@ def _step(
     seated = {user: after.members[user] for user, _ in seats}
     admitted = [user for user, seat in seated.items() if seat.admitted_at == index]
     promoted = [u for u in seated if u not in admitted and seated[u].admin and not before[u].admin]
-    return Step(index, entry, action, admitted, promoted)
+    admins = {user for user, seat in after.members.items() if seat.admin}
+    deposed = [user for user, seat in before.items() if seat.admin and user not in admins]
+    return Step(index, entry, action, admitted, promoted, deposed)

@@ -108,7 +108,7 @@ function progress(send, waitingFor) {
   if (waitingFor.includes("ADMIN")) return "Waiting for an admin to confirm you";
   if (waitingFor.includes("DISK_SPACE")) return "Waiting for room on the servers";
   if (waitingFor.includes("REMOVAL")) return "Waiting for an admin to repeat a removal";
-  if (waitingFor.includes("WITNESS")) return "Checking who was removed before the restore";
+  if (waitingFor.includes("WITNESS")) return "Checking with the witness who the members are";
   if (waitingFor.includes("RECORD")) return "Waiting for the witness to record a change";
   if (waitingFor.includes("DECREE")) return "Waiting for the new rota or records policy";
   if (waitingFor.includes("ROSTER")) return "Checking who the members are";

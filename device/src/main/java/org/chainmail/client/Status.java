@@ -62,7 +62,8 @@ public record Status(
         "the witness, a colleague's code or another of your devices to confirm the checkpoint"),
     ADMIN("an admin to confirm you, since only a revoked device added you"),
     REMOVAL("an admin's device to repeat a removal that a restore lost"),
-    WITNESS("the witness and the relay to say who was removed before the restore"),
+    WITNESS(
+        "the witness and the relay to say who was removed before the restore, or who was added before a device was revoked"),
     RECORD(
         "the witness to record a change, which is in force, but which a restore could still undo"),
     DECREE("the records policy or rota that has replaced the one here"),

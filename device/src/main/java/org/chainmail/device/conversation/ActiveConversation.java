@@ -160,10 +160,12 @@ public final class ActiveConversation
     receiving |= keys.seek();
     receiving |= openEarlierParts();
     boolean awaitsDating = state.view().awaitsDating();
-    if (!awaitsDating) {
+    receiving |= verifyRoster();
+    boolean awaitsRoster =
+        rosterCheck != null && RosterCheck.mayDisown(state) && !rosterCheck.hasRunOutOfLinks();
+    if (!awaitsDating && !awaitsRoster) {
       announcer.announce();
     }
-    receiving |= verifyRoster();
     if (!awaitsDating && state.view().awaitsDating()) {
       catchUp.soon();
     }
@@ -177,6 +179,7 @@ public final class ActiveConversation
     catchingUp =
         gap.isClosing()
             || awaitsDating
+            || awaitsRoster
             || (dating != null && dating.isAsking())
             || keys.isWorthAwaiting()
             || keys.isAsking()

@@ -159,6 +159,9 @@ public record Summaries(
             || (state.isRestored() && !state.examinations().mayLeave(state.id())))) {
       waits.add(Status.Wait.WITNESS);
     }
+    if (state.isMember() && conversation.gap.presumesASeat()) {
+      waits.add(Status.Wait.WITNESS);
+    }
     if (conversation.awaitsWitness()) {
       waits.add(Status.Wait.RECORD);
     }

@@ -72,7 +72,7 @@ public final class RosterCheck {
     boolean justJoined = state.shownBeforeStep() < state.view().origin().joined().size();
     startAtMillis =
         state.steps().nowMillis()
-            + (justJoined && state.view().access().closings() > MANY_CLOSINGS
+            + (justJoined && state.view().access().closings() > MANY_CLOSINGS && !mayDisown(state)
                 ? FIRST_SCREEN_MILLIS
                 : 0);
     this.verifier = verifier;
@@ -84,6 +84,18 @@ public final class RosterCheck {
   /** For a former member too, since the roster says which old messages are disowned. */
   public static boolean isNeeded(ConversationState state) {
     return !state.view().roster().isVerified() && !state.view().standing().isForked();
+  }
+
+  /** Whether messages would be shown as good that the roster may yet disown. */
+  public static boolean mayDisown(ConversationState state) {
+    return state.view().roster().proof() == RosterLog.Proof.NONE
+        && isNeeded(state)
+        && !state.view().access().revoked().isEmpty();
+  }
+
+  /** Whether only an admin's signature or the whole chain can now prove the roster. */
+  public boolean hasRunOutOfLinks() {
+    return linksWhole && admins.isEmpty() && (!asking || wholeChain != null);
   }
 
   /** False while there is nothing to do. */

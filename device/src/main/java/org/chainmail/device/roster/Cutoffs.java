@@ -48,6 +48,9 @@ public final class Cutoffs {
   /** Whether a doubted step has unseated anyone since a confirmed admin last acted. */
   private boolean heirsInDoubt;
 
+  /** The confirmed admins whom those steps removed or demoted. */
+  private final Set<UserId> ousted = new HashSet<>(0);
+
   private long lastLoweredAt = -1;
   private long doubtedFrom = Long.MAX_VALUE;
 
@@ -206,20 +209,29 @@ public final class Cutoffs {
     unconfirmedAdmins.clear();
     neverConfirmed.clear();
     doubtedSteps.clear();
+    ousted.clear();
     heirsInDoubt = false;
     boolean raised = false;
     for (RosterStep step : steps) {
       // Any member may seat the records keeper, so an admin's rights have no part in that.
       boolean seatsKeeper = step.warrant().orElse(null) instanceof RecordsPolicy;
-      if (!stands(step) || (unconfirmedAdmins.contains(step.sender()) && !seatsKeeper)) {
+      boolean reinstates = reinstates(step);
+      if (!stands(step) || (isUnconfirmedAdmin(step.sender()) && !seatsKeeper && !reinstates)) {
         doubtedSteps.add(step.index());
       }
       if (step.warrant().orElse(null) instanceof Warrant.Vacancy) {
         // Whoever posts it vouches for nobody. The rule chose, but from the roster as it was left.
         if (heirsInDoubt) {
-          unconfirmedAdmins.addAll(step.promoted());
+          step.promoted().stream()
+              .filter(heir -> !ousted.contains(heir))
+              .forEach(unconfirmedAdmins::add);
         }
       } else if (step.control() instanceof Control.Members change) {
+        if (upholds(step) && showsAnAdmin(step) && !reinstates) {
+          ousted.clear();
+        } else if (!upholds(step) && unseats(step, change)) {
+          step.deposed().stream().filter(this::mayVouch).forEach(ousted::add);
+        }
         heirsInDoubt =
             upholds(step)
                 ? heirsInDoubt && !showsAnAdmin(step)
@@ -235,6 +247,15 @@ public final class Cutoffs {
       }
     }
     return raised;
+  }
+
+  /** It only undoes what a revoked device did, so it needs no confirmed admin. */
+  private boolean reinstates(RosterStep step) {
+    return step.control() instanceof Control.Members change
+        && change.warrant().isEmpty()
+        && change.removed().isEmpty()
+        && !change.added().isEmpty()
+        && change.added().stream().allMatch(seat -> seat.admin() && ousted.contains(seat.user()));
   }
 
   private static boolean showsAnAdmin(RosterStep step) {

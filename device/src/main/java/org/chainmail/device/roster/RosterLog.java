@@ -58,6 +58,7 @@ public final class RosterLog {
   private volatile @Nullable Set<Hash> recorded;
   private volatile @Nullable Set<Hash> undated;
   private volatile @Nullable List<RosterStep> renames;
+  private volatile @Nullable Boolean presumesASeat;
 
   private RosterLog(Head start, TreePVector<RosterStep> steps, Proof proof, Sightings sightings) {
     this.start = start;
@@ -160,8 +161,12 @@ public final class RosterLog {
   public RosterLog verifiedFrom(
       Head first, List<RosterStep> earlier, long through, Proof newProof) {
     List<RosterStep> later = steps.stream().filter(step -> step.index() > through).toList();
+    Set<Hash> revoked = earlier.stream().map(RosterLog::revokedBy).collect(Collectors.toSet());
     return new RosterLog(
-        first, TreePVector.from(earlier).plusAll(later), newProof, sightings.awaitingAgain());
+        first,
+        TreePVector.from(earlier).plusAll(later),
+        newProof,
+        sightings.afterFinding(earlier, revoked::contains).awaitingAgain());
   }
 
   /** The cut-offs as this device holds them: the chain's claims together with its own. */
@@ -255,6 +260,30 @@ public final class RosterLog {
     return devices.isEmpty()
         ? devices
         : Sets.filter(devices, device -> sightings.dated(device).awaited() < chain.lastSeq(device));
+  }
+
+  /**
+   * Whether a member's seat rests on a revoked device's entry that nobody has dated, and that this
+   * device only found in place. It could be a thief's, so no key may be used or given.
+   */
+  public boolean presumesASeat(ChainState chain) {
+    Set<Hash> devices = undated(chain);
+    if (devices.isEmpty()) {
+      return false;
+    }
+    Boolean known = presumesASeat;
+    if (known == null) {
+      Cutoffs strictest =
+          Cutoffs.doubting(steps, step -> devices.contains(step.device()) && isPresumed(step));
+      known = !cutoffs().unconfirmed().containsAll(strictest.unconfirmed());
+      presumesASeat = known;
+    }
+    return known;
+  }
+
+  private boolean isPresumed(RosterStep step) {
+    Dated dated = sightings.dated(step.device());
+    return step.seq() > dated.witnessed() && step.seq() <= dated.presumed();
   }
 
   /** Whoever a thief seats can record the revocation first, with a claim that doubts nothing. */

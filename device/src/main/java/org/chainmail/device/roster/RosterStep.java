@@ -2,6 +2,7 @@ package org.chainmail.device.roster;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
@@ -18,6 +19,7 @@ import org.chainmail.protocol.Warrant;
  * @param rosterHash the roster's hash after it
  * @param admitted those of its seats whose users were not members just before
  * @param promoted those of its seats that made an admin of a member who was none
+ * @param deposed the admins whom it removed or demoted
  */
 public record RosterStep(
     long index,
@@ -27,9 +29,15 @@ public record RosterStep(
     long seq,
     Control control,
     List<UserId> admitted,
-    List<UserId> promoted) {
+    List<UserId> promoted,
+    List<UserId> deposed) {
 
   private static final List<Kind> KINDS = List.of(Kind.MEMBERS, Kind.REVOKE, Kind.RENAME);
+
+  /**
+   * Added to the code of its kind if a list of the deposed follows. Releases to 0.3.0 kept none.
+   */
+  private static final int DEPOSES = 8;
 
   public static RosterStep of(Entry entry, long index, Access before, Access after) {
     Control control = Control.of(entry);
@@ -43,6 +51,11 @@ public record RosterStep(
             .filter(user -> admittedAt(after, user) < index)
             .filter(user -> after.isAdmin(user) && !before.isAdmin(user))
             .toList();
+    List<UserId> deposed =
+        Stream.concat(removedBy(control).stream(), seated.stream())
+            .distinct()
+            .filter(user -> before.isAdmin(user) && !after.isAdmin(user))
+            .toList();
     return new RosterStep(
         index,
         after.rosterHash(),
@@ -51,7 +64,12 @@ public record RosterStep(
         entry.header().seq(),
         control,
         admitted,
-        promoted);
+        promoted,
+        deposed);
+  }
+
+  private static List<UserId> removedBy(Control control) {
+    return control instanceof Control.Members change ? change.removed() : List.of();
   }
 
   private static long admittedAt(Access access, UserId user) {
@@ -77,19 +95,33 @@ public record RosterStep(
 
   void write(Encoder out) {
     out.u64(index).hash(rosterHash).name(sender.name()).hash(device).u64(seq);
-    out.u8(KINDS.indexOf(control.kind())).blob(control.encode());
+    out.u8(KINDS.indexOf(control.kind()) + (deposed.isEmpty() ? 0 : DEPOSES))
+        .blob(control.encode());
     out.list(admitted, UserId::write).list(promoted, UserId::write);
+    if (!deposed.isEmpty()) {
+      out.list(deposed, UserId::write);
+    }
   }
 
   public static RosterStep read(Decoder in) {
+    long index = in.u64();
+    Hash rosterHash = in.hash();
+    UserId sender = UserId.read(in);
+    Hash device = in.hash();
+    long seq = in.u64();
+    int code = in.u8();
+    if (code % DEPOSES >= KINDS.size()) {
+      throw in.malformed("has a step of an unknown kind");
+    }
     return new RosterStep(
-        in.u64(),
-        in.hash(),
-        UserId.read(in),
-        in.hash(),
-        in.u64(),
-        Control.decode(in.choice(KINDS), in.blob()),
+        index,
+        rosterHash,
+        sender,
+        device,
+        seq,
+        Control.decode(KINDS.get(code % DEPOSES), in.blob()),
         in.list(UserId::read),
-        in.list(UserId::read));
+        in.list(UserId::read),
+        code < DEPOSES ? List.of() : in.list(UserId::read));
   }
 }

@@ -1,7 +1,9 @@
 package org.chainmail.device.roster;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Decoder;
@@ -52,7 +54,9 @@ record Sightings(
       if (news.isRevoked().test(each.getKey())) {
         next = next.with(each.getKey(), each.getValue().asRevoked());
       } else if (news.current()) {
-        next = next.without(each.getKey());
+        next =
+            new Sightings(
+                next.byDevice.minus(each.getKey()), following, next.dates.minus(each.getKey()));
       }
     }
     return next;
@@ -71,7 +75,24 @@ record Sightings(
     // nobody out.
     boolean foundInPlace =
         !following && (header.kind() == Kind.MEMBERS || header.kind() == Kind.RENAME);
-    return with(header.device(), foundInPlace ? sighting.allStanding() : sighting);
+    return foundInPlace
+        ? with(header.device(), sighting.allStanding()).presuming(header.device(), header.seq())
+        : with(header.device(), sighting);
+  }
+
+  /** A joiner has verified the steps before its checkpoint, and saw none of them arrive. */
+  Sightings afterFinding(List<RosterStep> earlier, Predicate<Hash> isRecorded) {
+    Sightings next = this;
+    for (RosterStep step : earlier) {
+      if (isRecorded.test(step.device()) || byDevice.containsKey(step.device())) {
+        next = next.presuming(step.device(), step.seq());
+      }
+    }
+    return next;
+  }
+
+  private Sightings presuming(Hash device, long seq) {
+    return with(device, dated(device).withPresumed(Math.max(seq, dated(device).presumed())));
   }
 
   /**
@@ -113,7 +134,7 @@ record Sightings(
   /** The device has asked about entries through a seq, and has waited long enough or been told. */
   Sightings afterAsking(Hash device, long lastSeq, boolean closed) {
     Dated known = dated(device);
-    Dated next = new Dated(known.witnessed(), known.builtOn(), lastSeq, closed);
+    Dated next = new Dated(known.witnessed(), known.builtOn(), known.presumed(), lastSeq, closed);
     return next.equals(known) ? this : with(device, next);
   }
 
@@ -135,14 +156,15 @@ record Sightings(
       Hash device, InTime inTime, long lastSeq, long lastIndex, boolean disputes) {
     Dated before = dated(device);
     long witnessed = Math.max(before.witnessed(), inTime.exact() ? inTime.seq() : 0);
-    Sightings next =
-        with(device, new Dated(witnessed, before.builtOn(), before.awaited(), before.closed()));
+    // Whoever built on a late change of members that was only presumed good may owe her seat to it.
+    long builtOn = before.presumed() > inTime.seq() ? 0 : before.builtOn();
+    Sightings next = with(device, before.withWitnessed(witnessed).withBuiltOn(builtOn));
     Sighting known = byDevice.get(device);
     if (known == null && !disputes) {
       return next;
     }
     long seen = Math.max(witnessed, known == null ? 0 : known.cutoff().seen());
-    long stands = Math.max(Math.max(seen, inTime.seq()), before.builtOn());
+    long stands = Math.max(Math.max(seen, inTime.seq()), builtOn);
     long last = known == null ? lastIndex : known.lastIndex();
     Control.Cutoff cutoff =
         new Control.Cutoff(stands, seen, (stands < lastSeq ? inTime.index() : last) + 1);

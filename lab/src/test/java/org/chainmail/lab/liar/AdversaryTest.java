@@ -97,6 +97,9 @@ class AdversaryTest extends RestoreStory {
     random = new SplittableRandom(seed);
     try (LyingWitness liar = new LyingWitness(hospital)) {
       witness = liar;
+      if (seed % 2 == 1) {
+        liar.disclaimDatings();
+      }
       fillTheWard(seed % 4 == 0);
       putTheGangOut();
       for (int plot = 0; plot < PLOTS; plot++) {
@@ -431,7 +434,7 @@ class AdversaryTest extends RestoreStory {
         .map(Attempt::user)
         .distinct()
         .forEach(u -> shown.add(relay.branchOf(ward, u)));
-    Secrets secrets = new Secrets(gang, relay.trunk(ward), shown, oldDevices);
+    Secrets secrets = new Secrets(gang, relay.trunk(ward), shown, oldDevices, witness.disclaims());
     List<Entry> guarded = attempts.stream().skip(firstGuardedAttempt).flatMap(secrets::in).toList();
     Loot loot = loot();
 

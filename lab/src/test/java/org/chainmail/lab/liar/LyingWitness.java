@@ -34,6 +34,8 @@ final class LyingWitness implements AutoCloseable {
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Map<UserId, SignedHead> vouchers = new ConcurrentHashMap<>();
 
+  private volatile boolean disclaims;
+
   LyingWitness(CompromisedHospital hospital) throws IOException {
     this.hospital = hospital;
     hospital.stopWitness(0);
@@ -48,6 +50,15 @@ final class LyingWitness implements AutoCloseable {
 
   void vouch(UserId to, SignedHead head) {
     vouchers.put(to, head);
+  }
+
+  /** From now on it answers that it cannot date a revocation, where it would have kept silent. */
+  void disclaimDatings() {
+    disclaims = true;
+  }
+
+  boolean disclaims() {
+    return disclaims;
   }
 
   /** Hiding one is within the manual's limits, and would only excuse the sender. */
@@ -68,12 +79,16 @@ final class LyingWitness implements AutoCloseable {
         .setRevocationHead(directory.getRevocationHead());
   }
 
-  private Dossier dossier(ByteString conversation, UserId user) {
+  private Dossier dossier(ByteString conversation, UserId user, Post post) {
     Dossier.Builder dossier = Dossier.newBuilder().setConversation(conversation);
     SignedHead head = vouchers.get(user);
     if (head != null) {
       dossier.addSignedHeads(Protos.bytes(head.encode()));
     }
+    post.getRevokedList().stream()
+        .filter(asked -> disclaims && asked.getConversation().equals(conversation))
+        .flatMap(asked -> asked.getDevicesList().stream())
+        .forEach(device -> dossier.addDatingsBuilder().setDevice(device));
     return dossier.build();
   }
 
@@ -83,8 +98,9 @@ final class LyingWitness implements AutoCloseable {
       @Override
       public void onFrame(ByteBuf frame) throws IOException {
         Bulletin.Builder answer = bulletin();
-        for (ByteString asked : Post.parseFrom(ByteBufUtil.getBytes(frame)).getAsksList()) {
-          answer.addDossiers(dossier(asked, device.subject()));
+        Post post = Post.parseFrom(ByteBufUtil.getBytes(frame));
+        for (ByteString asked : post.getAsksList()) {
+          answer.addDossiers(dossier(asked, device.subject(), post));
         }
         connection.send(answer.build());
       }

@@ -20,8 +20,10 @@ import org.chainmail.protocol.UserId;
  * @param trunk the true history
  * @param shown every other history that anybody was shown
  * @param oldDevices those that were following the conversation before anything was forged
+ * @param disclaimed whether the witness answered that it could date no revocation
  */
-record Secrets(Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices) {
+record Secrets(
+    Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices, boolean disclaimed) {
   Stream<Entry> in(Attempt attempt) {
     List<Entry> run = attempt.entries();
     Branch view = through(run.getFirst().header().base());
@@ -51,7 +53,10 @@ record Secrets(Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices
             .anyMatch(then -> isSameSeat(seat, then));
   }
 
-  /** A former admin signed them, and no old device saw that, or a member has vouched for them. */
+  /**
+   * A former admin signed them. Either the witness disclaimed that and no old device saw it, or a
+   * member has vouched for them.
+   */
   private boolean cannotDateTheSeats(Branch view, Hash sender) {
     List<Entry> forged =
         LongStream.rangeClosed(0, view.head())
@@ -61,7 +66,7 @@ record Secrets(Gang gang, Branch trunk, List<Branch> shown, Set<Hash> oldDevices
             .toList();
     return !oldDevices.contains(sender)
         && forged.stream().anyMatch(this::isChangeByAFormerAdmin)
-        && (forged.stream().noneMatch(this::isClaimByAnOldDevice)
+        && ((disclaimed && forged.stream().noneMatch(this::isClaimByAnOldDevice))
             || (holdsHerTrueSeat(view)
                 && forged.stream()
                     .dropWhile(entry -> !isChangeByAFormerAdmin(entry))

@@ -7,14 +7,12 @@ import java.util.List;
 import org.chainmail.client.Device;
 import org.chainmail.client.Send;
 import org.chainmail.client.Status;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.Entry;
 import org.junit.jupiter.api.Test;
 
 /** Alice's phone is revoked while the witness is down and Bob's is off. The relay lies. */
 class UndatedRevocationTest extends Story {
   @Test
-  @KnownIssue(failsAt = "whether the thief's accomplice can read it")
   void aNewDeviceGivesNoKeyToSomeoneWhomTheThiefAdded() throws IOException {
     Forger thief = new Forger(hospital.credentialsOf(alice));
     Forger mallory = new Forger(hospital.enrol("mallory", "mallory"));

@@ -17,6 +17,8 @@ import org.chainmail.device.content.Parts;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.wards.RecordSearch;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
@@ -45,6 +47,29 @@ class IncompleteRecordsTest extends SimulatedWard {
 
     assertThat(former.view(ward).orElseThrow().origin().joined().size()).isPositive();
     assertThat(messagesOn(former).getFirst()).matches(Message::disowned);
+  }
+
+  @Test
+  void aDeviceThatJoinsAtACheckpointShowsNothingBeforeItKnowsWhatIsDisowned() {
+    switchOff(sister, nurse);
+    send(doctor, "give 50 mg");
+    switchOff(doctor);
+    revokeUndated(doctor);
+    sister.start();
+    settle();
+    lengthen();
+    SimulatedDevice fresh = enrol("nurse");
+    fresh.setLie(
+        ServerRole.RELAY,
+        frame -> Lie.parse(frame).getProofs().getRoster().isEmpty() ? List.of(frame) : List.of());
+    settle();
+    assertThat(fresh.view(ward).orElseThrow().roster().isVerified()).isFalse();
+    assertThat(messagesOn(fresh)).isEmpty();
+
+    fresh.setLie(ServerRole.RELAY, List::of);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(messagesOn(fresh).getFirst()).matches(Message::disowned);
   }
 
   @Test

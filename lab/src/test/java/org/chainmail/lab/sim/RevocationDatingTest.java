@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
+import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.Test;
@@ -143,6 +145,58 @@ class RevocationDatingTest extends SimulatedWard {
   }
 
   @Test
+  void whoeverTheThiefSeatedCannotVouchForThatByWriting() {
+    SimulatedDevice outsider = enrol("outsider");
+    switchOff(outsider);
+
+    SimulatedDevice fresh =
+        letAThiefSeat(
+            new Control.Members(List.of(), List.of(new Control.Seat(outsider.user(), true))),
+            chain -> {
+              ModifiedDevice accomplice = modified(outsider);
+              accomplice.post(chain, List.of(new Control.Members(List.of(), List.of())));
+            });
+
+    assertThat(fresh.view(ward).orElseThrow().roster().cutoffs().unconfirmed())
+        .containsExactly(outsider.user());
+  }
+
+  @Test
+  void aNewDeviceSendsNothingUntilTheWitnessHasDatedARevokedDevicesAddition() {
+    switchOff(doctor, nurse);
+    change(sister, seating(enrol("porter").user()));
+    switchOff(sister);
+    revoke(sister);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    SimulatedDevice fresh = enrol("doctor");
+    settle();
+    outcomes.clear();
+
+    send(fresh, "the patient's name is");
+    assertThat(outcomes).isEmpty();
+
+    site.witnesses().forEach(SimulatedWitness::start);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void aNewDeviceNeedsNoWitnessOnceAnEarlierMemberHasVouchedForTheAddition() {
+    change(sister, seating(enrol("porter").user()));
+    switchOff(sister);
+    revoke(sister);
+    send(nurse, "welcome");
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    SimulatedDevice fresh = enrol("doctor");
+    settle();
+    outcomes.clear();
+
+    send(fresh, "give dose");
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
   void anUnconfirmedMemberAsksForNoKeyUntilAnAdminConfirmsThem() {
     send(sister, "the history");
     SimulatedDevice outsider = enrol("outsider");
@@ -159,6 +213,10 @@ class RevocationDatingTest extends SimulatedWard {
 
   /** Gives a device that is new to the ward, and is the first of a member's to see that. */
   private SimulatedDevice letAThiefSeat(UserId outsider) {
+    return letAThiefSeat(seating(outsider), _ -> {});
+  }
+
+  private SimulatedDevice letAThiefSeat(Control seating, Consumer<ChainState> then) {
     switchOff(doctor, nurse);
     settle();
     List<Runnable> undoings = cutTheRelayFromTheAuthority();
@@ -167,16 +225,22 @@ class RevocationDatingTest extends SimulatedWard {
     SimulatedDevice fresh = enrol("doctor");
     switchOff(fresh);
     revoke(sister);
-    ModifiedDevice thief =
-        new ModifiedDevice(site, sister.signer(), site.relay().addresses().getFirst());
+    ChainState seated = modified(sister).post(chain, List.of(seating));
     settle();
-    thief.post(chain, List.of(seating(outsider)));
+    then.accept(seated);
     settle();
     undoings.forEach(Runnable::run);
     settle();
 
     restart(fresh);
     return fresh;
+  }
+
+  private ModifiedDevice modified(SimulatedDevice device) {
+    ModifiedDevice modified =
+        new ModifiedDevice(site, device.signer(), site.relay().addresses().getFirst());
+    settle();
+    return modified;
   }
 
   private List<Runnable> cutTheRelayFromTheAuthority() {

@@ -94,10 +94,15 @@ class SimulatedWard {
     return Item.messagesIn(items);
   }
 
-  /** Witnesses with new disks cannot date the revocation, so each member goes by what it saw. */
+  /** No witness hears of it with its old disk, so each member goes by what it saw. */
   void revokeUndated(SimulatedDevice device) {
+    site.witnesses().forEach(witness -> witness.machine().kill());
     device.revoke();
     settle();
+    wipeWitnesses();
+  }
+
+  void wipeWitnesses() {
     for (SimulatedWitness witness : site.witnesses()) {
       witness.machine().kill();
       witness.machine().disk().wipe();

@@ -2,15 +2,14 @@
 
 **Found by.** The authors, as a limit of the design.
 
-**How it showed.** It was a stated limit.
+**Cause.** Any of a user's devices could revoke any other, or retire a spare key, on its own word.
 
-**Cause.** Any of a user's devices could revoke any other on its own word.
+**Fix.** Both need a sign-in or an invitation. That is not used up, so it also enrols the replacement. A device can always revoke itself, or a retired spare key that another has replaced,
+and a sign-in at a shared PC needs no more.
 
-**Fix.** After its first hour, a device needs a sign-in or an invitation to revoke another, as it does to add a spare key. The
-invitation is not used up, so it also enrols the replacement. A device can always revoke itself, and a sign-in at a shared PC
-needs no more.
+**Left.** An enrolment counts as a sign-in for the ten minutes that one lasts, against earlier devices and spare keys. That is how a user replaces a lost phone, in every release and in programs that follow the manual,
+and nothing tells that user from a thief who takes the new phone in those minutes. The first fix allowed an hour, against any device. The thief can no longer cut off the owner's next device, which can revoke the stolen one.
 
-**Test.** `WhoGetsInTest.aThiefWithAnOldPhoneCannotCutOffItsOwnersOthers`.
+**Tests.** `WhoGetsInTest`, `SharedPcTest`, `PeopleIT` and `ColleaguesTest`. `ThiefsRevocationTest` shows what is left.
 
-**Cost.** An honest revocation takes one more step, and needs an operator where there is no provider. A thief can still retire a
-spare key, which loses no history, and revoke others with a device that is in its first hour, which `ThiefsRevocationTest` shows.
+**Cost.** An honest revocation takes one more step, and needs an operator where there is no provider.

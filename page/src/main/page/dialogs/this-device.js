@@ -8,10 +8,21 @@ import { askToConfirm, showDialog, work } from "./dialog.js";
 import {
   addSpareKey,
   hasExposedKey,
-  isNewDevice,
   proofForm,
   replaceExposedKey,
 } from "./spare-keys.js";
+
+/** A minute less than the authority allows. */
+const JUST_ENROLLED_MS = 9 * 60_000;
+
+/** @param {OwnDevices} own @param {OwnDevice} chosen */
+const needsNoProof = ({ devices }, chosen) =>
+  devices.some((each) =>
+    each.current
+      ? Date.now() - each.enrolledAt < JUST_ENROLLED_MS &&
+        (chosen.spareKey || chosen.enrolledAt < each.enrolledAt)
+      : chosen.exposed && each.spareKey && !each.exposed,
+  );
 
 export const thisDevice = () => showDevices("");
 
@@ -22,7 +33,7 @@ export function showDevices(invitation) {
   const settings = host.settings();
   /** @param {OwnDevice} chosen */
   const choose = (chosen) =>
-    invitation || chosen.spareKey || host.isShared?.() || (own && isNewDevice(own))
+    invitation || host.isShared?.() || (own && needsNoProof(own, chosen))
       ? revoke(chosen, invitation)
       : showDialog({
           title: "Revoke this device?",

@@ -85,9 +85,19 @@ function stayed(id, expiresAt) {
 function opened(id, user) {
   device = id;
   sessionStorage.removeItem(WIPED);
-  if (invitation)
-    state.problem = `This browser already belongs to ${user}, so the link was not needed.`;
+  if (invitation) void joinAgain(invitation, user);
   invitation = "";
+}
+
+/** A restore may have lost this device. If not, the authority refuses. @param {string} given @param {string} user */
+async function joinAgain(given, user) {
+  try {
+    await post("join-again", { invitation: given, label: label() });
+    state.problem = `This browser is enrolled for ${user}.`;
+  } catch (why) {
+    state.problem = `This browser already belongs to ${user}. ${/** @type {Error} */ (why).message}`;
+  }
+  redraw();
 }
 
 /** Such as "Chrome on Android", for the list of the user's devices. */

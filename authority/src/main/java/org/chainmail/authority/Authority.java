@@ -368,8 +368,7 @@ public final class Authority implements AutoCloseable {
 
   /**
    * As {@link #revoke}, on the word of one of the user's devices. That may be in a thief's hands,
-   * so alone it cannot cut another device off, nor delete the history that the last spare key
-   * opens.
+   * so alone it can revoke only itself, or a retired spare key that another has replaced.
    */
   List<Certificate> revokeFor(Certificate device, Hash id, String invitation) throws IOException {
     synchronized (ledger) {
@@ -384,18 +383,16 @@ public final class Authority implements AutoCloseable {
               .filter(own -> own.id().equals(id))
               .findAny()
               .orElseThrow(() -> new AuthorityRefusal(user + " has no such unrevoked device"));
-      if (!target.isSpareKey() && !target.equals(device)) {
-        certifier.requireUserPresent(device, invitation);
+      boolean isReplaced = directory.isRevoked(id) && !liveSpareKeys(user).isEmpty();
+      if (!target.equals(device) && !isReplaced) {
+        certifier.requireUserPresent(device, target, invitation);
       }
-      if (!target.isSpareKey()
-          || certifier.isNew(device)
-          || directory.devices(user).stream()
-              .anyMatch(it -> it.isSpareKey() && !it.equals(target))) {
+      // A passer-by at a shared PC must not delete the history that the last spare key opens.
+      if (device.signIn().isEmpty()
+          || !invitation.isEmpty()
+          || !target.isSpareKey()
+          || liveSpareKeys(user).stream().anyMatch(it -> !it.equals(target))) {
         return revoke(user, id);
-      }
-      if (directory.isRevoked(id)) {
-        throw new AuthorityRefusal(
-            "that spare key already opens only earlier messages. Make a new one, which replaces it");
       }
       ledger.commit(List.of(retiring(List.of(target))));
       LOG.info("Retired {}", target);

@@ -1,19 +1,15 @@
 package org.chainmail.authority;
 
-import com.google.common.net.HostAndPort;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.chainmail.authority.page.PageServer;
 import org.chainmail.authority.page.Site;
-import org.chainmail.protocol.Role;
 import org.chainmail.wire.ServerMain;
 import org.chainmail.wire.Settings;
-import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Issuer;
 import org.chainmail.wire.identity.KeyCover;
 import org.chainmail.wire.monitor.Monitor;
@@ -26,8 +22,6 @@ import org.slf4j.LoggerFactory;
  * made, so stopping needs no tidying up.
  */
 public final class AuthorityMain {
-  static final String STANDBY = "standby";
-
   private static final Logger LOG = LoggerFactory.getLogger(AuthorityMain.class);
 
   private AuthorityMain() {}
@@ -46,10 +40,9 @@ public final class AuthorityMain {
     Path key = settings.has("key") ? settings.path("key") : data.resolve(Authority.KEY_FILE);
     Supplier<Optional<String>> whyNotReady;
     if (settings.has("primary")) {
-      DirectoryMirror standby =
-          startStandby(data, Issuer.load(key, cover), settings.address("primary"));
+      Standby standby = new Standby(data, Issuer.load(key, cover), settings.address("primary"));
       standby.bindTo(registry);
-      whyNotReady = standby::whyNotFollowing;
+      whyNotReady = standby::whyNotReady;
       LOG.info("Standing by for the authority at {}", settings.address("primary"));
     } else {
       Authority authority = Authority.open(data, key, cover);
@@ -71,15 +64,5 @@ public final class AuthorityMain {
       Monitor.start(Transport.address(config.listen(), metricsPort.get()), registry, whyNotReady);
     }
     new CountDownLatch(1).await();
-  }
-
-  /**
-   * Keeps a folder ready to be opened as the authority. It signs no head: cut off from a live
-   * primary, it would vouch for a list that lacks revocations.
-   */
-  static DirectoryMirror startStandby(Path folder, Issuer issuer, HostAndPort primary)
-      throws IOException {
-    return DirectoryMirror.start(
-        issuer.newIdentity(Role.OPERATOR, STANDBY), folder, List.of(primary), _ -> {});
   }
 }

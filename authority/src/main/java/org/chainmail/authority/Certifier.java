@@ -20,6 +20,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
@@ -92,13 +93,54 @@ final class Certifier {
    * Uses up an invitation's text or code. With the same keys again, it gives the same certificate.
    */
   Certificate redeem(Redeem asked) throws IOException {
+    return redeem(asked, true);
+  }
+
+  private Certificate redeem(Redeem asked, boolean isGuest) throws IOException {
     synchronized (ledger) {
-      return useUp(
-          genuine(asked.getInvitation()),
-          asked.getSigningKey().toByteArray(),
-          asked.getEncryptionKey().toByteArray(),
-          asked.getLabel());
+      Invitation invitation = genuine(asked.getInvitation());
+      Vetting.checkDisplayName(invitation.user(), asked.getLabel());
+      Certificate certificate =
+          asked.getCertificate().isEmpty() ? issueFor(invitation, asked) : lost(invitation, asked);
+      if (isGuest && certificate.isSpareKey() && vouched.getIfPresent(invitation.id()) != null) {
+        requireOnlySpareKey(certificate);
+      }
+      return useUp(invitation, certificate, asked.getLabel());
     }
+  }
+
+  /** Otherwise a password alone would sign in at a shared PC, by making a passkey there. */
+  private void requireOnlySpareKey(Certificate spare) throws AuthorityRefusal {
+    if (directory.devices(spare.subject()).stream()
+        .anyMatch(held -> held.isSpareKey() && !held.equals(spare))) {
+      throw new AuthorityRefusal(
+          "you already have a passkey or a phrase, so use that. Another can be made on your own device, or with an invitation from IT");
+    }
+  }
+
+  private Certificate issueFor(Invitation invitation, Redeem asked) throws AuthorityRefusal {
+    Certificate.Claims claims =
+        new Certificate.Claims(
+            Role.DEVICE,
+            invitation.user(),
+            invitation.terms().displayName(),
+            asked.getSigningKey().toByteArray(),
+            asked.getEncryptionKey().toByteArray());
+    return issue(List.of(claims)).getFirst();
+  }
+
+  /** Its signature alone would let in a lost phone, which nobody can find in a list to revoke. */
+  private Certificate lost(Invitation invitation, Redeem asked) throws AuthorityRefusal {
+    Certificate held = Certificate.decode(asked.getCertificate().toByteArray());
+    if (held.signIn().isPresent()
+        || !held.subject().equals(invitation.user())
+        || !issuer.anchor().newTrust(Ed25519.fastest()).certifies(held, Role.DEVICE)) {
+      throw new AuthorityRefusal("that sign-in or invitation is not for this device's user");
+    }
+    if (directory.lists(held) && !invitations.wasUsedFor(invitation, held)) {
+      throw new AuthorityRefusal("this device is still enrolled, so the invitation was not used");
+    }
+    return held;
   }
 
   /**
@@ -108,12 +150,13 @@ final class Certifier {
   Certificate addSpareKey(Redeem asked, Certificate device) throws IOException {
     synchronized (ledger) {
       if (!Arrays.equals(asked.getSigningKey().toByteArray(), Certificate.noSigningKey())
+          || !asked.getCertificate().isEmpty()
           || device.signIn().isPresent()) {
         throw new AuthorityRefusal("a user's own device may add a spare key, and nothing else");
       }
       if (!asked.getInvitation().isEmpty()) {
         var _ = ownInvitation(asked.getInvitation(), device);
-        return redeem(asked);
+        return redeem(asked, false);
       }
       if (!isNew(device)) {
         throw new AuthorityRefusal(
@@ -134,14 +177,25 @@ final class Certifier {
     }
   }
 
-  /** A sign-in at a shared PC began with the user's own spare key. The invitation stays usable. */
-  void requireUserPresent(Certificate device, String invitation) throws AuthorityRefusal {
+  /**
+   * For a revocation. The invitation stays usable. A sign-in at a shared PC began with the user's
+   * own spare key, and an enrolment shows as much as a sign-in, for as long, to replace a lost
+   * device.
+   */
+  void requireUserPresent(Certificate device, Certificate target, String invitation)
+      throws AuthorityRefusal {
     if (!invitation.isEmpty()) {
       checkUsable(ownInvitation(invitation, device));
-    } else if (!isNew(device) && device.signIn().isEmpty()) {
+    } else if (device.signIn().isEmpty() && !replaces(device, target)) {
       throw new AuthorityRefusal(
-          "this device was enrolled over an hour ago, so revoking another needs a sign-in or an invitation. An operator can also revoke it");
+          "revoking that needs a sign-in or an invitation, to show that this device is in its user's hands. An operator can also revoke it");
     }
+  }
+
+  private boolean replaces(Certificate device, Certificate target) {
+    List<Certificate> oldestFirst = directory.devices(device.subject());
+    return clock.millis() - devices.of(device).getEnrolledMs() <= SIGNED_IN.toMillis()
+        && (target.isSpareKey() || oldestFirst.indexOf(target) < oldestFirst.indexOf(device));
   }
 
   private Invitation ownInvitation(String textOrCode, Certificate device) throws AuthorityRefusal {
@@ -153,7 +207,7 @@ final class Certifier {
   }
 
   /** Whether its user has only just shown who they are. */
-  boolean isNew(Certificate device) {
+  private boolean isNew(Certificate device) {
     return clock.millis() - devices.of(device).getEnrolledMs() <= NEW_DEVICE.toMillis();
   }
 
@@ -246,18 +300,8 @@ final class Certifier {
     return invitation;
   }
 
-  private Certificate useUp(
-      Invitation invitation, byte[] signingKey, byte[] encryptionKey, String label)
+  private Certificate useUp(Invitation invitation, Certificate certificate, String label)
       throws IOException {
-    Vetting.checkDisplayName(invitation.user(), label);
-    Certificate.Claims claims =
-        new Certificate.Claims(
-            Role.DEVICE,
-            invitation.user(),
-            invitation.terms().displayName(),
-            signingKey,
-            encryptionKey);
-    Certificate certificate = issue(List.of(claims)).getFirst();
     if (invitations.wasUsedFor(invitation, certificate)) {
       refuseIfRevoked(certificate);
       return certificate;

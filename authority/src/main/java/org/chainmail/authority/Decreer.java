@@ -258,8 +258,15 @@ final class Decreer {
             .orElseThrow(() -> new AuthorityRefusal("there is no role " + request.role()));
     Optional<Handover> last = directory.decrees().newestHandover(rota.role());
     if (!last.map(Handover::head).orElse(Head.ZERO).equals(request.previous())) {
+      if (request.previous().index() > last.map(it -> it.head().index()).orElse(0L)) {
+        throw new AuthorityRefusal(
+            "a restore has lost the last handover of \"%s\", so try again in a moment"
+                .formatted(rota.name()));
+      }
       throw new AuthorityRefusal(
-          "\"%s\" has just been handed over, so look again at who holds it".formatted(rota.name()));
+          "nothing was changed, because \"%s\" has just been handed to %s. Do it again only if you mean to overrule that"
+              .formatted(
+                  rota.name(), last.map(it -> it.request().holder().name()).orElse("nobody")));
     }
     for (UserId user :
         Iterables.concat(

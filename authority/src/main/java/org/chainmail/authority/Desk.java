@@ -7,13 +7,16 @@ import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.chainmail.authority.push.WakingFiles;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.directory.AuthorityRefusal;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Handover;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.UserId;
@@ -111,8 +114,14 @@ final class Desk {
       }
       case DECREES -> reply.setDecreed(authority.directory().decrees().all());
       case HANDOVERS -> reply.setSigned(authority.ledger().handovers(request.getHandovers()));
-      case HAND_OVER ->
-          change(request, peer, () -> reply.setSigned(handOver(request.getHandOver(), peer)));
+      case HAND_OVER -> {
+        try {
+          yield change(request, peer, () -> reply.setSigned(handOver(request.getHandOver(), peer)));
+        } catch (AuthorityRefusal e) {
+          copies.spread(); // So that the loser of a race finds the winner at any node.
+          throw e;
+        }
+      }
       case NAME_KEEPER, LIST_ROLES, ANNOUNCE_RESTORE ->
           change(request, peer, () -> reply.setDecreed(decree(request, peer)));
       case REVOKE ->
@@ -126,6 +135,7 @@ final class Desk {
         yield change(request, peer, () -> takeBack(request.getHandBack(), peer));
       }
       case DIRECTIONS -> reply.setEnrolled(devices.directions());
+      case OPEN_WAKINGS -> reply.setOpenWakings(WakingFiles.in(authority.folder()));
       case SITE -> reply.setSite(devices.site());
       case REDEEM,
           TIME,
@@ -240,10 +250,14 @@ final class Desk {
   }
 
   private AuthorityReply.Builder takeBack(HandBack lost, Certificate peer) throws IOException {
-    if (peer.role() != Role.DEVICE) {
-      authority.salvage().takeEnrolments(lost.getChangesList());
+    if (peer.role() == Role.DEVICE) {
+      authority.salvage().takeRevocations(lost.getChangesList());
+    } else {
+      Set<Hash> subscribed = authority.salvage().takeBranch(lost.getChangesList());
+      if (!subscribed.isEmpty()) {
+        devices.resumeSubscriptions(subscribed::contains);
+      }
     }
-    authority.salvage().takeRevocations(lost.getChangesList());
     return AuthorityReply.newBuilder().setDone(true);
   }
 
@@ -339,12 +353,12 @@ final class Desk {
     boolean keepsACopy =
         ServerRole.of(peer.role()).isPresent()
             || (peer.role() == Role.OPERATOR
-                && peer.subject().name().equals(AuthorityMain.STANDBY)
-                && (request.hasFollow() || request.hasHandBack()));
+                && peer.subject().name().equals(Standby.NAME)
+                && (request.hasFollow() || request.hasHandBack() || request.hasOpenWakings()));
     if (!keepsACopy && !authority.directory().lists(peer)) {
       refuseIfBehind(peer);
       throw new AuthorityRefusal(
-          peer + " is not in the directory, as after a restore, and must be replaced");
+          peer + " is not in the directory, as after a restore, and must be enrolled again");
     }
   }
 

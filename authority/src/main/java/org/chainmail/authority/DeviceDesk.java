@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.chainmail.authority.push.Waker;
 import org.chainmail.frames.Protos;
@@ -56,16 +57,16 @@ final class DeviceDesk implements AutoCloseable {
             authority.issuer().secretFor("push"),
             authority.directory(),
             authority.folder());
-    resumeSubscriptions();
+    resumeSubscriptions(_ -> true);
   }
 
   /** For a folder that was a standby's, or was restored. */
-  private void resumeSubscriptions() throws IOException {
+  void resumeSubscriptions(Predicate<Hash> wanted) throws IOException {
     for (Staff.Member member : authority.directory().staff().after("")) {
       for (Certificate device : authority.directory().devices(member.user())) {
         Optional<PushSubscription> kept = authority.ledger().subscriptions.of(device.id());
         try {
-          if (kept.isPresent()) {
+          if (kept.isPresent() && wanted.test(device.id())) {
             waker.subscribe(device, kept.get());
           }
         } catch (AuthorityRefusal e) {

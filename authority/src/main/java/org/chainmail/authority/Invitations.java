@@ -125,13 +125,17 @@ final class Invitations {
         || invitation.terms().directoryOffset() < recordedFromOffset;
   }
 
+  boolean isUsed(Hash invitation) {
+    return certificateByInvitation.containsKey(invitation);
+  }
+
   boolean wasUsedFor(Invitation invitation, Certificate certificate) {
     return certificate.id().equals(certificateByInvitation.get(invitation.id()));
   }
 
   void checkUsable(Invitation invitation, Instant now) throws AuthorityRefusal {
     Invitation.Terms terms = invitation.terms();
-    if (certificateByInvitation.containsKey(invitation.id())) {
+    if (isUsed(invitation.id())) {
       throw new AuthorityRefusal(
           "the invitation has been used. Ask for another, and if you did not use it, say so");
     }

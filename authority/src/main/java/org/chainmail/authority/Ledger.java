@@ -29,6 +29,7 @@ final class Ledger implements AutoCloseable {
   final Invitations invitations;
   final DeviceRecords devices;
   final KeptSubscriptions subscriptions;
+  final Seals seals;
 
   private final Issuer issuer;
   private final InstantSource clock;
@@ -43,6 +44,7 @@ final class Ledger implements AutoCloseable {
     invitations = new Invitations(issuer);
     devices = new DeviceRecords(folder);
     subscriptions = new KeptSubscriptions(issuer);
+    seals = new Seals(issuer, new Serials(clock));
     log =
         DirectoryLog.open(
             folder,
@@ -54,7 +56,7 @@ final class Ledger implements AutoCloseable {
 
   /** All or none, even through a crash. */
   synchronized void commit(List<DirectoryChange.Builder> step) throws IOException {
-    List<DirectoryChange> records = ChangeParts.number(step);
+    List<DirectoryChange> records = ChangeParts.number(step).stream().map(seals::seal).toList();
     log.append(records.stream().map(DirectoryChange::toByteArray).toList());
     records.forEach(record -> apply(record, log.end()));
     if (records.stream().anyMatch(record -> record.getRevocationsCount() > 0)) {
@@ -71,6 +73,7 @@ final class Ledger implements AutoCloseable {
       devices.apply(change);
       numbers.apply(change);
       subscriptions.apply(change);
+      seals.apply(change);
     }
   }
 

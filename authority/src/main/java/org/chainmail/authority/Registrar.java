@@ -124,8 +124,33 @@ final class Registrar {
 
   Approved sign(Order order, Optional<Invite> invited) {
     UserId user = new UserId(order.getUser());
+    return sign(order, invited, serials.after(listedAt(user), directory.lastDeparture(user)));
+  }
+
+  /**
+   * For a departure that was handed back. A second would drop them from wards that have taken them
+   * back, and a later serial would outrank their return.
+   */
+  DirectoryChange.Builder leavingBy(Revocation departure) {
+    UserId user = departure.subject();
+    Order order = Order.newBuilder().setUser(user.name()).setLeaves(true).build();
+    long serial = Math.max(departure.serial(), listedAt(user) + 1);
+    DirectoryChange change = sign(order, Optional.empty(), serial).change;
+    return change.toBuilder()
+        .clearRevocations()
+        .addAllRevocations(
+            change.getRevocationsList().stream()
+                .filter(it -> !Revocation.decode(it.toByteArray()).isDeparture())
+                .toList());
+  }
+
+  private long listedAt(UserId user) {
+    return directory.staff().find(user.name()).map(Staff.Member::serial).orElse(0L);
+  }
+
+  private Approved sign(Order order, Optional<Invite> invited, long serial) {
+    UserId user = new UserId(order.getUser());
     Optional<Staff.Member> known = directory.staff().find(user.name());
-    long serial = serials.after(serialOf(known), directory.lastDeparture(user));
     String name = nameAfter(order);
     String department =
         order.hasDepartment()
@@ -156,6 +181,9 @@ final class Registrar {
         change.addRevocations(departure(user, serial));
       }
     }
+    if (!order.getLeaves() && directory.hasLeft(user)) {
+      change.addReturned(user.name());
+    }
     // Only beside a listing, because alone it would also untie the login from its account.
     if (!listedSo
         && (order.getLeaves()
@@ -168,14 +196,6 @@ final class Registrar {
     }
     invited.ifPresent(change::addInvited);
     return new Approved(order, invited, known, change.build());
-  }
-
-  private static long serialOf(Optional<Staff.Member> known) {
-    return known
-        .map(Staff.Member::listing)
-        .filter(encoded -> !encoded.isEmpty())
-        .map(encoded -> Listing.decode(encoded.toByteArray()).serial())
-        .orElse(0L);
   }
 
   /** Devices and operators' certificates, but not those of a server with the same name. */

@@ -1,18 +1,20 @@
 package org.chainmail.authority;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
@@ -26,14 +28,13 @@ import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
-import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.DirectoryState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Takes back what the authority signed and its directory has lost. Whoever brings it is not
- * trusted, so only signatures count. Repeating it changes nothing. Thread-safe.
+ * trusted, so only signatures and seals count. Repeating it changes nothing. Thread-safe.
  */
 final class Salvage {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
@@ -61,9 +62,31 @@ final class Salvage {
   }
 
   /**
+   * A server's copy, in its order, so that someone who left and came back stays. Gives the devices
+   * whose push subscriptions changed.
+   */
+  Set<Hash> takeBranch(List<DirectoryChange> lost) throws IOException {
+    synchronized (ledger) {
+      Set<Hash> subscribed = new HashSet<>();
+      for (DirectoryChange change : lost) {
+        takeEnrolments(List.of(change));
+        takeRevocations(List.of(change));
+        if (ledger.seals.isSealed(change)) {
+          List<DirectoryChange.Builder> step = new SealedSalvage(ledger).lackingOf(change);
+          commit(step, "orders");
+          step.stream()
+              .filter(DirectoryChange.Builder::hasSubscription)
+              .forEach(it -> subscribed.add(Protos.hash(it.getSubscription().getDevice())));
+        }
+      }
+      return subscribed;
+    }
+  }
+
+  /**
    * People whom this directory has never named, and certificates with the invitations they used.
    */
-  void takeEnrolments(List<DirectoryChange> lost) throws IOException {
+  private void takeEnrolments(List<DirectoryChange> lost) throws IOException {
     synchronized (ledger) {
       List<DirectoryChange.Builder> step = new ArrayList<>();
       Set<Hash> taken = new HashSet<>();
@@ -78,6 +101,9 @@ final class Salvage {
         }
         if (kept.getCertificatesCount() == 1 && change.getRedeemed().size() == Hash.BYTES) {
           kept.setRedeemed(change.getRedeemed());
+        }
+        if (kept.getCertificatesCount() > 0 && ledger.seals.isSealed(change)) {
+          kept.setLabel(change.getLabel()).setAtMs(change.getAtMs());
         }
         if (kept.getListingsCount() + kept.getCertificatesCount() > 0) {
           step.add(kept);
@@ -107,13 +133,16 @@ final class Salvage {
       decoded(lost, DirectoryChange::getRevocationsList, Revocation::decode)
           .filter(it -> !directory.isRevoked(it.certificate()) && it.isAuthentic(trust))
           .forEach(it -> found.putIfAbsent(it.certificate(), it));
-      Set<UserId> leavers =
+      Map<UserId, Revocation> leavers =
           found.values().stream()
               .filter(it -> it.isDeparture() && !directory.hasLeft(it.subject()))
               // After a later departure, whoever is on the staff has returned.
               .filter(it -> it.serial() > directory.lastDeparture(it.subject()))
-              .map(Revocation::subject)
-              .collect(ImmutableSet.toImmutableSet());
+              .collect(
+                  Collectors.toMap(
+                      Revocation::subject,
+                      it -> it,
+                      BinaryOperator.maxBy(Comparator.comparingLong(Revocation::serial))));
       List<DirectoryChange.Builder> step = new ArrayList<>();
       // In their own order, so that the list is most often the one that devices hold.
       for (List<Revocation> part :
@@ -125,26 +154,19 @@ final class Salvage {
       found.values().stream()
           .map(Revocation::subject)
           .distinct()
-          .map(user -> leavers.contains(user) ? leaving(user) : retiring(user, found.keySet()))
+          .map(
+              user ->
+                  leavers.containsKey(user)
+                      ? registrar.leavingBy(leavers.get(user))
+                      : retiring(user, found.keySet()))
           .filter(change -> change.getListingsCount() + change.getRetiredCount() > 0)
           .forEach(step::add);
+      step.forEach(change -> change.setHandedBack(true));
       commit(step, "revocations");
       Set<UserId> named = takeDecrees(lost);
-      decree(decreer.without(Sets.union(leavers, Sets.filter(named, directory::hasLeft))));
+      decree(decreer.without(Sets.union(leavers.keySet(), Sets.filter(named, directory::hasLeft))));
       takeHandovers(lost);
     }
-  }
-
-  /** With no second departure, which would drop them from wards that have taken them back. */
-  private DirectoryChange.Builder leaving(UserId user) {
-    Order order = Order.newBuilder().setUser(user.name()).setLeaves(true).build();
-    DirectoryChange change = registrar.sign(order, Optional.empty()).change();
-    return change.toBuilder()
-        .clearRevocations()
-        .addAllRevocations(
-            change.getRevocationsList().stream()
-                .filter(it -> !Revocation.decode(it.toByteArray()).isDeparture())
-                .toList());
   }
 
   /** A revocation does not say whether a spare key's wraps were to go, so they are kept. */

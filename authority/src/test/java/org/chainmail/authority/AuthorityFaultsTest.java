@@ -56,7 +56,7 @@ class AuthorityFaultsTest {
   private Random dice;
   private Path folder;
   private Path standbyFolder;
-  private DirectoryMirror standby;
+  private Standby standby;
   private byte[] backup;
   private int names;
 
@@ -226,9 +226,7 @@ class AuthorityFaultsTest {
     standbyFolder = Files.createTempDirectory(root, "standby");
     Path key =
         Files.copy(folder.resolve(Authority.KEY_FILE), standbyFolder.resolve(Authority.KEY_FILE));
-    standby =
-        AuthorityMain.startStandby(
-            standbyFolder, Issuer.load(key, KeyCover.NONE), hospital.address);
+    standby = new Standby(standbyFolder, Issuer.load(key, KeyCover.NONE), hospital.address);
   }
 
   private byte[] copyOf(Identity server) {

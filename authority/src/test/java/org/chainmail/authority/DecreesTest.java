@@ -58,7 +58,7 @@ class DecreesTest {
   void ofTwoWhoTakeARoleAtOnceOneIsToldThatTheOtherHasIt() throws Exception {
     Handover first = hospital.authority.handOver(taking(ann, Head.ZERO));
     assertThatThrownBy(() -> hospital.authority.handOver(taking(bob, Head.ZERO)))
-        .hasMessageContaining("has just been handed over");
+        .hasMessageContaining("has just been handed to");
     assertThat(hospital.authority.handOver(taking(ann, Head.ZERO)).head()).isEqualTo(first.head());
     Handover second = hospital.authority.handOver(taking(bob, first.head()));
     assertThatThrownBy(() -> hospital.authority.handOver(taking(enrol("eve"), second.head())))

@@ -152,14 +152,14 @@ class DirectoryTest {
     Files.copy(hospital.folder().resolve(Authority.KEY_FILE), spare.resolve(Authority.KEY_FILE));
     DirectoryState directory = followingMirror().directory();
     Invitation used = hospital.invite("alice");
-    try (DirectoryMirror standby =
-        AuthorityMain.startStandby(
+    try (Standby standby =
+        new Standby(
             spare,
             Issuer.load(spare.resolve(Authority.KEY_FILE), KeyCover.NONE),
             hospital.address)) {
       Certificate lost = hospital.redeem(used, Keys.fresh()).certificate();
       hospital.operator().revoke(ALICE, lost.id());
-      until(() -> standby.directory().isRevoked(lost.id()));
+      until(() -> standby.mirror.directory().isRevoked(lost.id()));
       hospital.stop();
     }
 

@@ -1,16 +1,20 @@
 package org.chainmail.authority;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.authority.Hospital.Keys;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.directory.Enrolling;
+import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Decree;
 import org.chainmail.protocol.Ed25519;
@@ -22,6 +26,7 @@ import org.chainmail.protocol.Listing;
 import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
@@ -32,6 +37,7 @@ import org.chainmail.wire.authority.HandBack;
 import org.chainmail.wire.authority.Handovers;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.Order;
+import org.chainmail.wire.authority.PersonRecord;
 import org.chainmail.wire.directory.DirectoryLog;
 import org.chainmail.wire.directory.DirectoryState;
 import org.junit.jupiter.api.AfterEach;
@@ -39,10 +45,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a restored authority takes back from a device. */
+/** What a restored authority takes back from a device or a server. */
 class SalvageTest {
   private static final UserId BEN = new UserId("ben");
   private static final UserId CY = new UserId("cy");
+
+  private static final Hash OWN_ACCOUNT = Hash.digest(new byte[] {1});
+  private static final Hash OTHER_ACCOUNT = Hash.digest(new byte[] {2});
 
   private Hospital hospital;
   private Signer ann;
@@ -233,6 +242,131 @@ class SalvageTest {
 
     assertThat(directory().hasLeft(CY)).isTrue();
     assertThat(directory().revocations(0)).filteredOn(Revocation::isDeparture).hasSize(1);
+  }
+
+  @Test
+  void aServersBranchGivesBackWhatHasNoSignatureOfItsOwn() throws Exception {
+    order(
+        Order.newBuilder().setUser("ben").setStaffNumber("17").setName("Ben Ray").setRenamed(true));
+    order(Order.newBuilder().setUser("cy").setService(true));
+    signIn("ben", OWN_ACCOUNT);
+    Keys keys = Keys.fresh();
+    Enrolling labelled = new Enrolling(keys.signing(), keys.encryption(), "Ward phone");
+    hospital.ask(
+        null,
+        labelled.redeem(hospital.operator().invite(BEN, "Ben Ray", Duration.ofDays(1)).toText()));
+    PersonRecord ben = hospital.operator().person(BEN).orElseThrow();
+    List<DirectoryChange> branch = restoreButKeepACopy();
+
+    handBackFromAServer(branch);
+    long bytes = Files.size(file());
+    handBackFromAServer(branch);
+
+    assertThat(hospital.operator().person(BEN)).contains(ben);
+    assertThat(hospital.operator().person(CY).orElseThrow().getService()).isTrue();
+    assertThatThrownBy(() -> signIn("ben", OTHER_ACCOUNT)).hasMessageContaining("another account");
+    assertThat(file()).hasSize(bytes);
+  }
+
+  @Test
+  void aBranchUndoesNothingThatWasOrderedSince() throws Exception {
+    order(Order.newBuilder().setUser("ben").setStaffNumber("17").setDepartment("ICU"));
+    order(Order.newBuilder().setUser("cy").setDepartment("ICU"));
+    signIn("ben", OTHER_ACCOUNT);
+    hospital.operator().cancelInvitations(BEN);
+    List<DirectoryChange> branch = restoreButKeepACopy();
+    order(Order.newBuilder().setUser("ben").setStaffNumber("18").setDepartment("Renal"));
+    hospital.operator().revokeLeaver(CY);
+    signIn("ben", OWN_ACCOUNT);
+    PersonRecord ben = hospital.operator().person(BEN).orElseThrow();
+
+    handBackFromAServer(branch);
+
+    assertThat(hospital.operator().person(BEN)).contains(ben);
+    assertThat(directory().hasLeft(CY)).isTrue();
+    assertThatThrownBy(() -> signIn("ben", OTHER_ACCOUNT)).hasMessageContaining("another account");
+  }
+
+  @Test
+  void anInvitationThatWasCancelledOnABranchStaysCancelled() throws Exception {
+    Invitation misdirected = hospital.invite("ben");
+    backup = Files.readAllBytes(file());
+    hospital.operator().cancelInvitations(BEN);
+
+    handBackFromAServer(restoreButKeepACopy());
+
+    assertThatThrownBy(() -> hospital.redeem(misdirected, Keys.fresh()))
+        .hasMessageContaining("cancelled");
+  }
+
+  @Test
+  void someoneWhoLeftAndReturnedOnABranchKeepsTheirNewDevice() throws Exception {
+    hospital.operator().revokeLeaver(CY);
+    order(Order.newBuilder().setUser("cy").setReturning(true));
+    Certificate phone = hospital.enrol("cy");
+
+    handBackFromAServer(restoreButKeepACopy());
+
+    assertThat(directory().hasLeft(CY)).isFalse();
+    assertThat(directory().devices(CY)).containsExactly(phone);
+  }
+
+  @Test
+  void aServerCannotAlterWhatItHandsBack() throws Exception {
+    signIn("ben", OWN_ACCOUNT);
+    DirectoryChange.Builder tie = restoreButKeepACopy().getLast().toBuilder();
+    tie.getAccountsBuilder(0).setUser("cy");
+
+    handBackFromAServer(List.of(tie.build()));
+
+    assertThat(file()).hasBinaryContent(backup);
+  }
+
+  @Test
+  void aLostDeviceIsListedAgainOnlyWithItsUsersInvitation() throws Exception {
+    Certificate later = hospital.enrol("cy");
+    restore();
+    String own = hospital.invite("cy").toText();
+    String others = hospital.invite("ben").toText();
+
+    assertThatThrownBy(() -> hospital.ask(null, Enrolling.again(later, others, "")))
+        .hasMessageContaining("not for this device's user");
+    assertThatThrownBy(() -> hospital.ask(null, Enrolling.again(bensPhone, others, "")))
+        .hasMessageContaining("still enrolled");
+    assertThat(directory().lists(later)).isFalse();
+    hospital.ask(null, Enrolling.again(later, own, ""));
+
+    assertThat(directory().lists(later)).isTrue();
+    assertThatThrownBy(() -> hospital.redeem(Invitation.parse(own), Keys.fresh()))
+        .hasMessageContaining("has been used");
+  }
+
+  private void order(Order.Builder order) throws IOException {
+    hospital.operator().draft(List.of(order.build())).apply();
+  }
+
+  private void signIn(String user, Hash account) throws IOException {
+    hospital.authority.certifier().inviteSignedIn(user, account, List.of(hospital.address));
+  }
+
+  private List<DirectoryChange> restoreButKeepACopy() throws IOException {
+    Path copy = Files.createDirectory(hospital.root.resolve("copy"));
+    Files.copy(file(), copy.resolve(DirectoryLog.FILE_NAME));
+    List<DirectoryChange> branch = new ArrayList<>();
+    DirectoryLog.open(
+            copy,
+            hospital.authority.anchor(),
+            DirectoryLog.OnDamage.REFUSE,
+            (change, _) -> branch.add(DirectoryChange.parseFrom(change)))
+        .close();
+    restore();
+    return branch;
+  }
+
+  private void handBackFromAServer(List<DirectoryChange> branch) throws IOException {
+    hospital.ask(
+        hospital.authority.issuer().newIdentity(Role.RELAY, "n1").signer(),
+        AuthorityRequest.newBuilder().setHandBack(HandBack.newBuilder().addAllChanges(branch)));
   }
 
   private long moveBenTo(String department) throws IOException {

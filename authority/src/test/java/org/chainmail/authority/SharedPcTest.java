@@ -145,14 +145,16 @@ class SharedPcTest {
   }
 
   @Test
-  void aThiefWithAnOldPhoneCanRetireTheLastSpareKeyButNotDeleteWhatItOpens() throws Exception {
+  void aThiefWithAnOldPhoneCanNeitherRetireASpareKeyNorDeleteWhatARetiredOneOpens()
+      throws Exception {
     hospital.clockAhead = Duration.ofHours(2);
     DirectoryState directory = hospital.authority.directory();
 
-    revokeFromPhone(spare);
+    assertThatThrownBy(() -> revokeFromPhone(spare)).hasMessageContaining("needs a sign-in");
+    assertThat(directory.isRevoked(spare.id())).isFalse();
 
-    assertThat(directory.isRevoked(spare.id())).isTrue();
-    assertThatThrownBy(() -> revokeFromPhone(spare)).hasMessageContaining("Make a new one");
+    hospital.operator().revoke(spare.subject(), hospital.enrol("alice").id());
+    assertThatThrownBy(() -> revokeFromPhone(spare)).hasMessageContaining("needs a sign-in");
     assertThat(directory.spareKeys(spare.subject())).containsExactly(spare);
 
     Certificate next = addSpareKey(phone, Keys.fresh().encryption(), providersWord());

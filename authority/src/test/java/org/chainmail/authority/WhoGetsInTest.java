@@ -159,6 +159,33 @@ class WhoGetsInTest {
     assertThat(hospital.operator().certificates(ADA)).isEmpty();
   }
 
+  @Test
+  void aNewDeviceNeedsNoProofOnlyForTenMinutesAndOnlyAgainstAnEarlierOne() throws Exception {
+    Certificate lost = hospital.enrol("ada");
+    Certificate laptop = hospital.enrol("ada");
+    Signer phone = hospital.device("ada");
+    Certificate later = hospital.enrol("ada");
+
+    assertThatThrownBy(() -> revoke(phone, later, "")).hasMessageContaining("needs a sign-in");
+    revoke(phone, lost, "");
+    hospital.clockAhead = Duration.ofMinutes(11);
+    assertThatThrownBy(() -> revoke(phone, laptop, "")).hasMessageContaining("needs a sign-in");
+
+    assertThat(hospital.operator().certificates(ADA)).contains(laptop, later).doesNotContain(lost);
+  }
+
+  @Test
+  void aPasswordAloneMakesASpareKeyOnlyForSomeoneWhoHasNone() throws Exception {
+    hospital.invite("ada");
+    Keys first = new Keys(Certificate.noSigningKey(), Keys.fresh().encryption());
+    Keys second = new Keys(Certificate.noSigningKey(), Keys.fresh().encryption());
+    hospital.redeem(signIn(OWN_ACCOUNT), first);
+
+    assertThatThrownBy(() -> hospital.redeem(signIn(OWN_ACCOUNT), second))
+        .hasMessageContaining("already have a passkey");
+    assertThat(hospital.redeem(hospital.invite("ada"), second).certificate().isSpareKey()).isTrue();
+  }
+
   private void revoke(Signer asker, Certificate target, String invitation) throws IOException {
     Revoke.Builder revoke =
         Revoke.newBuilder()

@@ -46,9 +46,14 @@ final class EnrollCommand extends Action {
       description = "What to call it in the list of your devices. Default: this machine's name.")
   @Nullable String label;
 
+  @Option(
+      names = "--again",
+      description = "For the device in --home, if a restore has lost it. It keeps all it holds.")
+  boolean again;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    if (DeviceFolder.isEnrolled(home.path)) {
+    if (!again && DeviceFolder.isEnrolled(home.path)) {
       throw new CommandFailure(
           "%s already holds a device. Give the new one a folder of its own with --home."
               .formatted(home.path));
@@ -58,8 +63,12 @@ final class EnrollCommand extends Action {
       throw new CommandFailure(
           "That invitation is for %s, not %s.".formatted(granted.user(), user));
     }
+    String name = label == null ? machineName() : label;
     Certificate device =
-        DeviceFolder.enrol(home.path, granted.toText(), label == null ? machineName() : label);
+        again
+            ? DeviceFolder.enrolAgain(
+                home.path, HomeOption.passphrase(home.path), granted.toText(), name)
+            : DeviceFolder.enrol(home.path, granted.toText(), name);
     askForKeys();
     print(
         "Enrolled a device for %s in %s.".formatted(device.subject(), home.path),

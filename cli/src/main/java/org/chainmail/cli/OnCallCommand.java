@@ -103,8 +103,9 @@ final class OnCallCommand extends DeviceAction {
               ? device.onCall().handOver(duty, holder, next)
               : device.onCall().handOver(duty.role(), holder, next));
     } catch (ExecutionException e) {
-      tell("Last known: " + Wording.of(duty) + ".");
-      noteSeen(device, duty).get();
+      Duty last = only(await(device.onCall().search(name, MOST_ROLES)));
+      tell("Last known: " + Wording.of(last) + ".");
+      noteSeen(device, last).get();
       throw e;
     }
   }
@@ -114,7 +115,7 @@ final class OnCallCommand extends DeviceAction {
   }
 
   private static byte[] markOf(Duty duty) {
-    return Longs.toByteArray(duty.head().index());
+    return Longs.toByteArray(duty.handoverSerial());
   }
 
   private Duty only(List<Duty> found) {
@@ -170,10 +171,13 @@ final class OnCallCommand extends DeviceAction {
   }
 
   private void showRecord(Device device, Duty duty) throws Exception {
+    long expected = -1;
     for (long before = Long.MAX_VALUE; before > 1; ) {
       List<Handover> page = await(device.onCall().record(duty.role(), before));
       for (Handover handover : page) {
         Handover.Request request = handover.request();
+        tellOfGap(handover.head().index() + 1, expected);
+        expected = request.previous().index();
         print(
             "%d  %s  %s, backup %s, signed by %s"
                 .formatted(
@@ -191,6 +195,15 @@ final class OnCallCommand extends DeviceAction {
                 .put("entry", HexFormat.of().formatHex(handover.encode())));
       }
       before = page.isEmpty() ? 0 : page.getLast().head().index();
+    }
+    tellOfGap(1, expected);
+  }
+
+  private void tellOfGap(long from, long through) {
+    if (from <= through) {
+      tell(
+          "MISSING: the authority lacks handovers %d to %d, as after a restore."
+              .formatted(from, through));
     }
   }
 }

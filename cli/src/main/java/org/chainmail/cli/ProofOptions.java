@@ -10,7 +10,7 @@ final class ProofOptions {
   @Option(
       names = "--sign-in",
       paramLabel = "PAGE",
-      description = "After a device's first hour: prove who you are, at the hospital's page.")
+      description = "Prove who you are, at the hospital's page.")
   @Nullable URI page;
 
   @Option(

@@ -68,4 +68,29 @@ class PeopleIT {
         .contains("ada   has a passphrase", "app --home " + home, "ben   http://")
         .doesNotContain("cleo  ");
   }
+
+  @Test
+  void aDeviceRevokesALaterOneOnlyWithItsUsersOwnInvitation() {
+    ward.enroll("erin");
+    String later =
+        ward.onCluster("enroll", "erin", "--home", "erins-tablet", "--json")
+            .succeeds()
+            .line()
+            .get("device")
+            .asText();
+    String own = ward.onCluster("authority", "invite", "erin").succeeds().out().strip();
+    String others = ward.onCluster("authority", "invite", "fred").succeeds().out().strip();
+
+    assertThat(ward.as("erin", "devices", "--revoke", later).exitsWith(Exit.ERROR).err())
+        .contains("needs a sign-in or an invitation");
+    assertThat(
+            ward.as("erin", "devices", "--revoke", later, "--invitation", others)
+                .exitsWith(Exit.ERROR)
+                .err())
+        .contains("someone else's");
+    assertThat(ward.as("erin", "devices", "--json").succeeds().lines()).hasSize(2);
+    ward.as("erin", "devices", "--revoke", later, "--invitation", own).succeeds();
+
+    assertThat(ward.as("erin", "devices", "--json").succeeds().lines()).hasSize(1);
+  }
 }

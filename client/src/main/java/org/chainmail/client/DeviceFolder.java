@@ -17,12 +17,14 @@ import org.chainmail.client.primitives.Entropy;
 import org.chainmail.client.sqlite.SqliteStore;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoreFailure;
+import org.chainmail.frames.directory.Enrolling;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Ed25519;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
+import org.chainmail.wire.directory.AuthorityCall;
 import org.chainmail.wire.directory.Enrolment;
 import org.chainmail.wire.identity.PrivateFiles;
 import org.chainmail.wire.transport.Route;
@@ -67,6 +69,24 @@ public final class DeviceFolder {
           Files.delete(home.resolve(DRAFT_KEYS));
           return enrolment.certificate();
         });
+  }
+
+  /** Has a device listed again that a restored directory has lost. It keeps all that it holds. */
+  public static Certificate enrolAgain(
+      Path home, @Nullable String passphrase, String invitation, String label) {
+    Invitation parsed = Invitation.parse(invitation);
+    Enrolment own = inFolder(() -> upkeep(home).prepare(passphrase)).enrolment();
+    try {
+      var _ =
+          AuthorityCall.ask(
+              own.anchor(),
+              parsed.terms().authority(),
+              null,
+              Enrolling.again(own.certificate(), invitation, label));
+    } catch (IOException e) {
+      throw new ChainmailException("the device was not enrolled again: " + e.getMessage(), e);
+    }
+    return own.certificate();
   }
 
   /** For a device that was certified some other way. */

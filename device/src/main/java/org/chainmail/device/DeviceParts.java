@@ -133,6 +133,7 @@ final class DeviceParts {
             revocations,
             verifier,
             callerRequests);
+    findings.heads().rounds().followRolesIn(decrees);
     RunWindow window =
         new RunWindow(id -> conversations.get(id).outboxInUse().ifPresent(Outbox::wake), steps);
     SendingServices sending =

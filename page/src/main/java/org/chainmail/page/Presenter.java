@@ -197,7 +197,7 @@ final class Presenter {
     long revision =
         readings.of(conversation.id()).revision()
             + device.addressBook().revision()
-            + summary.duty().map(duty -> duty.head().index()).orElse(0L);
+            + summary.duty().map(duty -> duty.handoverSerial() + duty.rota().serial()).orElse(0L);
     return new Shown.Page(
         from, through, rows, detail(summary, outboxes.of(conversation), revision, knownMembers));
   }

@@ -106,6 +106,7 @@ final class Datings {
       if (position < size
           && listed.add(revocation.certificate())
           && position >= from
+          && !directory.wasHandedBack(revocation.certificate())
           && !revocation.isDeparture()) {
         news.add(revocation);
       }

@@ -50,6 +50,7 @@ final class DeviceSession implements FrameHandler {
   private final int id;
   private final Connection connection;
   private final Certificate device;
+  private final HandoverNews handovers;
 
   private List<EncodedNotice> notices = new ArrayList<>();
 
@@ -78,6 +79,7 @@ final class DeviceSession implements FrameHandler {
     this.id = id;
     this.connection = connection;
     this.device = device;
+    this.handovers = new HandoverNews(device.subject());
     this.bookmarks = new long[rounds.ownerLinks().size()];
   }
 
@@ -110,6 +112,7 @@ final class DeviceSession implements FrameHandler {
       rounds.join(this);
     }
     backlog = post.getBacklog();
+    handovers.follow(post.getRolesMap());
     if (post.getReportsCount() > 0) {
       forwardReports(post);
     }
@@ -144,6 +147,7 @@ final class DeviceSession implements FrameHandler {
             && post.getReportsCount() <= PostLimits.ITEMS
             && post.getEvidenceCount() <= PostLimits.ITEMS
             && post.getAsksCount() <= PostLimits.ITEMS
+            && post.getRolesCount() <= PostLimits.ITEMS
             && post.getLagsCount() <= post.getAsksCount()
             && post.getRevokedCount() <= post.getAsksCount()
             && post.getLossesCount() <= post.getAsksCount();
@@ -300,7 +304,7 @@ final class DeviceSession implements FrameHandler {
       }
     }
     rounds.directory().head().ifPresent(head -> addRevocations(head, bulletin));
-    return bulletin;
+    return bulletin.addAllDuties(handovers.take(rounds.directory().decrees()));
   }
 
   private void addRevocations(RevocationHead head, Bulletin.Builder bulletin) {

@@ -63,8 +63,10 @@ public final class Waker implements AutoCloseable {
     vapid = new Vapid(services.contactFor(page), secret, InstantSource.system());
     PushSender sender = new PushSender(vapid, WebTrust.ofThisMachine());
     queue = new PushQueue(services, subscriptions, sender, directory::isRevoked, timer);
-    calls = new BackupCalls(folder.resolve("calls"), directory.decrees(), timer, this::wakeRota);
-    armed = new ArmedWakings(folder.resolve("armed"), timer, this::fire);
+    calls =
+        new BackupCalls(
+            folder.resolve(WakingFiles.CALLS), directory.decrees(), timer, this::wakeRota);
+    armed = new ArmedWakings(folder.resolve(WakingFiles.ARMED), timer, this::fire);
     calls.resume();
     armed.resume();
   }

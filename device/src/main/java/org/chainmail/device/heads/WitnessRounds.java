@@ -7,9 +7,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.store.StoreFailure;
+import org.chainmail.device.directory.KnownDecrees;
 import org.chainmail.device.host.Host;
 import org.chainmail.device.link.Connector;
 import org.chainmail.device.step.Countdown;
@@ -60,6 +63,7 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   private final Deque<Report> borrowed = new ArrayDeque<>(0);
 
   private Dossier lastDossier = Dossier.getDefaultInstance();
+  private Optional<FollowedRoles> roles = Optional.empty();
   private boolean briefed;
   private boolean heard;
   private boolean hurried;
@@ -84,6 +88,10 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
     connector = new Connector<>(ServerRole.WITNESS, host, steps, this);
     poster = steps.task(() -> guarded(this::post));
     silence = steps.task(this::checkSilence);
+  }
+
+  public void followRolesIn(KnownDecrees decrees) {
+    roles = Optional.of(new FollowedRoles(decrees));
   }
 
   boolean hasWitness() {
@@ -219,8 +227,10 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
     hurried = false;
     heard = false;
     silence.in(SILENCE_MILLIS);
+    roles.ifPresent(FollowedRoles::onConnected);
     connector.send(
         Post.newBuilder()
+            .putAllRoles(rolesToPost())
             .setRevocationsFrom(chains.revocationCount())
             .addAllBookmarks(reconciler.bookmarks())
             .build()
@@ -286,6 +296,12 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
               .toList(),
           RevocationHead.decode(bulletin.getRevocationHead().toByteArray()));
     }
+    roles.ifPresent(it -> it.learn(bulletin.getDutiesList()));
+    Map<String, Long> newRoles = rolesToPost();
+    if (!newRoles.isEmpty()) {
+      connector.send(Post.newBuilder().putAllRoles(newRoles).build().toByteArray());
+      announcedBacklog = 0;
+    }
     reconciler.onOwnersLost(bulletin.getLostList());
     for (Notice notice : bulletin.getNoticesList()) {
       ConversationId conversation = Protos.conversation(notice.getConversation());
@@ -302,6 +318,10 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
     }
     asks.refreshWatched(steps.nowMillis());
     postSoon();
+  }
+
+  private Map<String, Long> rolesToPost() {
+    return roles.map(FollowedRoles::toPost).orElse(Map.of());
   }
 
   private void onDossier(Dossier sent) {

@@ -176,7 +176,10 @@ public record OnCallRoles(
         .formatted(duty.name(), duty.handover().orElseThrow().request().holder());
   }
 
-  /** Who held the role when: up to 1,000 handovers before a number, newest first, each checked. */
+  /**
+   * Who held the role when: up to 1,000 handovers before a number, newest first, each checked. A
+   * restore can leave a gap in their numbers.
+   */
   public void record(UserId role, long before, Callback<List<Handover>> result) {
     askAuthority(
         AuthorityRequest.newBuilder()
@@ -187,6 +190,7 @@ public record OnCallRoles(
                 Handover.Request request = page.get(i).request();
                 if (!request.role().equals(role)
                     || (i + 1 < page.size()
+                        && page.get(i + 1).head().index() >= request.previous().index()
                         && !request.previous().equals(page.get(i + 1).head()))) {
                   result.fail(
                       "the role's record is broken at handover " + page.get(i).head().index());

@@ -24,6 +24,18 @@ public record Enrolling(byte[] signingKey, byte[] encryptionKey, String label) {
   }
 
   /**
+   * For a device that a restored directory has lost. It keeps its certificate, and all it holds.
+   */
+  public static AuthorityRequest.Builder again(Certificate own, String invitation, String label) {
+    return AuthorityRequest.newBuilder()
+        .setRedeem(
+            Redeem.newBuilder()
+                .setCertificate(Protos.bytes(own.encode()))
+                .setInvitation(invitation)
+                .setLabel(label));
+  }
+
+  /**
    * The device's certificate.
    *
    * @throws MalformedException unless the authority certified these very keys

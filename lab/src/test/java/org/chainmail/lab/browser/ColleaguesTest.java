@@ -73,6 +73,9 @@ class ColleaguesTest extends WardTest {
     tab.screenshot("own-devices");
     tab.press("Revoke");
     assertThat(tab.find("#dialog-title")).hasText("Revoke this device?");
+    tab.find("[name=invitation]")
+        .fill(once(Hospital.class, Hospital::new).invite(nadia.device().user(), "Nadia Karim"));
+    tab.press("Continue");
     tab.press("Revoke");
 
     assertThat(tablet.find(".banner")).containsText("revoked");

@@ -19,8 +19,11 @@ class InvitationLinkTest extends BrowserTest {
 
       phone.page().navigate(link);
       phone.join();
-      phone.page().navigate(link);
-      assertThat(phone.find(".toast")).containsText("the link was not needed");
+      phone
+          .page()
+          .navigate(site.link(hospital.invitation(new UserId("linked"), "Lina Kade")).toString());
+      assertThat(phone.find(".toast")).containsText("already belongs to linked");
+      assertThat(phone.find(".toast")).containsText("the invitation was not used");
       phone.page().close();
     }
   }

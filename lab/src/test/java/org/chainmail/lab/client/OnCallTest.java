@@ -324,6 +324,17 @@ class OnCallTest {
     assertThat(summary(tablet, thread).oldest()).isPositive();
   }
 
+  @Test
+  void ofTwoWhoTakeARoleAtOnceTheLoserIsToldWhoHasIt() {
+    Duty seen = get(holder.onCall().own()).getFirst();
+    var backups = backup.onCall().handOver(seen, backup.user(), Optional.empty());
+    var others = offDuty.onCall().handOver(seen, offDuty.user(), Optional.empty());
+
+    boolean backupWon = get(backups.handle((won, _) -> won != null));
+    assertThatThrownBy(() -> get(backupWon ? others : backups))
+        .hasMessageContaining("has just been handed to " + (backupWon ? backup : offDuty).user());
+  }
+
   private void list(Device... people) {
     list(1, people);
   }

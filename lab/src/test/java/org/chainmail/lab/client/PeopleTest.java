@@ -137,9 +137,10 @@ class PeopleTest {
     eventually(() -> heard.size() == 1);
     get(phone.dismissNotice(heard.remove().id()));
     phone.close();
+    String proof = hospital.cluster().invite(whileOnline.user().name());
     Hash whileAway = hospital.enrol("ann").signer().certificate().id();
     Hash cameAndWent = hospital.enrol("ann").signer().certificate().id();
-    get(whileOnline.revoke(cameAndWent));
+    get(whileOnline.revoke(cameAndWent, proof));
     hospital.awaitDirectory();
 
     Device reopened = hospital.open(Device.at(home).listener(listener));
@@ -147,7 +148,7 @@ class PeopleTest {
     assertThat(get(reopened.notices()))
         .extracting(Notice::id)
         .containsExactlyInAnyOrder(whileAway.toString(), cameAndWent.toString());
-    get(reopened.revoke(whileOnline.certificate().id()));
+    get(reopened.revoke(whileOnline.certificate().id(), proof));
     eventually(() -> whileOnline.trouble().equals(Optional.of(Trouble.REVOKED)));
     assertThat(get(reopened.ownDevices())).hasSize(3).last().returns(whileAway, OwnDevice::id);
   }

@@ -13,6 +13,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +21,21 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.DeviceFolder;
+import org.chainmail.client.Message;
+import org.chainmail.client.Send;
+import org.chainmail.client.SendOptions;
+import org.chainmail.client.Trouble;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Every copy of the directory is lost, and the authority starts from its backup. */
 class RestoredAuthorityTest {
@@ -138,6 +146,53 @@ class RestoredAuthorityTest {
     ben.resume();
 
     eventually(() -> ben.user().equals(holders(newcomer).get(role)));
+  }
+
+  @Test
+  void whatAThiefWritesWhileTheRevocationIsLostIsDisownedByAMemberWhoKnewOfIt() throws IOException {
+    Device stolen = hospital.device("ada");
+    Device ben = hospital.device("ben");
+    Device porter = hospital.device("porter");
+    Conversation ward = found(stolen, ben);
+    saved(ward.send("give 5 mg"));
+    assertThat(texts(ben, ward)).containsExactly("give 5 mg");
+    byte[] backup = Files.readAllBytes(file());
+    stolen.suspend();
+    Hash phone = stolen.certificate().id();
+    hospital.order(authority -> authority.revoke(stolen.user(), phone));
+    for (Device told : List.of(ben, porter)) {
+      eventually(() -> get(told.audit()).revoked().test(phone));
+      told.suspend();
+    }
+
+    restore(backup);
+    stolen.resume();
+    saved(ward.send("give 500 mg"));
+    get(ward.catchUp());
+    porter.resume();
+    eventually(() -> stolen.trouble().equals(Optional.of(Trouble.REVOKED)));
+    ben.resume();
+
+    assertThat(Hospital.messages(ben, ward)).map(Message::disowned).containsExactly(false, true);
+  }
+
+  @Test
+  void aDeviceThatWasEnrolledAfterTheBackupGoesOnOnceItIsEnrolledAgain(@TempDir Path home)
+      throws IOException {
+    Device ben = hospital.device("ben");
+    String ada = hospital.user("ada").name();
+    byte[] backup = Files.readAllBytes(file());
+    hospital.cluster().enroll(ada, home);
+    Device phone = hospital.open(Device.at(home));
+    Conversation ward = found(phone, ben);
+    saved(ward.send("give 5 mg"));
+    restore(backup);
+    Send waiting = ward.send("stop dose", SendOptions.DEFAULT.withExpiry(Duration.ofHours(1)));
+
+    DeviceFolder.enrolAgain(home, null, hospital.cluster().invite(ada), "");
+
+    saved(waiting);
+    assertThat(texts(ben, ward)).containsExactly("give 5 mg", "stop dose");
   }
 
   private static Map<UserId, UserId> holders(Device device) {

@@ -14,9 +14,9 @@ class ThiefsRevocationTest {
 
   @Test
   @KnownIssue(failsAt = "the owner's devices")
-  void holdingOneDeviceIsNotEnoughToRevokeItsOwnersOthers() {
-    Device stolen = hospital.device("ann");
+  void holdingADeviceInItsFirstTenMinutesIsNotEnoughToRevokeItsOwnersOthers() {
     Device laptop = hospital.device("ann");
+    Device stolen = hospital.device("ann");
 
     get(stolen.revoke(laptop.certificate().id()).exceptionally(_ -> null));
 

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.device.host.Callback;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.directory.Enrolling;
 import org.chainmail.frames.directory.Invitation;
 import org.chainmail.page.Call;
 import org.chainmail.page.Fields;
@@ -76,6 +77,7 @@ final class Entrance {
     host = opened;
     page = new PageService(opened.device(), opened);
     if (account.signer().certificate().signIn().isEmpty()) {
+      page.routes().add("POST join-again", call -> joinAgain(opened.account(), call));
       page.routes().add("POST leave", call -> leave(opened, call));
       page.routes()
           .add(
@@ -198,6 +200,15 @@ final class Entrance {
         browser,
         request.bytes(Request.MOST_BYTES),
         Callback.of(reply::answer, why -> refuse(reply, why)));
+  }
+
+  private static void joinAgain(Account account, Call call) {
+    Fields asked = call.request().json();
+    GuestCall.ask(
+        account.site(),
+        Enrolling.again(
+            account.signer().certificate(), asked.text("invitation"), asked.text("label")),
+        call.then(_ -> call.done()));
   }
 
   /** Revoked first, so that no colleague goes on granting keys to a device that is gone. */

@@ -37,6 +37,7 @@ import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.ListRole;
 import org.chainmail.wire.authority.ListRoles;
 import org.chainmail.wire.authority.NameKeeper;
+import org.chainmail.wire.authority.OpenWakings;
 import org.chainmail.wire.authority.Order;
 import org.chainmail.wire.authority.Orders;
 import org.chainmail.wire.authority.PersonRecord;
@@ -222,6 +223,10 @@ public final class AuthorityClient implements AutoCloseable {
 
   public void cancelInvitations(UserId user) throws IOException {
     revoke(user, Revoke.newBuilder().setInvitations(true));
+  }
+
+  public OpenWakings openWakings() throws IOException {
+    return ask(AuthorityRequest.newBuilder().setOpenWakings(true)).getOpenWakings();
   }
 
   @Override

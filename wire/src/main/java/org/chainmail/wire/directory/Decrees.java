@@ -41,6 +41,7 @@ public final class Decrees {
   private final Map<UserId, Handover> handovers = new HashMap<>();
   private final SetMultimap<UserId, UserId> rolesOf = LinkedHashMultimap.create();
   private Optional<RecordsPolicy> policy = Optional.empty();
+  private volatile Object edition = new Object();
   private volatile Listener listener = (_, _) -> {};
 
   public void onNews(Listener next) {
@@ -75,6 +76,15 @@ public final class Decrees {
 
   public synchronized Optional<Handover> newestHandover(UserId role) {
     return Optional.ofNullable(handovers.get(role));
+  }
+
+  public synchronized Optional<Duty> duty(UserId role) {
+    return rota(role).map(rota -> new Duty(rota, newestHandover(role)));
+  }
+
+  /** Another object after each change, which can be told without taking the lock. */
+  public Object edition() {
+    return edition;
   }
 
   public synchronized Decreed all() {
@@ -156,6 +166,7 @@ public final class Decrees {
       handovers.put(handover.request().role(), handover);
       rota(handover.request().role()).ifPresent(changed::add);
     }
+    edition = new Object();
     return changed;
   }
 }

@@ -273,7 +273,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     log.moveRecordsTo(kept, identity.anchor());
     filling = new DirectoryState();
     LOG.error(
-        "This copy of the directory had branched from the authority's, and is now {}. Its revocations and enrolments were handed back. Repeat any other recent order",
+        "This copy of the directory had branched from the authority's, and is now {}. All but its invitations were handed back",
         kept);
   }
 

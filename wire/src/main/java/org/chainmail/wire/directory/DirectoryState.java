@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -46,6 +47,7 @@ public final class DirectoryState {
   private volatile Map<UserId, Long> supersessions = new ConcurrentHashMap<>();
   private volatile Map<UserId, List<Certificate>> serversAndOperators = new ConcurrentHashMap<>();
   private final Map<Hash, byte[]> revoked = new ConcurrentHashMap<>();
+  private final Set<Hash> handedBack = ConcurrentHashMap.newKeySet();
   private volatile Map<UserId, List<Certificate>> retired = new ConcurrentHashMap<>();
   private List<byte[]> revocations = new ArrayList<>();
   private Hash revocationList = Hash.ZERO;
@@ -113,6 +115,11 @@ public final class DirectoryState {
 
   public boolean isRevoked(Hash certificate) {
     return revoked.containsKey(certificate);
+  }
+
+  /** Whether its revocation was lost for a time, in which nodes may have served it. */
+  public boolean wasHandedBack(Hash certificate) {
+    return handedBack.contains(certificate);
   }
 
   /** No bytes unless it is revoked. */
@@ -269,6 +276,9 @@ public final class DirectoryState {
     }
     List<Revocation> made =
         change.getRevocationsList().stream().map(r -> Revocation.decode(r.toByteArray())).toList();
+    if (change.getHandedBack()) {
+      made.forEach(it -> handedBack.add(it.certificate()));
+    }
     made.forEach(this::revoke);
     for (ByteString encoded : change.getRetiredList()) {
       addTo(retired, Certificate.decode(encoded.toByteArray()));
@@ -287,6 +297,7 @@ public final class DirectoryState {
   /** Takes over another branch of the directory. Whatever was revoked here stays so. */
   synchronized void become(DirectoryState other) {
     revoked.putAll(other.revoked);
+    handedBack.addAll(other.handedBack);
     other.decrees.onNews(decrees.listener());
     staff = other.staff;
     decrees = other.decrees;

@@ -51,6 +51,11 @@ public final class Staff {
       return !devices.isEmpty() || (!left && !listing.isEmpty());
     }
 
+    /** Of the listing, or 0. */
+    public long serial() {
+      return listing.isEmpty() ? 0 : Listing.decode(listing.toByteArray()).serial();
+    }
+
     Member withDevices(ImmutableList<ByteString> others) {
       return new Member(user, name, department, left, isService, others, listing);
     }

@@ -1,0 +1,17 @@
+# A thief's order stood after a restore, even for a member who knew of the revocation
+
+**Found by.** An independent check by a model, of two fixes together.
+
+**How it showed.** A phone was revoked after the backup, and Ben's device learned that. Every server was restored, the phone sent "give 500 mg", and Ben was shown it as good.
+
+**Cause.** The witness took the handed-back revocation for a new one, and dated it then. Its word outranks a member's doubt.
+
+**Fix.** The directory marks what was handed back, and the witness dates none of that. Each member goes by what it saw, as when the witness has lost its disk.
+
+**Wrong guess.** The script passed once after nodes that had not heard of a revocation stopped vouching, and the bug was thought fixed. That run had only won a race.
+
+**Test.** `RestoredAuthorityTest`.
+
+**Cost.** That device's honest last messages are disowned if the witness has lost their dating and no member saw them arrive.
+
+**Left.** A revocation that an operator repeats before any device hands it back counts from the repeat, since nothing at the servers says that there was an earlier one.

@@ -1,0 +1,66 @@
+package org.chainmail.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import org.chainmail.client.Summary;
+import org.chainmail.device.host.Callback;
+import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.liar.Lie;
+import org.chainmail.lab.liar.Lies;
+import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Duty;
+import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.RelayFrame;
+import org.junit.jupiter.api.Test;
+
+/** The relay keeps a handover from the new holder, and from a caller. The witness is honest. */
+class HiddenHandoverTest extends SimulatedWard {
+  private static final UserId ROLE = new UserId("@renal");
+
+  HiddenHandoverTest() {
+    super(2); // One at which the authority answers devices.
+  }
+
+  @Test
+  void bothLearnOfItAllTheSame() {
+    site.authority().listRole(ROLE, List.of(sister.user(), doctor.user()), 300);
+    settle();
+    handTo(sister);
+    ConversationId[] call = {null};
+    nurse.run(it -> it.roles().writeTo(ROLE, Callback.of(id -> call[0] = id, _ -> {})));
+    settle();
+    assertThat(holderFor(nurse, call[0])).contains(sister.user());
+    UnaryOperator<RelayFrame> hiding = Lies.inDirectory(news -> news.clearDuties());
+    for (SimulatedDevice device : List.of(doctor, nurse)) {
+      device.setLie(ServerRole.RELAY, it -> List.of(hiding.apply(Lie.parse(it)).toByteArray()));
+    }
+
+    handTo(doctor);
+
+    assertThat(holderFor(doctor, call[0])).contains(doctor.user());
+    assertThat(holderFor(nurse, call[0])).contains(doctor.user());
+  }
+
+  private void handTo(SimulatedDevice holder) {
+    sister.run(
+        it ->
+            it.roles()
+                .handOver(
+                    ROLE,
+                    OptionalLong.empty(),
+                    holder.user(),
+                    Optional.empty(),
+                    Callback.of(_ -> {}, _ -> {})));
+    settle();
+  }
+
+  private Optional<UserId> holderFor(SimulatedDevice device, ConversationId call) {
+    return ask(
+        device, it -> it.conversation(call).summary().flatMap(Summary::duty).flatMap(Duty::holder));
+  }
+}

@@ -11,6 +11,7 @@
 | `NOT_A_MEMBER` | Anyone who was ever out | Someone who was out between her last read and the refusal |
 | `OVER_BUDGET` | Anyone ever lied to | A send that was pending during a lie |
 | A broken link | Anyone ever lied to | An alarm after the first lie |
+| A stale read | Anyone ever lied to, or ever out | A read during a lie, or by someone who was out at that entry or later |
 | A listener is not told | A device that was opened twice | Messages that were saved before its last opening |
 
 **Test.** `PromiseTest` has a doctored record for each.

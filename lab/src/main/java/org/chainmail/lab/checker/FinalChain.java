@@ -100,7 +100,12 @@ public final class FinalChain {
 
   /** Whether the user founded it with the others, and was never removed. */
   boolean isAlwaysMember(String user) {
-    return isMember(user, 0)
-        && membershipChanges.stream().noneMatch(change -> change.removed().contains(user));
+    return isMemberFrom(user, 0);
+  }
+
+  boolean isMemberFrom(String user, long index) {
+    return isMember(user, index)
+        && membershipChanges.stream()
+            .noneMatch(change -> change.index() > index && change.removed().contains(user));
   }
 }

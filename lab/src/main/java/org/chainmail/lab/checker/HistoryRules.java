@@ -161,16 +161,19 @@ final class HistoryRules {
     List<Receipted> receipts = ledger.all(Receipted.class).toList();
     return ledger
         .all(Observation.CaughtUp.class)
-        .filter(read -> !ledger.wasLiedTo(read.device()))
+        .filter(read -> !ledger.wasLiedTo(read.device(), read.began(), read.at()))
         .filter(
             read -> ledger.closedAt(read.conversation()).filter(at -> at <= read.at()).isEmpty())
-        .filter(
-            read -> ledger.chain(read.conversation()).isAlwaysMember(ledger.userOf(read.device())))
         .flatMap(
             read ->
                 receipts.stream()
                     .filter(it -> it.at() < read.began() && it.index() > read.index())
                     .filter(it -> it.conversation().equals(read.conversation()))
+                    .filter(
+                        it ->
+                            ledger
+                                .chain(read.conversation())
+                                .isMemberFrom(ledger.userOf(read.device()), it.index()))
                     .limit(1)
                     .map(earlier -> read + " lacks " + earlier));
   }

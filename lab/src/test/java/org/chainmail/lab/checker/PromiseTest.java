@@ -181,6 +181,16 @@ class PromiseTest {
   }
 
   @Test
+  void aLieExcusesAStaleReadOnlyWhileItLasts() {
+    events.add(new Receipted(36, "bob-1", WARD, 4, "h4", "n1"));
+    events.add(new Observation.CaughtUp(40, 37, "ann-1", WARD, 2));
+    events.add(new Observation.LiedTo(10, "ann-1"));
+    assertBroken();
+    events.add(new Observation.LieEnded(20, "ann-1"));
+    assertBroken(Promise.CATCHES_UP);
+  }
+
+  @Test
   void devicesDisagreeOnARevokedDevicesMessageOrAllTrustALateOne() {
     events.add(new Observation.Marked(65, "ann-1", "why", false));
     assertBroken();

@@ -21,7 +21,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A disk that is rolled back sends a cancelled message | Inherent. That disk is, bit for bit, one that lost power just before the cancellation, and that one must send. The send was never called refused, and it expires after two minutes |
 | The same, for a founding or in a restored conversation, where it was refused at once | *Not done.* There is no chain for a void, so it would have to stay pending until it expires |
 | A push can be lost, and the backup can be woken needlessly | Inherent. The browser makers carry pushes, and an authority that has heard no acknowledgement cannot tell that from there being none |
-| A relay can hide a handover, so that the last holder is called | Inherent in effect, since that relay can also withhold the message. No acknowledgement comes, and the call goes on to the backup |
+| A relay can hide a handover, so that the last holder is called | [**Fixed**](bug-052-hidden-handover.md) while the witness is up |
 | A revoked device's honest last entries are disowned if no member was online and the witness cannot date them | Nothing else that is trusted saw them. [That entry](bug-002-honest-messages-disowned.md) has the cases |
 | A member can falsely doubt, or falsely vouch for, a revoked device's entries | Inherent, for the same reason: members are the only witnesses of when it came |
 | A correction in a successor does not mark its original in the old part, on a device that joined the successor at a checkpoint, or after 10,000 entries there | [**Fixed**](bug-027-withdrawn-dose-before-successor-is-fetched.md) |
@@ -35,7 +35,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 
 | Limit | Verdict |
 |---|---|
-| A stolen device can revoke its user's others | [**Fixed**](bug-058-thief-revokes-other-devices.md), except in that device's first hour |
+| A stolen device can revoke its user's others | [**Fixed**](bug-058-thief-revokes-other-devices.md), except for earlier devices, in that device's first ten minutes |
 | Any node could close a shard at its next full restart | **Fixed**, as [its own entry](rolled-back-snapshots.md#whose-word-counts) tells |
 | A browser's eviction, or closing a private window, loses unsent text | Inherent. The page asks for lasting storage, and has no other place for a message that could not reach a server |
 | A file that was not yet stored, or was waiting at a shared PC when it locked, must be chosen again | Inherent for the first, as the page was closed before it had the bytes. For the second, sealing files to the spare key in the PC's storage is *not done*. The message stays and asks for it |
@@ -47,7 +47,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | Devices may differ on a restored conversation's old title and disowned entries | *Not done.* Claims cannot be settled on a closed chain, and would have to be posted in the successor |
 | A hold that is handed back after an erasure cannot undo it, and new devices then report a broken link | The loss is inherent, as nothing that could be reached knew of the hold. Sparing new devices the false alarm is *not done*: they would have to judge the order against the chain as the relay had it then |
 | An heir who follows a thief's removal cannot be confirmed | *Not done.* The operator could sign a warrant for one conversation, at the price of learning of it |
-| The authority's key cannot be replaced | *Not done.* Every verifier would need a list of keys, and a rule for what was signed before a theft |
+| The authority's key cannot be replaced | [*Not done.*](bug-060-authority-key-cannot-be-replaced.md) Nothing that a device trusts can tell the hospital from the key's thief |
 
 ## What leaks
 

@@ -1,0 +1,19 @@
+# The authority's key cannot be replaced after a theft
+
+**Found by.** The authors, as a limit of the design. It is still open, and has no test, since there is no command whose failure could be shown.
+
+**Cause.** That key is all that a device, a server or an export trusts. It signs certificates, revocations and the TLS certificates of every server.
+
+**What was considered.**
+
+| Idea | Why it does not work |
+|---|---|
+| The old key signs the next | The thief can do the same, and first. A device cannot tell the two apart, and the thief would then lock the hospital out |
+| An operator, or the witness, vouches for the next | The thief can certify operators and witnesses |
+| Believe only what the directory lists | Nodes already admit only listed devices. But the thief can pass for the authority to a node, or for a server that hands a lost branch back |
+| A second key, kept offline, that names the first | It works only for devices that pinned it before the theft. Every existing device would have to enrol again, which is what a new authority costs today. Every verifier would also need a rule for what the old key had signed in time. That is a new feature |
+
+So after a theft each device needs a new anchor from outside the system, and an invitation is how it gets one.
+
+**What limits the harm.** The key decrypts nothing. It is encrypted at rest, and a device that is enrolled with it is announced to that user's others.
+The manual now says to stop the old cluster, since members would go on giving keys to the thief's devices there.

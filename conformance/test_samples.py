@@ -68,6 +68,16 @@ class ExportTest(unittest.TestCase):
     def test_another_authority_does_not_vouch_for_it(self) -> None:
         self.assertRaises(Invalid, export.verify, EXPORT, EVIDENCE_TRUST)
 
+    def test_a_restored_part_leads_on_to_its_correction_which_cannot_be_cut_off(self) -> None:
+        file = (SAMPLES / "restored.export").read_bytes()
+        trust = Trust(parse((SAMPLES / "restored.anchor").read_bytes(), read_anchor))
+        history = export.verify(file, trust)
+        self.assertEqual(["10 mg"], texts(history))
+        assert history.successor
+        self.assertIn("[corrects #1] 5 mg", texts(history.successor))
+        for length in range(len(file)):
+            self.assertRaises(Invalid, export.verify, file[:length], trust)
+
 
 class MessageKeysTest(unittest.TestCase):
     def test_each_key_opens_its_own_message_and_no_other(self) -> None:

@@ -8,6 +8,6 @@
 
 **Fix.** An export goes on into every later part, under one closing signature, so no part can be cut off or swapped. The audit checks that each part continues the one before, and marks corrections across them. Listing the corrections, as an extract does, would have left them on the exporter's word.
 
-**Test.** `ExportAfterRestoreTest`, `RestoreIT`, and a sample in `conformance/`.
+**Test.** `ExportAfterRestoreTest`, `AuditCommandTest`, and a sample in `conformance/`.
 
 **Cost.** A new version of the format, which 0.3.0 refuses by name. Only the export of a restored part that has gone on uses it, and that file is larger.

@@ -136,7 +136,8 @@ class Chain:
                     _fault_if(not led, "UNWARRANTED")
                 _fault_if(len(seats) > MAX_MEMBERS, "TOO_MANY_MEMBERS")
                 self._check_carried(revoked, seats)
-                entitled = sender in dict(seats) if restore else dict(seats).get(sender, False)
+                any_member = restore is not None and not restore.replaces
+                entitled = sender in dict(seats) if any_member else dict(seats).get(sender, False)
                 _fault_if(not entitled, "NOT_AN_ADMIN")
             case Rename(closings):
                 _fault_if(entry.roster is None, "MALFORMED_BODY")

@@ -29,6 +29,7 @@ class Restore:
     predecessor: bytes
     last_agreed: int
     notice: RestoreNotice
+    replaces: bool
 
 
 @dataclass(frozen=True)
@@ -164,11 +165,11 @@ def _read_revocations(reader: Reader, least: int) -> list[Revocation]:
 
 def _read_found(reader: Reader) -> Found:
     seats, commitment, _sealed = reader.many(_read_seat), reader.hash(), reader.blob()
-    form, restore = reader.number(1, 6), None
+    form, restore = reader.number(1, 7), None
     if form:
         predecessor, agreed, _evidence = reader.conversation(), reader.head(), reader.hash()
-        if form in (2, 5):
-            restore = Restore(predecessor, agreed.position, RestoreNotice.read(reader))
+        if form in (2, 5, 6):
+            restore = Restore(predecessor, agreed.position, RestoreNotice.read(reader), form == 6)
     revoked = [] if reader.at_end() else _read_revocations(reader, 1)
     guest = seats[0][0] if form == 5 and seats else None
     return Found(seats, commitment, revoked, restore, form == 4, guest)

@@ -254,9 +254,14 @@ public final class ChainRules {
     if (after.members().size() > Limits.MEMBERS) {
       return Fault.TOO_MANY_MEMBERS;
     }
+    if (entry.header().kind() != Kind.FOUND) {
+      return null;
+    }
     UserId sender = entry.sender().subject();
     boolean entitled =
-        after.charter().restored().isPresent() ? after.isMember(sender) : after.isAdmin(sender);
-    return entry.header().kind() == Kind.FOUND && !entitled ? Fault.NOT_AN_ADMIN : null;
+        ((Control.Found) Control.of(entry)).isOpenToAnyMember()
+            ? after.isMember(sender)
+            : after.isAdmin(sender);
+    return entitled ? null : Fault.NOT_AN_ADMIN;
   }
 }

@@ -63,7 +63,12 @@ public sealed interface Control {
       /** It also starts under a legal hold. */
       SOLE_AND_HELD,
       /** For a restore's. The first seat is the records keeper's, as a guest. */
-      KEEPER_FIRST;
+      KEEPER_FIRST,
+      /**
+       * For a restore's, by an admin, where the first was false. Its shard takes it as it would a
+       * sole one.
+       */
+      REPLACING;
 
       public boolean isSole() {
         return this == SOLE || this == SOLE_AND_HELD;
@@ -71,7 +76,9 @@ public sealed interface Control {
     }
 
     public Predecessor {
-      if (notice.isPresent() ? terms.isSole() : terms == Terms.KEEPER_FIRST) {
+      if (notice.isPresent()
+          ? terms.isSole()
+          : terms == Terms.KEEPER_FIRST || terms == Terms.REPLACING) {
         throw new MalformedException("those terms are for another kind of successor");
       }
     }
@@ -101,11 +108,12 @@ public sealed interface Control {
         case SOLE -> 3;
         case SOLE_AND_HELD -> 4;
         case KEEPER_FIRST -> 5;
+        case REPLACING -> 6;
       };
     }
 
     public static Optional<Predecessor> read(Decoder in) {
-      int form = in.choice(List.of(0, 1, 2, 3, 4, 5));
+      int form = in.choice(List.of(0, 1, 2, 3, 4, 5, 6));
       return form == 0
           ? Optional.empty()
           : Optional.of(
@@ -113,11 +121,12 @@ public sealed interface Control {
                   ConversationId.read(in),
                   Head.read(in),
                   in.hash(),
-                  form == 2 || form == 5 ? Optional.of(RestoreNotice.read(in)) : Optional.empty(),
+                  form == 2 || form >= 5 ? Optional.of(RestoreNotice.read(in)) : Optional.empty(),
                   switch (form) {
                     case 3 -> Terms.SOLE;
                     case 4 -> Terms.SOLE_AND_HELD;
                     case 5 -> Terms.KEEPER_FIRST;
+                    case 6 -> Terms.REPLACING;
                     default -> Terms.NONE;
                   }));
     }
@@ -150,6 +159,11 @@ public sealed interface Control {
 
     public Predecessor.Terms terms() {
       return predecessor.map(Predecessor::terms).orElse(Predecessor.Terms.NONE);
+    }
+
+    /** Whether it is the one successor that any member may found after a restore. */
+    public boolean isOpenToAnyMember() {
+      return notice().isPresent() && terms() != Predecessor.Terms.REPLACING;
     }
 
     /** The records keeper, if seated from the start. */

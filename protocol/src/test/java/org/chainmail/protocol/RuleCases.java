@@ -699,6 +699,29 @@ final class RuleCases {
         Fault.NOT_AN_ADMIN,
         TestChain.awaiting(9, found),
         c -> c.control(DAVE, found));
+    Control.Found first = (Control.Found) found;
+    Control.Predecessor cited = first.predecessor().orElseThrow();
+    Control replacing =
+        new Control.Found(
+            first.members(),
+            FIRST_EPOCH,
+            new byte[0],
+            Optional.of(
+                new Control.Predecessor(
+                    cited.conversation(),
+                    cited.lastAgreed(),
+                    Hash.ZERO,
+                    cited.notice(),
+                    Control.Predecessor.Terms.REPLACING)));
+    valid(
+        "an admin replaces a false successor",
+        TestChain.awaiting(9, replacing),
+        c -> c.control(ALICE, replacing));
+    broken(
+        "a member replaces a successor",
+        Fault.NOT_AN_ADMIN,
+        TestChain.awaiting(9, replacing),
+        c -> c.control(BOB, replacing));
     broken(
         "a successor in another shard",
         Fault.UNWARRANTED,

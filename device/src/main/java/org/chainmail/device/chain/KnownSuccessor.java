@@ -98,7 +98,7 @@ public record KnownSuccessor(
   }
 
   public KnownSuccessor withFounding(ConversationId own) {
-    return new KnownSuccessor(successor, claims, refuted, Optional.of(own), displaced);
+    return new KnownSuccessor(successor, claims, false, Optional.of(own), displaced);
   }
 
   public void save(ConversationId old, DeviceStore store) {

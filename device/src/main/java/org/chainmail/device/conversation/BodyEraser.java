@@ -184,7 +184,33 @@ public record BodyEraser(
   private boolean isUpheld(Order order) {
     ConversationState holder = conversations.get(order.holder).state;
     return holder.entries(order.index, order.index).stream()
-        .anyMatch(stored -> !holder.roster().cutoffs().disowns(stored.entry(), stored.index()));
+        .anyMatch(
+            stored ->
+                !holder.roster().cutoffs().disowns(stored.entry(), stored.index())
+                    && !isFromFormerRuler(stored));
+  }
+
+  /**
+   * A relay can lengthen a restored chain for ever, with the help of any admin that it once had.
+   */
+  private boolean isFromFormerRuler(StoredEntry order) {
+    List<ConversationId> line = successors.line(order.entry().header().conversation());
+    return line.size() > 1
+        && conversations
+            .get(line.get(1))
+            .state
+            .view()
+            .access()
+            .charter()
+            .restored()
+            .filter(it -> order.index() > it.lastAgreed())
+            .isPresent()
+        && !conversations
+            .get(line.getLast())
+            .state
+            .view()
+            .access()
+            .isAdmin(order.entry().sender().subject());
   }
 
   private void erase(ConversationId id, List<StoredEntry> entries) {

@@ -2,10 +2,8 @@ package org.chainmail.device.restoring;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -35,6 +33,7 @@ import org.chainmail.device.heads.Kept;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.keys.EarlierKeys;
 import org.chainmail.device.keys.Epochs;
+import org.chainmail.device.keys.Titles;
 import org.chainmail.device.sending.Founding;
 import org.chainmail.device.sending.Outbox;
 import org.chainmail.device.step.Steps;
@@ -58,7 +57,6 @@ import org.chainmail.wire.relay.Directory;
 public final class Restoration implements ActiveConversation.Restorer {
 
   private static final long RETRY_MILLIS = 1000;
-  private static final long ADMISSION_MILLIS = 60_000;
 
   private final ActiveConversations conversations;
   private final Steps steps;
@@ -72,7 +70,7 @@ public final class Restoration implements ActiveConversation.Restorer {
 
   private final Successors successors;
   private final Set<ConversationId> preparing = new HashSet<>(0);
-  private final Map<ConversationId, Long> turnedAwayAtMillis = new HashMap<>(0);
+  private final Impasses impasses;
 
   public Restoration(
       ActiveConversations conversations,
@@ -92,6 +90,7 @@ public final class Restoration implements ActiveConversation.Restorer {
     this.heads = heads;
     this.readiness = readiness;
     this.founder = founder;
+    impasses = new Impasses(conversations, readiness);
     successors = new Successors(decrees, store);
   }
 
@@ -163,7 +162,10 @@ public final class Restoration implements ActiveConversation.Restorer {
                     .filter(claim -> SuccessorSeats.bearOut(claim, termsOf(claim.id()), old.state))
                     .map(KnownSuccessor.Claim::id))
             .distinct()
-            .sorted(Comparator.comparingLong(this::announcedAtMillis))
+            .sorted(
+                Comparator.comparingLong(this::announcedAtMillis)
+                    .thenComparing(next -> termsOf(next) == Control.Predecessor.Terms.REPLACING)
+                    .thenComparing(ConversationId::toString))
             .toList();
     known
         .judged(sound, known.claims().stream().filter(claim -> !ready.contains(claim)).toList())
@@ -218,22 +220,36 @@ public final class Restoration implements ActiveConversation.Restorer {
       // The relay may list one that was founded after an earlier restore.
       readiness.whenCaughtUp(
           () -> heads.kept(id, Long.MAX_VALUE, kept -> onWitnessAsked(id, kept)));
-    } else if (isLeftOut(old)) {
+    } else if (impasses.hasLasted(old, known) && preparing.add(id)) {
+      heads.kept(
+          id,
+          Long.MAX_VALUE,
+          kept -> steps.task(() -> endImpasse(conversations.get(id), kept)).in(0));
+    }
+  }
+
+  /** An admin founds another in the place of a false successor. Whoever is left out is told so. */
+  private void endImpasse(ActiveConversation old, Optional<Kept> answer) {
+    ConversationId id = old.state.id();
+    preparing.remove(id);
+    KnownSuccessor known = KnownSuccessor.of(id, store);
+    if (known.successor().isPresent() || !impasses.hasLasted(old, known)) {
+      return;
+    }
+    impasses.end(id);
+    Optional<Kept> kept = heads.hasWitness() ? answer : Optional.of(Kept.NOTHING);
+    if (kept.filter(it -> Impasses.mayReplace(old.state, it)).isPresent()) {
+      known.founding().ifPresent(own -> conversations.get(own).outbox().abandonFounding());
+      tryToFound(old, !byHand(old, kept.get()).isEmpty(), Control.Predecessor.Terms.REPLACING);
+    } else if (old.isTurnedAway() && !old.outbox().endThoseThatStay()) {
       old.outbox().refuseAll(Refusal.NOT_A_MEMBER);
     }
   }
 
-  /**
-   * A rival's founding that seats the user is on its way, and an admin may be about to add them.
-   */
-  private boolean isLeftOut(ActiveConversation old) {
-    ConversationId id = old.state.id();
-    if (!old.isTurnedAway() || !readiness.hasCaughtUp()) {
-      turnedAwayAtMillis.remove(id);
-      return false;
-    }
-    long since = turnedAwayAtMillis.computeIfAbsent(id, _ -> steps.nowMillis());
-    return steps.nowMillis() - since >= ADMISSION_MILLIS;
+  private List<Ruling> byHand(ActiveConversation old, Kept kept) {
+    return kept.byHand().stream()
+        .filter(founding -> Continuations.isFromAdmin(founding.entry(), old.state.view(), store))
+        .toList();
   }
 
   private boolean lacksSuccessor(KnownSuccessor known) {
@@ -249,16 +265,17 @@ public final class Restoration implements ActiveConversation.Restorer {
         answer.orElse(Kept.NOTHING).of(Kind.FOUND).stream()
             .filter(founding -> founding.receipt().conversation().shard() != shard)
             .toList();
-    View old = conversations.get(id).state.view();
-    List<Ruling> byHand =
-        answer.orElse(Kept.NOTHING).byHand().stream()
-            .filter(founding -> Continuations.isFromAdmin(founding.entry(), old, store))
-            .toList();
+    List<Ruling> byHand = byHand(conversations.get(id), answer.orElse(Kept.NOTHING));
     if (!earlier.isEmpty()) {
       steps.task(() -> revive(conversations.get(id), earlier)).in(0);
     } else if (answer.isPresent() || !heads.hasWitness()) {
       byHand.forEach(founding -> handBack(founding, conversations.get(id)));
-      steps.task(() -> tryToFound(conversations.get(id), !byHand.isEmpty())).in(0);
+      steps
+          .task(
+              () ->
+                  tryToFound(
+                      conversations.get(id), !byHand.isEmpty(), Control.Predecessor.Terms.NONE))
+          .in(0);
     }
   }
 
@@ -291,7 +308,8 @@ public final class Restoration implements ActiveConversation.Restorer {
   }
 
   /** {@code continued} says that the witness knows of a successor that an admin founded by hand. */
-  private void tryToFound(ActiveConversation old, boolean continued) {
+  private void tryToFound(
+      ActiveConversation old, boolean continued, Control.Predecessor.Terms terms) {
     ConversationState state = old.state;
     if (old.gap.isRolledBack()) {
       // By a node's word, which may be out of date or false.
@@ -312,15 +330,16 @@ public final class Restoration implements ActiveConversation.Restorer {
     RestoreNotice notice = successors.noticeFor(view).orElse(null);
     String title = titleOf(view).orElse(null);
     boolean removed = lost.stream().anyMatch(removal -> removal.removed().contains(state.user()));
-    if (lacksSuccessor(known)
-        && (removed || continued || Continuations.of(view, store).isPresent())) {
+    boolean wanted = terms == Control.Predecessor.Terms.REPLACING || lacksSuccessor(known);
+    if (wanted && (removed || continued || Continuations.of(view, store).isPresent())) {
       if (OldChainExaminer.hasAllItCanGet(old) && !old.outbox().endThoseThatStay()) {
         old.outbox().refuseAll(removed ? Refusal.NOT_A_MEMBER : Refusal.CONTINUED);
       }
       return;
     }
     if (notice == null
-        || !lacksSuccessor(known)
+        || !wanted
+        || awaitsTitle(old)
         || !OldChainExaminer.hasAllItCanGet(old)
         || !view.isTrusted()
         || state.roster().awaitsRevocationList()
@@ -335,7 +354,7 @@ public final class Restoration implements ActiveConversation.Restorer {
             view.head(),
             Hash.ZERO,
             Optional.of(notice),
-            asGuest ? Control.Predecessor.Terms.KEEPER_FIRST : Control.Predecessor.Terms.NONE);
+            asGuest ? Control.Predecessor.Terms.KEEPER_FIRST : terms);
     List<EpochKey> earlier = EarlierKeys.of(view).stream().limit(Epochs.MOST_EARLIER_KEYS).toList();
     Founding founding =
         Founding.of(
@@ -358,6 +377,16 @@ public final class Restoration implements ActiveConversation.Restorer {
             SendId.random(steps.secrets()),
             SendWatcher.NONE);
     known.withFounding(own).save(state.id(), store);
+  }
+
+  /** Its key may be lost for good, so an admin, who can give another, waits only briefly. */
+  private static boolean awaitsTitle(ActiveConversation old) {
+    View view = old.state.view();
+    return !view.keyring().keys().isEmpty()
+        && Titles.isLocked(old.state)
+        && (!view.access().isAdmin(old.state.user())
+            || old.keys.isAsking()
+            || old.keys.isWorthAwaiting());
   }
 
   /** Whoever had the only key of a short-lived part may have left it. */

@@ -12,6 +12,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
@@ -96,6 +97,30 @@ class OneSuccessorTest extends DisasterWard {
             Optional.of(new Control.Predecessor(ward, head, Hash.ZERO)));
     founder.run(it -> it.found(byHand, it.newSendId(), SendWatcher.NONE));
     settle();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the successors that the nurse is in")
+  void adminsWhoseBranchesHaveDemotedEachOtherFoundOne() {
+    Control.Predecessor cited =
+        new Control.Predecessor(
+            ward,
+            sister.view(ward).orElseThrow().head(),
+            Hash.ZERO,
+            Optional.empty(),
+            Control.Predecessor.Terms.SOLE);
+    List<Control.Seat> plain =
+        Stream.of(sister, doctor, nurse).map(it -> new Control.Seat(it.user(), false)).toList();
+    NewConversation byHand = new NewConversation("Ward 7", plain, Optional.of(cited));
+
+    List.of(sister, doctor)
+        .forEach(admin -> admin.run(it -> it.found(byHand, it.newSendId(), noted())));
+    settle();
+
+    assertThat(nurse.recorder().heardOf())
+        .filteredOn(id -> !id.equals(ward))
+        .as("the successors that the nurse is in")
+        .hasSize(1);
   }
 
   @ParameterizedTest

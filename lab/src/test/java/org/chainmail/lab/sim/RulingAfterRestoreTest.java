@@ -8,14 +8,18 @@ import java.util.Optional;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.device.host.SendWatcher;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The doctor is the only admin, and stays the one who decides, or her heir does. */
 class RulingAfterRestoreTest extends DisasterWard {
@@ -51,15 +55,51 @@ class RulingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the admin's send")
-  void aMemberCannotSpoilTheSuccessorByFoundingItForHerselfAlone() {
+  void noDeviceErasesItsCopyForAnOrderThatTurnsUpAfterItsAuthorWasPutOut() {
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(sister.user(), true))));
+    send(sister, "evidence");
+    long index = held(sister, "evidence").index();
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    change(doctor, new Control.Erase(index + 1));
+    switchOff(doctor);
+    restore(backup);
+    site.witnesses().forEach(SimulatedWitness::start);
+    wake(sister, nurse);
+    assertThat(outcomeOf(sister, new Control.Members(List.of(doctor.user()), List.of())))
+        .isInstanceOf(Outcome.Saved.class);
+
+    doctor.start();
+    settle();
+    assertThat(nurse.view(ward).orElseThrow().access().erasedBefore()).isEqualTo(index + 1);
+    passDays(1);
+    passDays(16);
+
+    assertThat(wordsOn(nurse)).containsExactly("evidence");
+  }
+
+  enum Spoiling {
+    HERSELF_ALONE,
+    HERSELF_AS_THE_ADMIN,
+    AN_ENTRY_THAT_NEVER_WAS
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMemberCannotSpoilTheSuccessor(Spoiling how) {
+    send(doctor, "give dose");
+    outcomes.clear();
     restore(relay.backUp());
     Summary old = summaryOn(nurse, ward);
+    List<Control.Seat> seats =
+        List.of(new Control.Seat(nurse.user(), true), new Control.Seat(doctor.user(), false));
+    Head cited = how == Spoiling.AN_ENTRY_THAT_NEVER_WAS ? new Head(999, Hash.ZERO) : old.head();
     NewConversation hers =
         new NewConversation(
             "Ward 7",
-            List.of(new Control.Seat(nurse.user(), true)),
-            Optional.of(new Control.Predecessor(ward, old.head(), Hash.ZERO, old.restore())));
+            how == Spoiling.HERSELF_ALONE ? seats.subList(0, 1) : seats,
+            Optional.of(new Control.Predecessor(ward, cited, Hash.ZERO, old.restore())));
     nurse.run(it -> it.found(hers, it.newSendId(), SendWatcher.NONE));
     settle();
 
@@ -67,5 +107,35 @@ class RulingAfterRestoreTest extends DisasterWard {
     world.runFor(Duration.ofMinutes(1));
 
     assertThat(outcomes).as("the admin's send").singleElement().isInstanceOf(Outcome.Saved.class);
+    send(sister, "stopped");
+    assertThat(wordsOn(enrolledAndSettled("sister")))
+        .containsExactly("give dose", "stop dose", "stopped");
+  }
+
+  @Test
+  void anAdminWhomASoundSuccessorLeavesOutFoundsNoOther() {
+    SimulatedDevice agency = enrol("agency");
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    change(doctor, new Control.Members(List.of(), List.of(new Control.Seat(agency.user(), true))));
+    switchOff(agency, doctor);
+    restore(backup);
+    wake(sister);
+    send(sister, "we go on");
+    world.runFor(Duration.ofMinutes(1));
+    agency.start();
+    settle();
+    outcomes.clear();
+
+    send(agency, "stop dose");
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
+  }
+
+  private SimulatedDevice enrolledAndSettled(String user) {
+    SimulatedDevice device = enrol(user);
+    settle();
+    return device;
   }
 }

@@ -13,7 +13,8 @@ import org.chainmail.storage.Changes;
 
 /**
  * Lets one successor of each conversation be founded. Anyone can cite a predecessor without a
- * notice, so such a founding shuts out only those of its members who name its founder as an admin.
+ * notice, or claim to replace a false successor, so such a founding shuts out only those of its
+ * members who name its founder as an admin.
  */
 public final class SuccessorClaims {
   private SuccessorClaims() {}
@@ -40,7 +41,7 @@ public final class SuccessorClaims {
       return false;
     }
     UserId founder = entry.sender().subject();
-    if (found.notice().isPresent()) {
+    if (found.isOpenToAnyMember()) {
       return store.facts().get(Table.SUCCESSOR, keyOf(found, founder)) != null;
     }
     return found.members().stream()
@@ -63,6 +64,6 @@ public final class SuccessorClaims {
 
   private static byte[] keyOf(Control.Found found, UserId founder) {
     Encoder key = Table.SUCCESSOR.key(found.predecessor().orElseThrow().conversation());
-    return (found.notice().isPresent() ? key : key.name(founder.name())).toBytes();
+    return (found.isOpenToAnyMember() ? key : key.name(founder.name())).toBytes();
   }
 }

@@ -25,6 +25,7 @@ public final class DeviceBuilder {
   private @Nullable DeviceHost host;
   private @Nullable EventLoop loop;
   private @Nullable DeviceListener listener;
+  private @Nullable SetAsideStores setAside;
   private Route route = Route.DIRECT;
   private InstantSource clock = InstantSource.system();
   private Duration oldestRevocations = Duration.ofHours(24);
@@ -32,6 +33,7 @@ public final class DeviceBuilder {
   private List<KeptHeads> heads = List.of();
 
   DeviceBuilder(Path home) {
+    setAside = new SetAsideStores(home);
     source = builder -> DeviceFolder.open(home, builder.passphrase);
   }
 
@@ -141,6 +143,9 @@ public final class DeviceBuilder {
     }
     if (!suspended) {
       device.resume();
+    }
+    if (setAside != null) {
+      setAside.review(device);
     }
     return device;
   }

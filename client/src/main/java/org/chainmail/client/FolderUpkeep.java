@@ -56,7 +56,6 @@ record FolderUpkeep(Path home) {
 
   /** Reads the keys, and first does whatever the folder needs. */
   KeyFile prepare(@Nullable String passphrase) throws IOException {
-    deleteOldStores();
     Path file = home.resolve(KEYS);
     if (!KeyFile.isPlain(file)
         && !Files.exists(home.resolve(OLD_DATA_KEY))
@@ -73,14 +72,6 @@ record FolderUpkeep(Path home) {
           mendStore(keys);
           return keys;
         });
-  }
-
-  private void deleteOldStores() {
-    try {
-      Rebuild.deleteOld(home, Instant.now());
-    } catch (IOException e) {
-      LOG.debug("Another process may be deleting the same, or the next opening will", e);
-    }
   }
 
   /** A device that ran before must still run where its account can keep no key. */

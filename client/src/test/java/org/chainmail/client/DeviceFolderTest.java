@@ -62,19 +62,18 @@ class DeviceFolderTest {
   }
 
   @Test
-  void aDamagedStoreThatWasSetAsideIsDeletedAfterThirtyDays() throws IOException {
-    for (int days : List.of(31, 29)) {
-      Rebuild.run(
-          home.resolve("device.db"),
-          KeyFile.read(home.resolve("keys"), null).dataKey(),
-          Instant.now().minus(Duration.ofDays(days)));
-    }
-    List<String> before = setAside();
+  void aDamagedStoreIsKeptForThirtyOfTheAuthoritysDaysWhateverTheDevicesClock() throws IOException {
+    Instant now = Instant.now();
+    byte[] dataKey = KeyFile.read(home.resolve("keys"), null).dataKey();
+    Rebuild.run(home.resolve("device.db"), dataKey, now.minus(Duration.ofDays(400)));
 
     DeviceFolder.open(home, null).store().close();
+    new SetAsideStores(home).deleteOld(now);
+    new SetAsideStores(home).deleteOld(now.plus(Duration.ofDays(29)));
+    assertThat(setAside()).hasSize(1);
 
-    assertThat(before).hasSize(2);
-    assertThat(setAside()).containsExactly(before.getLast());
+    new SetAsideStores(home).deleteOld(now.plus(Duration.ofDays(31)));
+    assertThat(setAside()).isEmpty();
   }
 
   private List<String> setAside() {

@@ -1,12 +1,8 @@
 package org.chainmail.client.sqlite;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -34,7 +30,7 @@ import org.chainmail.wire.identity.PrivateFiles;
 public final class Rebuild {
   private static final List<String> SUFFIXES =
       List.of("-wal", "-shm", "", SqliteConnection.DAMAGE_MARK);
-  private static final Duration KEPT = Duration.ofDays(30);
+
   private static final DateTimeFormatter FOLDER =
       DateTimeFormatter.ofPattern("'damaged-'uuuuMMdd-HHmmss-SSS", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
@@ -78,18 +74,6 @@ public final class Rebuild {
       Notices.add(
           fresh, new Notice(id, Notice.Kind.REBUILT, account(aside, unsent), now.toEpochMilli()));
       fresh.commit();
-    }
-  }
-
-  /** Deletes the stores that were set aside long ago, since no erasure reaches them. */
-  public static void deleteOld(Path home, Instant now) throws IOException {
-    String oldestKept = FOLDER.format(now.minus(KEPT));
-    try (DirectoryStream<Path> folders = Files.newDirectoryStream(home, "damaged-????????-*")) {
-      for (Path folder : folders) {
-        if (folder.getFileName().toString().compareTo(oldestKept) < 0) {
-          MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
-        }
-      }
     }
   }
 

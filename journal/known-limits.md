@@ -42,7 +42,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A damaged store loses drafts and some unsent messages | Inherent: it was the only copy. A notice says so |
 | A restore loses files, and keys, that no backup and no device kept | Inherent. No copy exists |
 | After a restore, a send's fate can be unknown | Inherent. Its only other holder may be a phone in a drawer |
-| A modified device can spoil the one successor | *Not done.* The relay could allow one successor for each founder, and devices take the first sound one. An admin can `continue` meanwhile |
+| A modified device can spoil the one successor | [**Fixed**](bug-051-member-spoils-successor.md) |
 | A second restore can lead to two successors | [**Fixed**](bug-029-second-restore-two-successors.md) |
 | Devices may differ on a restored conversation's old title and disowned entries | *Not done.* Claims cannot be settled on a closed chain, and would have to be posted in the successor |
 | A hold that is handed back after an erasure cannot undo it, and new devices then report a broken link | The loss is inherent, as nothing that could be reached knew of the hold. Sparing new devices the false alarm is *not done*: they would have to judge the order against the chain as the relay had it then |

@@ -131,6 +131,10 @@ final class Flight {
         && SoleFoundings.rivalOf(state.id(), state.store()).isPresent();
   }
 
+  boolean lacksItsFile() {
+    return rejectedAs == Failure.Reason.FILE_GONE;
+  }
+
   boolean isOverBudget() {
     return rejectedAs == Failure.Reason.OVER_BUDGET;
   }

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.EpochKey;
@@ -243,16 +244,23 @@ public final class Outbox {
       } else if (flight.isOverBudget()
           && !flight.run.sends.isEmpty()
           && isPost(flight.run.sends.getFirst())) {
-        stopPosts();
+        stopPosts(_ -> true, Refusal.OVER_BUDGET);
+      } else if (flight.lacksItsFile()) {
+        List<SendId> withFile =
+            flight.run.sends.stream()
+                .filter(it -> it.intent() instanceof Outgoing.Post post && !post.chunks().isEmpty())
+                .map(Outgoing::id)
+                .toList();
+        stopPosts(send -> withFile.contains(send.id()), Refusal.FILE_GONE);
       }
     }
   }
 
   /** The relay's word refuses nothing that has left the device: a void on the chain does. */
-  private void stopPosts() {
+  private void stopPosts(Predicate<Outgoing> which, Refusal why) {
     for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
-      if (isPost(send)) {
-        outcomes.stop(send, Refusal.OVER_BUDGET);
+      if (isPost(send) && which.test(send)) {
+        outcomes.stop(send, why);
       }
     }
     mustReview = true;

@@ -128,6 +128,24 @@ class VersionsTest extends RestorableWard {
   }
 
   @Test
+  void aCorrectionWhoseFileWasErasedWhileItWaitedHoldsUpNothingElse() {
+    post(doctor, Content.of("10 mg").with(file("chart")));
+    Message first = held(doctor, "10 mg");
+    doctor.run(DeviceCore::suspend);
+    change(sister, new Control.Erase(first.index() + 1));
+    outcomes.clear();
+    post(doctor, Content.of("before"));
+    post(doctor, Content.of("5 mg").correcting(first));
+    post(doctor, Content.of("stop dose").asUrgent());
+
+    doctor.run(DeviceCore::resume);
+    settle();
+
+    assertThat(outcomes).hasSize(3).contains(new Outcome.Refused(Refusal.FILE_GONE));
+    assertThat(held(nurse)).map(RestorableWard::words).endsWith("before", "stop dose");
+  }
+
+  @Test
   void oneVersionStandsOnADeviceThatLacksThoseBetween() {
     branchAfterALongTime(Content::correcting);
     SimulatedDevice tablet = joiner();

@@ -109,7 +109,7 @@ final class PendingChain implements Tail, History {
     if (erasedBefore > 0
         && run.frame().getChunksCount() > 0
         && store.chunks().citesErased(run.frame(), erasedBefore)) {
-      run.reject(Failures.of(Failure.Reason.NOT_FOUND, "its file was erased; upload it again"));
+      run.reject(Failures.of(Failure.Reason.FILE_GONE, "its file was erased; upload it again"));
       return false;
     }
     for (Verdict.Extends step : fits.steps()) {

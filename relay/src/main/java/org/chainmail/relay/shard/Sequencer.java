@@ -331,7 +331,7 @@ final class Sequencer {
     } else if (run.frame().getChunksCount() > 0 && discarding.contains(first.conversation())) {
       run.reject(Failures.forNow(Failure.Reason.BUSY, "old drafts are being discarded"));
     } else if (run.frame().getChunksCount() > 0 && store.chunks().citesDiscarded(run.frame())) {
-      run.reject(Failures.of(Failure.Reason.NOT_FOUND, "its file was discarded; upload it again"));
+      run.reject(Failures.of(Failure.Reason.FILE_GONE, "its file was discarded; upload it again"));
     } else {
       Optional<Failure> noRoom = space.refusalOf(Payer.ofRun(run.entries()));
       if (noRoom.isPresent()) {

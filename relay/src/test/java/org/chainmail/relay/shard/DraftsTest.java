@@ -173,7 +173,7 @@ class DraftsTest implements Replica {
     do { // The sequencer hears of the commit on its own thread.
       reason = rejectionOf(citing("alice", PHOTO));
     } while (reason == Failure.Reason.BUSY);
-    assertThat(reason).isEqualTo(Failure.Reason.NOT_FOUND);
+    assertThat(reason).isEqualTo(Failure.Reason.FILE_GONE);
 
     apply(draft("alice", PHOTO));
     sequencer.append(citing("alice", PHOTO), ProposedRun.CHECKED, answers::add, _ -> {});
@@ -228,7 +228,7 @@ class DraftsTest implements Replica {
     apply(op().setAppend(staff.run(state.head(), order)).build());
 
     assertThat(holds(PHOTO)).isTrue();
-    assertThat(rejectionOf(citing("bob", PHOTO))).isEqualTo(Failure.Reason.NOT_FOUND);
+    assertThat(rejectionOf(citing("bob", PHOTO))).isEqualTo(Failure.Reason.FILE_GONE);
 
     sequencer.append(citing("bob", "cited again"), ProposedRun.CHECKED, answers::add, _ -> {});
     assertThat(proposals.take().command.getOperations(0).hasAppend()).isTrue();

@@ -195,6 +195,8 @@ class Posts:
         self.unsettled: dict[str, Post] = {}
         outcomes = [(ref, saved) for ref, saved in map(json.loads, self.outcomes.earlier)]
         self.failures = Counter(ref for ref, saved in outcomes if not saved)
+        # One whose fate was unknown may have been handed back since, so its last id is asked about first.
+        self.doubted = set(self.failures)
         done = {ref for ref, saved in outcomes if saved}
         for accession, text, critical, *has_outcome in map(json.loads, self.taken.earlier):
             waiting = self.waiting[accession]
@@ -229,14 +231,17 @@ class Posts:
         if (waiting := self.waiting[accession]) and waiting[0].ref not in self.unsettled:
             ref, result = self.unsettled[waiting[0].ref] = waiting[0]
             # An id that was refused stays refused.
-            cause = json.dumps([ref, *result]) + "+" * self.failures[ref]
+            cause = json.dumps([ref, *result]) + "+" * (self.failures[ref] - (ref in self.doubted))
             self.pipe.send(cause, ref, result.text, urgent=result.critical, feed=True)
 
     def on_settled(self, ref: str, saved: bool) -> None:
         """One that failed is posted at the next start, unless it has been amended by then."""
         accession = self.unsettled.pop(ref).result.accession
-        self.outcomes.add([[ref, saved]])
-        self.waiting[accession].popleft()
+        doubted = ref in self.doubted
+        self.doubted.discard(ref)
+        if saved or not doubted or len(self.waiting[accession]) > 1:
+            self.outcomes.add([[ref, saved]])
+            self.waiting[accession].popleft()
         self.send_next(accession)
 
     def known(self, accession: str) -> list[Result]:
@@ -316,16 +321,30 @@ def report(problem: str) -> None:
     print(problem, file=sys.stderr, flush=True)
 
 
-def answer(pipe: Pipe, message: Event, posts: Posts) -> bool:
-    """False if the message is not a question."""
-    stands = message["corrected_by"] is None and not message.get("disowned")
-    match (message["body"] or "").split():
-        case [word, accession] if word.lower() == "result" and stands:
-            where, index, text = message["conversation"], message["index"], posts.latest(accession)
-            ref = f"answer {where} {index}"
-            pipe.send(message["hash"] + text, ref, text, conversation=where, reply=index, seen=index)
-            return True
-    return False
+class Answers:
+    """An id that failed stays so. A restart goes through the same ids, as far as the one that was saved."""
+
+    def __init__(self, pipe: Pipe, posts: Posts) -> None:
+        self.pipe = pipe
+        self.posts = posts
+        self.asked: dict[str, tuple[Event, int]] = {}
+
+    def give(self, message: Event, failures: int = 0) -> bool:
+        """False if the message is not a question."""
+        stands = message["corrected_by"] is None and not message.get("disowned")
+        match (message["body"] or "").split():
+            case [word, accession] if word.lower() == "result" and stands:
+                where, index, text = message["conversation"], message["index"], self.posts.latest(accession)
+                ref, cause = f"answer {where} {index}", message["hash"] + text + "+" * failures
+                self.asked[ref] = message, failures
+                self.pipe.send(cause, ref, text, conversation=where, reply=index, seen=index)
+                return True
+        return False
+
+    def on_settled(self, ref: str, event: Event) -> None:
+        message, failures = self.asked.pop(ref)
+        if event.get("fate_unknown") or event.get("reason") in ("expired", "earlier_send_voided"):
+            self.give(message, failures + 1)
 
 
 def main(conversation: str, results_file: str, position_file: str, *command: str) -> None:
@@ -333,6 +352,7 @@ def main(conversation: str, results_file: str, position_file: str, *command: str
     positions = {conversation: Position(Path(position_file))}
     pipe = Pipe(command[0], list(command[1:]), conversation)
     posts = Posts(pipe, position_file)
+    answers = Answers(pipe, posts)
     rewrites = Rewrites(posts, results)
     pipe.ask("follow", "follow", **{"from": positions[conversation].next})
 
@@ -348,6 +368,8 @@ def main(conversation: str, results_file: str, position_file: str, *command: str
         # One that is still pending as the pipe ends is repeated under its id at the next start.
         if ref in posts.unsettled and (event.get("outcome") != "pending" or event.get("fate_unknown")):
             posts.on_settled(ref, saved)
+        elif ref in answers.asked:
+            answers.on_settled(ref, event)
         if event["event"] == "end":
             sys.exit(pipe.process.wait())
         elif event["event"] == "restored":
@@ -358,12 +380,12 @@ def main(conversation: str, results_file: str, position_file: str, *command: str
             if index >= position.next:
                 position.next = index + 1
                 # One that waits for its key comes again as "unlocked".
-                if event.get("unreadable") == "awaiting_key" or answer(pipe, event, posts):
+                if event.get("unreadable") == "awaiting_key" or answers.give(event):
                     position.unfinished.add(index)
                 position.save()
         elif event["event"] == "unlocked":
             position, index = positions[event["conversation"]], event["index"]
-            if index in position.unfinished and not answer(pipe, event, posts):
+            if index in position.unfinished and not answers.give(event):
                 position.unfinished.discard(index)
                 position.save()
         elif not saved:

@@ -16,6 +16,7 @@ it, so leave it online between runs: sleep infinity | chainmail pipe [OPTION...]
 import csv
 import json
 import os
+import queue
 import secrets
 import subprocess
 import sys
@@ -27,6 +28,9 @@ from typing import TypedDict
 
 # For each ward its logins, and for each login whether it is to be an admin.
 Seats = dict[str, dict[str, bool]]
+
+# A removal is in force at once, but has no outcome while the witness is down.
+REMOVAL_SECONDS = 60
 
 
 class Ward(TypedDict):
@@ -59,22 +63,42 @@ class Pipe:
             stdout=subprocess.PIPE,
             encoding="utf-8",
         )
+        self.lines: queue.SimpleQueue[str] = queue.SimpleQueue()
+        self.rounds = 0
+        threading.Thread(target=self.read, daemon=True).start()
 
-    def ask_all(self, requests: Mapping[str, Mapping[str, object]]) -> dict[str, Event]:
-        """Takes a request for each ward, and gives the answer to each."""
-        lines = "".join(json.dumps({"ref": ward, **it}) + "\n" for ward, it in requests.items())
-        threading.Thread(target=self.write, args=[lines], daemon=True).start()
+    def ask_all(self, requests: Mapping[str, Mapping[str, object]], patience: float | None = None) -> dict[str, Event]:
+        """Takes a request for each ward, and gives the answer to each. A long silence leaves the rest pending."""
+        self.rounds += 1
+        wards = {f"{self.rounds} {ward}": ward for ward in requests}
+        lines = "".join(json.dumps({"ref": ref, **requests[ward]}) + "\n" for ref, ward in wards.items())
+        writer = threading.Thread(target=self.write, args=[lines], daemon=True)
+        writer.start()
         answers: dict[str, Event] = {}
         while len(answers) < len(requests):
-            line = self.process.stdout.readline() if self.process.stdout else ""
+            try:
+                line = self.lines.get(timeout=patience)
+            except queue.Empty:
+                writer.join()
+                return {ward: answers.get(ward, Event(outcome="pending")) for ward in requests}
             if not line:
                 sys.exit(self.process.wait() or 1)
             event: Event = json.loads(line)
             if event["event"] == "notice":
                 print(event["text"], file=sys.stderr)
-            else:
-                answers[event["ref"] or sys.exit(event["text"])] = event
+            elif (ref := event["ref"] or sys.exit(event["text"])) in wards:
+                answers[wards[ref]] = event
         return answers
+
+    def read(self) -> None:
+        for line in self.process.stdout or ():
+            self.lines.put(line)
+        self.lines.put("")
+
+    def close(self) -> int:
+        if self.process.stdin:
+            self.process.stdin.close()
+        return self.process.wait()
 
     def write(self, lines: str) -> None:
         print(lines, end="", file=self.process.stdin, flush=True)
@@ -155,7 +179,8 @@ class Seating:
                 title: self.request("members", title, **{field: sorted(them)}, **fields)
                 for title, them in logins.items()
             }
-            for title, answer in self.pipe.ask_all(requests).items():
+            patience = REMOVAL_SECONDS if field == "remove" else None
+            for title, answer in self.pipe.ask_all(requests, patience).items():
                 asked = logins.pop(title)
                 if answer.get("outcome") == "saved":
                     print(f"{title}: {deed} {', '.join(sorted(asked))}")
@@ -204,8 +229,8 @@ def main(staff_file: str, state_file: str, *command: str) -> None:
     seating.record(seats)
     seating.found(seats)
     seating.seat(seats)
-    seating.pipe.process.communicate()
-    sys.exit(1 if seating.troubled else seating.pipe.process.returncode)
+    status = seating.pipe.close()
+    sys.exit(1 if seating.troubled else status)
 
 
 if __name__ == "__main__":

@@ -51,6 +51,22 @@ record Composition(
       throws IOException, InterruptedException, ExecutionException {
     Conversation named = parts.getLast();
     Conversation conversation = Successors.onFrom(device, named).getLast();
+    Optional<Outcome> known =
+        options.id().isPresent() ? device.outcome(options.id().get()).get() : Optional.empty();
+    if (known.isPresent()) {
+      // Before anything that can fail, since the first may land whatever is said of this one.
+      Optional<Content> earlier = sentUnder(options.id().get(), action, device, named);
+      if (earlier.isEmpty()
+          && (known.get() instanceof Outcome.Refused || known.get().equals(Outcome.UNKNOWN))) {
+        return Content.of(text)
+            .sendTo(conversation, options); // It was cleared, and keeps its outcome.
+      }
+      // The library would report the earlier send's outcome, as if this message had been saved.
+      if (earlier.isEmpty() || !isSame(earlier.get())) {
+        throw new CommandFailure("That id belongs to another message, so this one was not sent.");
+      }
+      return earlier.get().sendTo(conversation, options);
+    }
     Content content = urgent ? Content.of(text).asUrgent() : Content.of(text);
     Message original = null;
     if (reply != null) {
@@ -60,20 +76,6 @@ record Composition(
       content = content.correcting(original);
     }
     Optional<OutgoingFile> attached = file == null ? Optional.empty() : Optional.of(read(file));
-    Optional<Outcome> known =
-        options.id().isPresent() ? device.outcome(options.id().get()).get() : Optional.empty();
-    if (known.isPresent()) {
-      // The library would report the earlier send's outcome, as if this message had been saved.
-      Optional<Content> earlier = sentUnder(options.id().get(), action, device, named);
-      if (earlier.isEmpty()
-          && (known.get() instanceof Outcome.Refused || known.get().equals(Outcome.UNKNOWN))) {
-        return content.sendTo(conversation, options); // It was cleared, and keeps its outcome.
-      }
-      if (earlier.isEmpty() || !isSame(earlier.get(), content, attached)) {
-        throw new CommandFailure("That id belongs to another message, so this one was not sent.");
-      }
-      return earlier.get().sendTo(conversation, options);
-    }
     if (original != null) {
       Conversation part = device.conversation(original.conversation());
       // Readers make up for what is missed here, so an outage holds a correction up only briefly.
@@ -167,18 +169,27 @@ record Composition(
    * A file is encrypted afresh each time, so it goes by its name and size. What a correction only
    * kept was not asked for, and may have changed since.
    */
-  private boolean isSame(Content earlier, Content wanted, Optional<OutgoingFile> attached) {
+  private boolean isSame(Content earlier) throws IOException {
     boolean mayHaveKeptUrgency =
         correct != null && earlier.version().filter(Version::choosesUrgency).isEmpty();
     boolean mayHaveKeptFile =
         correct != null && earlier.version().filter(Version::choosesFile).isEmpty();
     return earlier.text().equals(text)
-        && earlier.cites().equals(wanted.cites())
+        && Objects.equals(cited(earlier, Citation.Kind.REPLY), reply)
+        && Objects.equals(cited(earlier, Citation.Kind.CORRECTION), correct)
         && (earlier.urgent() == urgent || (mayHaveKeptUrgency && !urgent))
-        && ((mayHaveKeptFile && attached.isEmpty())
-            || earlier
-                .file()
-                .map(it -> List.of(it.name(), it.size()))
-                .equals(attached.map(it -> List.of(it.name(), it.size()))));
+        && (file == null
+            ? mayHaveKeptFile || earlier.file().isEmpty()
+            : earlier.file().isPresent() && isSame(earlier.file().get(), file));
+  }
+
+  private static @Nullable Long cited(Content content, Citation.Kind kind) {
+    return content.cites().filter(it -> it.kind() == kind).map(Citation::index).orElse(null);
+  }
+
+  /** A program may have deleted a file that it has handed over. */
+  private static boolean isSame(Attachment sent, Path path) throws IOException {
+    return sent.name().equals(String.valueOf(path.getFileName()))
+        && (!Files.isRegularFile(path) || sent.size() == Files.size(path));
   }
 }

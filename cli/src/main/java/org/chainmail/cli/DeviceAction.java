@@ -266,7 +266,7 @@ abstract class DeviceAction extends Action {
     return conclude(change.conversation(), status);
   }
 
-  private boolean isSaved(Send change) {
+  final boolean isSaved(Send change) {
     return device.outcome(change.id()).exceptionally(_ -> Optional.empty()).join().orElse(null)
         instanceof Outcome.Saved;
   }

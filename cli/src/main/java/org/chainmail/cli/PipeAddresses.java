@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
+import org.chainmail.client.SendId;
+import org.chainmail.frames.directory.Names;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Duty;
 import org.chainmail.protocol.UserId;
@@ -81,6 +83,11 @@ final class PipeAddresses {
       throw new CommandFailure("A request names a \"conversation\" or a \"role\", not both.");
     }
     if (!roles.containsKey(request.role())) {
+      // A repeat must not fail for want of the relay, since the first may land.
+      Optional<Duty> known = isRepeat(request) ? heldRole(request.role()) : Optional.empty();
+      if (known.isPresent()) {
+        return known.map(Duty::role);
+      }
       action.await(device.catchUp());
       Duty duty =
           new ConversationFinder(action, device)
@@ -89,6 +96,17 @@ final class PipeAddresses {
       roles.put(request.role(), duty.role());
     }
     return Optional.of(roles.get(request.role()));
+  }
+
+  private boolean isRepeat(PipeRequest request) throws InterruptedException, ExecutionException {
+    return request.id() != null && device.outcome(SendId.parse(request.id())).get().isPresent();
+  }
+
+  private Optional<Duty> heldRole(String name) throws InterruptedException, ExecutionException {
+    return device.conversations().get().stream()
+        .flatMap(summary -> summary.duty().stream())
+        .filter(duty -> Names.sameRole(duty.name(), name))
+        .findFirst();
   }
 
   static CommandFailure ambiguous(String field, List<Conversation> parts) {

@@ -204,9 +204,19 @@ final class PipeCommand extends DeviceAction {
     Conversation newest = Successors.onFrom(device, named).getLast();
     Send earlier = lastChanges.remove(newest.id());
     if (earlier != null) {
-      await(earlier.settled());
+      awaitInForce(earlier);
     }
     return newest;
+  }
+
+  /** It may then wait for the witness before it settles, which must hold up no other request. */
+  private void awaitInForce(Send change) throws InterruptedException, ExecutionException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (!finishes(change.settled(), TROUBLE_INTERVAL) && !isSaved(change)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new CommandFailure(noAnswer() + " An earlier change of members is still pending.");
+      }
+    }
   }
 
   private Send found(Device device, PipeRequest request)
@@ -218,11 +228,13 @@ final class PipeCommand extends DeviceAction {
             ? NewConversation.ofAdmins(title, members)
             : NewConversation.of(title, members);
     SendId id = request.id() == null ? SendId.random() : SendId.parse(request.id());
-    if (device.outcome(id).get().orElse(null) instanceof Outcome.Saved earlier
-        && earlier.index() > 0) {
+    Optional<Outcome> known = device.outcome(id).get();
+    if (known.orElse(null) instanceof Outcome.Saved earlier && earlier.index() > 0) {
       throw new CommandFailure("That id belongs to a message, so nothing was created.");
     }
-    awaitConnection(device);
+    if (known.isEmpty()) {
+      awaitConnection(device);
+    }
     return await(device.found(wanted, id));
   }
 
@@ -344,11 +356,8 @@ final class PipeCommand extends DeviceAction {
   private void followRole(
       Device device, PipeAddresses addresses, UserId role, PipeRequest request) {
     try {
-      List<Conversation> parts = addresses.onceWrittenTo(role);
-      if (parts.size() > 1 && request.from() > 0) {
-        throw PipeAddresses.ambiguous("from", parts);
-      }
-      follow(device, parts.getFirst(), request.from(), request);
+      // In the oldest part, a position from a later one repeats messages but skips none.
+      follow(device, addresses.onceWrittenTo(role).getFirst(), request.from(), request);
     } catch (InterruptedException | ExecutionException | RuntimeException e) {
       output.error(request.ref(), FailureReporter.explain(e));
     }

@@ -41,7 +41,7 @@ final class ReadCommand extends DeviceAction {
   boolean follow;
 
   private final AtomicBoolean unshared = new AtomicBoolean();
-  private boolean printedMessage;
+  private volatile boolean printedMessage;
 
   @Override
   int run(Device device) throws Exception {
@@ -54,7 +54,13 @@ final class ReadCommand extends DeviceAction {
     Conversation conversation = find(device, name);
     boolean caughtUp = catchesUp(conversation);
     if (from != null) {
-      return read(device, conversation, caughtUp, from);
+      // In the oldest part, a position from a later one repeats messages but skips none.
+      List<Conversation> parts = ConversationFinder.partsNamed(device, name, conversation);
+      if (parts.size() > 1) {
+        tell(
+            "Numbers start again after a restore, so --from counts in the oldest part. Give the id of a part to count there.");
+      }
+      return read(device, parts.getFirst(), caughtUp, from);
     }
     // After a restore the history lies in several conversations, which are shown as one.
     conversation = Successors.onFrom(device, conversation).getLast();
@@ -100,6 +106,9 @@ final class ReadCommand extends DeviceAction {
     Optional<ConversationId> successor = conversation.summary().join().successor();
     if (successor.isPresent()) {
       int status = concludeShowing(conversation, caughtUp ? Exit.DONE : Exit.PENDING);
+      if (follow) {
+        followLateEntries(conversation, playback, shown);
+      }
       return Math.max(status, readOn(device, successor.get()));
     }
     return follow
@@ -179,9 +188,25 @@ final class ReadCommand extends DeviceAction {
         });
     playback.follow(() -> printNew(playback, shown), this::tell, _ -> false);
     Optional<ConversationId> successor = conversation.summary().join().successor();
-    return successor.isPresent()
-        ? readOn(device, successor.get())
-        : conclude(conversation, Exit.ALARM);
+    if (successor.isEmpty()) {
+      return conclude(conversation, Exit.ALARM);
+    }
+    followLateEntries(conversation, playback, shown);
+    return readOn(device, successor.get());
+  }
+
+  /** What a restore lost can be handed back at any time after the ward has gone on. */
+  private void followLateEntries(Conversation old, Playback playback, Printed shown) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            playback.follow(() -> printNew(playback, shown), this::tell, _ -> true);
+          } catch (InterruptedException | ExecutionException | RuntimeException e) {
+            tell(
+                "Part %s is no longer followed: %s"
+                    .formatted(old.id(), FailureReporter.explain(e)));
+          }
+        });
   }
 
   private int readOn(Device device, ConversationId successor) throws Exception {

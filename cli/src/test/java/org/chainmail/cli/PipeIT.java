@@ -108,6 +108,43 @@ class PipeIT {
   }
 
   @Test
+  void aRepeatInAnOutageGetsNoErrorThoughItNamesARoleAndItsFileHasGone() throws IOException {
+    ward.onCluster("authority", "role", "Porter", "--people=alice").succeeds();
+    Path file = Files.writeString(folder.resolve("chart"), "chart");
+    String call =
+        "{'op':'send','role':'Porter','text':'bed 4','file':'chart','id':'%s'}"
+            .formatted("cd".repeat(16))
+            .replace('\'', '"');
+    JsonNode first = ward.as("clerk", "pipe").input(List.of(call)).succeeds().line();
+    Files.delete(file);
+    ward.kill("n1", "n2", "n3");
+    try {
+      JsonNode again = ward.as("clerk", "pipe", "--wait=5").input(List.of(call)).succeeds().line();
+      assertThat(again.get("hash")).as("%s", again).isNotNull().isEqualTo(first.get("hash"));
+    } finally {
+      ward.up();
+    }
+  }
+
+  @Test
+  void aRemovalThatWaitsForTheWitnessHoldsUpNoLaterRequest() {
+    chat = ward.create("alice", "Unwitnessed", "lab,clerk");
+    Typed pipe = ward.as("alice", "pipe");
+    ask(pipe, "'text':'hello'");
+    ward.onCluster("cluster", "stop", "w1").succeeds();
+    try {
+      pipe.input(
+          List.of(
+              request("members", "a", "'remove':['lab']"),
+              request("members", "b", "'remove':['clerk']"),
+              request("status", "s", "'from':0")));
+      assertThat(answerTo(pipe, "s").path("members").toString()).isEqualTo("[\"alice\"]");
+    } finally {
+      ward.up();
+    }
+  }
+
+  @Test
   void aRevokedPipeSaysSoAndEnds() {
     chat = ward.create("feed", "Revoked", "alice");
     Typed pipe = ward.as("feed", "pipe");

@@ -1,6 +1,7 @@
 package org.chainmail.device;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.stream.Stream;
 import org.chainmail.client.ChainmailException;
 import org.chainmail.client.DeviceListener;
@@ -46,7 +47,7 @@ record Dispatcher(DeviceParts parts)
         parts.revocationWatch.onPush(frame.getDirectory());
       }
       case RETRY -> onRetry(frame.getRetry().getShard());
-      case RESYNC -> parts.sync.onResync(frame.getResync().getShardsList());
+      case RESYNC -> onResync(frame.getResync().getShardsList());
       case WELCOME -> parts.sync.onClusterChanged();
       case KEYS -> parts.conversations.pushedWraps.add(frame.getKeys().getWrapsList());
       case KEYS_WANTED ->
@@ -102,6 +103,13 @@ record Dispatcher(DeviceParts parts)
     if (head.getKeysWanted()) {
       parts.conversations.get(id).keys.fetchAgain();
     }
+  }
+
+  private void onResync(List<Integer> shards) {
+    parts.sync.onResync(shards);
+    shards.stream()
+        .filter(parts.nodes::isClosed)
+        .forEach(shard -> parts.background.handBack().onShardRestarted(shard));
   }
 
   private void onRetry(int shard) {

@@ -63,6 +63,14 @@ public record KeptChunks(DeviceStore store) {
         .toList();
   }
 
+  /** Those that {@link #of} leaves out. Only a message that still stands can clear them. */
+  public List<Kept> perhapsErased(ConversationId id) {
+    long erasedBefore = erasedBefore(id);
+    return all()
+        .filter(kept -> kept.conversation.equals(id) && kept.earliest < erasedBefore)
+        .toList();
+  }
+
   /** Empty if a later chunk has taken its slot. */
   public Optional<byte[]> data(Kept kept) {
     return Optional.ofNullable(store.note(kept.note))

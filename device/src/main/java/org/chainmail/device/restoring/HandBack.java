@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -12,7 +11,6 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LateErasures;
-import org.chainmail.device.content.Chunks;
 import org.chainmail.device.content.KeptChunks;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.conversation.Sweep;
@@ -41,7 +39,7 @@ public final class HandBack implements Sweep.Job {
   private final Requests requests;
   private final KnownDecrees decrees;
   private final DeviceStore store;
-  private final KeptChunks chunks;
+  private final LostFiles files;
   private final LostEntries entries;
   private final LostKeys keys;
   private final Task retry;
@@ -59,7 +57,7 @@ public final class HandBack implements Sweep.Job {
     this.requests = requests;
     this.decrees = decrees;
     this.store = store;
-    chunks = new KeptChunks(store);
+    files = new LostFiles(conversations, requests, steps, new KeptChunks(store));
     keys = new LostKeys(conversations, directory, store);
     entries = new LostEntries(conversations, requests, decrees, this::onOffering);
     retry = steps.task(this::retry);
@@ -90,6 +88,11 @@ public final class HandBack implements Sweep.Job {
     }
   }
 
+  /** It may now serve a late backup, and a colleague may be the first to give it the entries. */
+  public void onShardRestarted(int shard) {
+    files.givenIn().stream().filter(id -> id.shard() == shard).forEach(id -> noteUnless(false, id));
+  }
+
   /** Asks the relay for its head, and gives it the entries after that. */
   public void offerEntries(ConversationId id) {
     entries.offer(id, taken -> noteUnless(taken, id));
@@ -100,8 +103,9 @@ public final class HandBack implements Sweep.Job {
     entries.giveAfter(id, relayHead, taken -> noteUnless(taken, id));
   }
 
+  /** A relay that lacks entries lacks what came with them, even if it was once given that. */
   private void onOffering(ConversationState state, List<StoredEntry> page) {
-    noteUnless(!keys.noteIfOwed(state, page), state.id());
+    noteUnless(!keys.noteIfOwed(state, page) && !files.areKept(state.id()), state.id());
   }
 
   private void noteUnless(boolean done, ConversationId id) {
@@ -114,7 +118,7 @@ public final class HandBack implements Sweep.Job {
   /** One kind that is refused does not hold up the next. */
   private void giveAll(ConversationId id, Runnable then) {
     List<BiConsumer<ConversationId, Consumer<Boolean>>> kinds =
-        List.of(entries::offer, this::giveOrder, keys::give, this::giveFiles);
+        List.of(entries::offer, this::giveOrder, keys::give, files::give);
     give(id, kinds.iterator(), true, then);
   }
 
@@ -176,41 +180,5 @@ public final class HandBack implements Sweep.Job {
     LateErasure renewed = new ErasureProofs(conversations).renewed(order);
     requests.askInBackground(
         id.shard(), LateErasures.showing(renewed), reply -> then.accept(reply.hasDone()));
-  }
-
-  private void giveFiles(ConversationId id, Consumer<Boolean> then) {
-    giveFiles(chunks.of(id).iterator(), then);
-  }
-
-  /** One chunk at a time, and only those that the relay says that it lacks. */
-  private void giveFiles(Iterator<KeptChunks.Kept> left, Consumer<Boolean> then) {
-    if (!left.hasNext()) {
-      then.accept(true);
-      return;
-    }
-    KeptChunks.Kept kept = left.next();
-    ConversationId id = kept.conversation();
-    requests.askInBackground(
-        id.shard(),
-        Chunks.getting(id, kept.digest()),
-        reply -> {
-          Optional<byte[]> lost = reply.hasChunk() ? Optional.empty() : chunks.data(kept);
-          lost.ifPresentOrElse(data -> put(id, data, left, then), () -> giveFiles(left, then));
-        });
-  }
-
-  private void put(
-      ConversationId id, byte[] data, Iterator<KeptChunks.Kept> left, Consumer<Boolean> then) {
-    requests.askInBackground(
-        id.shard(),
-        Chunks.putting(id, data, /* draft= */ false),
-        reply -> {
-          if (reply.hasDone()) {
-            giveFiles(left, then);
-          } else {
-            conversations.get(id).gap.refresh(); // The answer says if the part has been erased.
-            then.accept(false);
-          }
-        });
   }
 }

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.Payload;
 import org.chainmail.client.SendOptions;
+import org.chainmail.client.content.Attachment;
 import org.chainmail.client.content.Content;
+import org.chainmail.client.content.OutgoingFile;
+import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
@@ -51,6 +55,77 @@ class HandBackTest extends DisasterWard {
     restore(backup);
 
     assertThat(fetch(nurse, ward, scan)).isEqualTo(SCAN);
+  }
+
+  @Test
+  void aFileGoesBackThoughTheVersionThatFirstHadItIsErased() {
+    List<Long> backup = relay.backUp();
+    Attachment scan = upload(doctor);
+    post(doctor, Content.of("the scan").with(scan));
+    post(doctor, Content.of("the scan of bed 9").with(scan));
+    change(doctor, new Control.Erase(2));
+
+    restore(backup);
+
+    assertThat(download(nurse, scan)).isEqualTo(SCAN);
+  }
+
+  @Test
+  void aReaderGivesAFileBackThoughOlderMessagesWereErasedSince() {
+    send(doctor, "to be erased");
+    List<Long> backup = relay.backUp();
+    Attachment scan = upload(doctor);
+    post(doctor, Content.of("the scan").with(scan));
+    download(sister, scan);
+    doctor.machine().kill();
+    change(sister, new Control.Erase(2));
+
+    restore(backup);
+
+    assertThat(download(nurse, scan)).isEqualTo(SCAN);
+  }
+
+  @Test
+  void theFileOfAnErasedMessageDoesNotGoBack() {
+    List<Long> backup = relay.backUp();
+    Attachment scan = upload(doctor);
+    post(doctor, Content.of("the wrong patient's scan").with(scan));
+    download(sister, scan);
+    change(doctor, new Control.Erase(2));
+
+    restore(backup);
+
+    List<Object> ends = new ArrayList<>();
+    nurse.run(
+        it -> it.conversation(ward).chunks().download(scan, Callback.of(ends::add, ends::add)));
+    settle();
+    assertThat(ends).singleElement().isInstanceOf(Exception.class);
+  }
+
+  @Test
+  void aFileGoesBackAgainWhenTheClosedShardGoesOverToALateBackup() {
+    List<Long> backup = relay.backUp();
+    Attachment scan = upload(doctor);
+    post(doctor, Content.of("the scan").with(scan));
+    restore(backup);
+    suspend(sister, nurse);
+
+    relay.nodes().forEach(node -> node.machine().kill());
+    relay.restore(ward.shard(), backup.get(ward.shard()));
+    relay.nodes().forEach(SimulatedNode::start);
+    world.runFor(Duration.ofMinutes(1));
+    wake(nurse);
+
+    assertThat(download(nurse, scan)).isEqualTo(SCAN);
+  }
+
+  private Attachment upload(SimulatedDevice sender) {
+    OutgoingFile file = new OutgoingFile("scan.txt", "text/plain", SCAN);
+    return await(sender, (it, done) -> it.conversation(ward).chunks().upload(file, done));
+  }
+
+  private byte[] download(SimulatedDevice reader, Attachment file) {
+    return await(reader, (it, done) -> it.conversation(ward).chunks().download(file, done));
   }
 
   @Test

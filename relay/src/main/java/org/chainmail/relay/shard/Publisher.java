@@ -158,7 +158,11 @@ final class Publisher {
   /** Starts pushing to a gateway. Gives the replay that it is owed, which reads the disk. */
   synchronized Consumer<ChainStore> follow(String gateway, Follow request) {
     followers.add(gateway);
-    boolean complete = request.hasAfter() && request.getAfter() >= forgottenThrough;
+    // A closed shard may have gone over to a late backup, in which positions mean something else.
+    boolean complete =
+        request.hasAfter()
+            && request.getAfter() >= forgottenThrough
+            && !services.cluster().mayHaveLostData(shard);
     List<Change> missed =
         recent.stream().filter(c -> complete && c.position > request.getAfter()).toList();
     Following.Builder following = Following.newBuilder().setPosition(position);

@@ -28,6 +28,7 @@ import org.chainmail.device.directory.NewDevices;
 import org.chainmail.device.directory.RevocationWatch;
 import org.chainmail.device.directory.Revocations;
 import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.heads.KnownWitnesses;
 import org.chainmail.device.history.Foreground;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.Host;
@@ -126,7 +127,12 @@ final class DeviceParts {
             store,
             chains ->
                 new HeadChecks(
-                    host, steps, setup.signer(), setup.trust(), setup.witnesses(), chains),
+                    host,
+                    steps,
+                    setup.signer(),
+                    setup.trust(),
+                    new KnownWitnesses(setup.witnesses(), steps, store, this::askAuthority),
+                    chains),
             conversations,
             firstFetch,
             listeners,

@@ -1,6 +1,5 @@
 package org.chainmail.device.heads;
 
-import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,20 +46,17 @@ public final class HeadChecks {
 
   private final Steps steps;
   private final Chains chains;
+  private final KnownWitnesses witnesses;
   private final Examiner examiner;
   private final Confirmations confirmations;
   private final Comparer comparer;
   private final WitnessRounds rounds;
 
   public HeadChecks(
-      Host host,
-      Steps steps,
-      Signer self,
-      Trust trust,
-      List<HostAndPort> witnesses,
-      Chains chains) {
+      Host host, Steps steps, Signer self, Trust trust, KnownWitnesses witnesses, Chains chains) {
     this.steps = steps;
     this.chains = chains;
+    this.witnesses = witnesses;
     examiner = new Examiner(chains, self.certificate(), trust);
     confirmations = new Confirmations(steps, chains, self.certificate().subject());
     comparer = new Comparer(self, chains, examiner, confirmations, steps);
@@ -161,8 +157,15 @@ public final class HeadChecks {
 
   private void dossier(
       ConversationId conversation, Question question, Duration patience, Consumer<Dossier> then) {
+    Consumer<Dossier> onEnd =
+        dossier -> {
+          if (dossier.getConversation().isEmpty()) {
+            witnesses.onMissed();
+          }
+          then.accept(dossier);
+        };
     rounds.check(
-        conversation, question, steps.within(patience, Dossier.getDefaultInstance(), then));
+        conversation, question, steps.within(patience, Dossier.getDefaultInstance(), onEnd));
   }
 
   /** As {@link #check}, for every conversation in which the witness has said that it is ahead. */

@@ -40,7 +40,8 @@ import org.chainmail.wire.witness.Report;
 import org.chainmail.wire.witness.RosterProof;
 
 /** A device's side of the rounds with the witness: it reads each bulletin and answers it. */
-public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconciler.Help {
+public final class WitnessRounds
+    implements Connector.Owner<Bulletin>, Reconciler.Help, KnownWitnesses.User {
   /** A witness sends a bulletin at least every five seconds. */
   private static final long SILENCE_MILLIS = 12_000;
 
@@ -48,7 +49,7 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   private static final long CROWD_MILLIS = 4000;
 
   private final Steps steps;
-  private final List<HostAndPort> witnesses;
+  private final KnownWitnesses witnesses;
   private final Signer self;
   private final Chains chains;
 
@@ -74,7 +75,7 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
       Host host,
       Steps steps,
       Signer self,
-      List<HostAndPort> witnesses,
+      KnownWitnesses witnesses,
       Chains chains,
       Examiner examiner,
       Confirmations confirmations) {
@@ -95,10 +96,22 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   }
 
   boolean hasWitness() {
-    return !witnesses.isEmpty();
+    return !witnesses.all().isEmpty();
+  }
+
+  @Override
+  public boolean isInTouch() {
+    return briefed;
+  }
+
+  @Override
+  public void onMoved() {
+    disconnect();
+    connect();
   }
 
   public void connect() {
+    witnesses.startWatching(this);
     if (hasWitness()) {
       connector.resume();
       if (canGiveWay()) {
@@ -109,6 +122,7 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   }
 
   public void disconnect() {
+    witnesses.stopWatching();
     connector.close("the device is suspended");
     onDisconnected();
   }
@@ -209,7 +223,7 @@ public final class WitnessRounds implements Connector.Owner<Bulletin>, Reconcile
   /** A user's devices are told the same, which one process then hears only once. */
   @Override
   public List<HostAndPort> addresses() {
-    return Addresses.rankedFor(self.certificate().subject(), witnesses);
+    return Addresses.rankedFor(self.certificate().subject(), witnesses.all());
   }
 
   @Override

@@ -10,6 +10,7 @@ import org.chainmail.client.host.NettyHost;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.device.heads.Chains;
 import org.chainmail.device.heads.HeadChecks;
+import org.chainmail.device.heads.KnownWitnesses;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.transport.Route;
@@ -29,8 +30,11 @@ final class MockDevice implements NettyHost.Stepped {
     host =
         new NettyHost(
             shared::client, null, loop, signer, Route.DIRECT, InstantSource.system(), this);
-    steps = new Steps(host, new MemoryStore(), new Steps.Hooks() {});
-    heads = new HeadChecks(host, steps, signer, shared.trust(), witnesses, chains);
+    MemoryStore store = new MemoryStore();
+    steps = new Steps(host, store, new Steps.Hooks() {});
+    KnownWitnesses known =
+        new KnownWitnesses(witnesses, steps, store, (_, answer) -> answer.fail("there is none"));
+    heads = new HeadChecks(host, steps, signer, shared.trust(), known, chains);
   }
 
   /** On its event loop. */

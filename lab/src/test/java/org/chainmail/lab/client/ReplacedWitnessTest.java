@@ -1,0 +1,75 @@
+package org.chainmail.lab.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.chainmail.lab.client.Hospital.eventually;
+import static org.chainmail.lab.client.Hospital.found;
+import static org.chainmail.lab.client.Hospital.get;
+import static org.chainmail.lab.client.Hospital.saved;
+import static org.chainmail.lab.client.Hospital.summary;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.chainmail.client.Conversation;
+import org.chainmail.client.Credentials;
+import org.chainmail.client.Device;
+import org.chainmail.client.Send;
+import org.chainmail.client.Status;
+import org.chainmail.client.store.MemoryStore;
+import org.chainmail.cluster.LocalCluster;
+import org.chainmail.cluster.Server;
+import org.chainmail.wire.Ports;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class ReplacedWitnessTest {
+  @RegisterExtension final Hospital hospital = new Hospital(ReplacedWitnessTest.class);
+
+  @Test
+  void aDeviceGoesByTheAuthoritysListOnceItsWitnessHasGone() throws IOException {
+    LocalCluster cluster = hospital.cluster();
+    Credentials keys = hospital.enrol("ann");
+    HostAndPort gone = HostAndPort.fromParts("127.0.0.1", Ports.free());
+    Device ann =
+        hospital.open(
+            new Credentials(
+                keys.signer(), keys.wrappingKey(), keys.anchor(), keys.relays(), List.of(gone)),
+            new MemoryStore());
+    Device bob = hospital.device("bob");
+    Device cleo = hospital.device("cleo");
+    Conversation ward = found(ann, bob, cleo, hospital.device("dan"));
+
+    saved(ward.remove(bob.user()));
+    eventually(() -> hearsAWitness(ann, ward));
+
+    cluster.witnesses().forEach(Server::kill);
+    Send removal = ward.remove(cleo.user());
+    eventually(() -> summary(ann, ward).status().waitingFor().contains(Status.Wait.RECORD));
+    assertThat(removal.settled()).isNotDone();
+
+    Server authority = cluster.authorityServer();
+    String listing = Files.readString(authority.config());
+    restart(authority, listing.replace("\"%s\"".formatted(keys.witnesses().getFirst()), ""));
+    saved(removal);
+
+    restart(authority, listing);
+    cluster.start(cluster.witnesses());
+    eventually(
+        () -> {
+          ann.suspend();
+          ann.resume();
+          return hearsAWitness(ann, ward);
+        });
+  }
+
+  private static boolean hearsAWitness(Device device, Conversation ward) {
+    return get(device.heads().removals(ward.id())).isPresent();
+  }
+
+  private void restart(Server server, String settings) throws IOException {
+    server.stop();
+    Files.writeString(server.config(), settings);
+    hospital.cluster().start(List.of(server));
+  }
+}

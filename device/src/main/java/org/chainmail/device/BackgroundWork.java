@@ -18,6 +18,7 @@ import org.chainmail.device.conversation.Sweep;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.device.restoring.ErasureCourier;
 import org.chainmail.device.restoring.HandBack;
+import org.chainmail.device.restoring.LostOrders;
 import org.chainmail.device.restoring.Restoration;
 import org.chainmail.device.sending.Called;
 import org.chainmail.device.sending.Wakes;
@@ -44,6 +45,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   private final Sweep receiptSweep;
   private @Nullable Wakes wakes;
   private @Nullable HandBack handBack;
+  private @Nullable LostOrders lostOrders;
   private @Nullable Sweep handBackSweep;
   private @Nullable MovingFiles movingFiles;
   private @Nullable Sweep erasureSweep;
@@ -212,6 +214,21 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   @Override
   public void offerLostEntries(ConversationId restored) {
     handBack().offerEntries(restored);
+  }
+
+  @Override
+  public boolean awaitsLostOrders(ConversationId closed) {
+    if (lostOrders == null) {
+      lostOrders =
+          new LostOrders(
+              parts.conversations,
+              parts.findings.heads(),
+              parts.decrees,
+              parts.requests,
+              parts.steps,
+              parts.store);
+    }
+    return lostOrders.areBeingPassedOn(closed);
   }
 
   @Override

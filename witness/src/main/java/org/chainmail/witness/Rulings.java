@@ -25,7 +25,8 @@ record Rulings(Records facts) {
     List<RosterProof> kept = new ArrayList<>(of(subject));
     List<Ruling> held = kept.stream().map(each -> Ruling.provedBy(each, subject)).toList();
     if (held.stream().anyMatch(each -> each.covers(added))
-        || held.stream().filter(added::isLike).count() >= PostLimits.SUCCESSORS) {
+        || held.stream().filter(each -> added.isLike(each) && !added.covers(each)).count()
+            >= PostLimits.SUCCESSORS) {
       return false;
     }
     kept.removeIf(each -> added.covers(Ruling.provedBy(each, subject)));

@@ -58,6 +58,9 @@ public final class ActiveConversation
     /** Hands back whatever the relay lacks of a restored conversation. */
     void offerLostEntries(ConversationId restored);
 
+    /** Whether a closed part's shard is being given the orders to erase that it may have lost. */
+    boolean awaitsLostOrders(ConversationId closed);
+
     /** Whether a successor holds these chunks. If not, it is reviewed as they are copied there. */
     boolean hasFilesIn(ConversationId successor, List<Hash> chunks);
 
@@ -203,6 +206,11 @@ public final class ActiveConversation
 
   /** Takes in the entries that have arrived, and asks for more. False if none is wanted. */
   private boolean fetch() {
+    if (gap.isClosed()
+        && (gap.isOpen() || backfill != null)
+        && device.features().awaitsLostOrders(state.id())) {
+      return true;
+    }
     boolean loading = backfill != null && backfill.load();
     if (fetcher == null && (gap.isOpen() || !gap.isLevel() || intake.hasEarlyPushes())) {
       fetcher = new Fetcher(state, catchUp, gap, waiters, intake, device.foreground(), this);

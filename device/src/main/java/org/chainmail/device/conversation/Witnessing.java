@@ -46,10 +46,15 @@ final class Witnessing {
   private final DeviceStore store;
   private final Multiset<ConversationId> awaited = HashMultiset.create(0);
 
-  /** The indexes of a chain's newest hold and furthest order to erase. 0 stands for none. */
-  private record Newest(long hold, long order) {
+  /**
+   * The indexes of a chain's newest hold, furthest order to erase, and newest order for an earlier
+   * part. 0 stands for none.
+   */
+  private record Newest(long hold, long order, long earlier) {
     static Newest of(ConversationId id, DeviceStore store) {
-      return store.note(NOTE + id, in -> new Newest(in.u64(), in.u64())).orElse(new Newest(0, 0));
+      return store
+          .note(NOTE + id, in -> new Newest(in.u64(), in.u64(), in.u64()))
+          .orElse(new Newest(0, 0, 0));
     }
   }
 
@@ -67,13 +72,17 @@ final class Witnessing {
     boolean furthest = control.equals(new Control.Erase(state.view().access().erasedBefore()));
     store.putNote(
         NOTE + state.id(),
-        new Encoder().u64(hold).u64(furthest ? stored.index() : was.order).toBytes());
+        new Encoder()
+            .u64(hold)
+            .u64(furthest ? stored.index() : was.order)
+            .u64(control instanceof Control.EraseEarlier ? stored.index() : was.earlier)
+            .toBytes());
   }
 
   List<RosterProof> rulingsAfter(ConversationId id, long index) {
     Newest newest = Newest.of(id, store);
     Stream<RosterProof> own =
-        Stream.of(newest.hold, newest.order)
+        Stream.of(newest.hold, newest.order, newest.earlier)
             .filter(at -> at > Math.max(0, index))
             .flatMap(at -> proof(id, at).stream());
     Optional<RosterProof> successor =
@@ -129,7 +138,7 @@ final class Witnessing {
       ConversationId id, long index, ConversationId subject, long pause, Runnable then) {
     RosterProof proof = proof(id, index).orElse(null);
     Receipt head = conversations.get(subject).state.view().receipt();
-    if (proof == null || head == null) {
+    if (proof == null || head == null || !heads.hasWitness()) {
       then.run(); // Only a device that has the old part can name its successor.
       return;
     }

@@ -9,6 +9,7 @@ import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.chain.VoidedErasures;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.step.Backoff;
@@ -162,7 +163,10 @@ public final class Backfill {
       if (!stored.entry().isErased()) {
         continue;
       }
-      boolean unordered = stored.index() >= erasedBefore && state.readsAll();
+      boolean unordered =
+          stored.index() >= erasedBefore
+              && state.readsAll()
+              && !VoidedErasures.explains(stored.index(), state);
       if (stored.entry().header().kind() != Kind.MESSAGE
           || (unordered && gap.isCurrent() && failures.failures() > 2)) {
         throw new BrokenChain(stored.index(), Fault.MISSING_BODY);

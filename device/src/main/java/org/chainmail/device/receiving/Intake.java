@@ -2,6 +2,7 @@ package org.chainmail.device.receiving;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.StoredEntry;
@@ -14,6 +15,7 @@ import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.VerifiedDeliveries;
 import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.chain.VoidedErasures;
 import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.roster.RevocationNews;
 import org.chainmail.device.roster.RosterLog;
@@ -208,6 +210,7 @@ public final class Intake {
     try {
       gap.hint(Protos.index(delivery.getHead()));
       LateErasures.learn(delivery, state.view().chain(), verifier, state.store());
+      VoidedErasures.learn(delivery, state.view().chain(), Set.of(), verifier, state);
       if (acceptShared(delivery)) {
         return;
       }

@@ -12,6 +12,7 @@ import org.chainmail.device.chain.StoredChain;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.roster.RosterStep;
+import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
@@ -40,7 +41,7 @@ record ErasureProofs(ActiveConversations conversations) {
             : Optional.empty();
     return new LateErasure(
         foundings,
-        appointments(order, Lists.transform(foundings, this::stateOf)),
+        appointments(order.entry(), order.index(), Lists.transform(foundings, this::stateOf)),
         chain.receipt(),
         placed(order, chain),
         release);
@@ -71,11 +72,44 @@ record ErasureProofs(ActiveConversations conversations) {
         order ->
             new LateErasure(
                 List.of(),
-                appointments(order, List.of(part)),
+                appointments(order.entry(), order.index(), List.of(part)),
                 chain.receipt(),
                 placed(order, chain),
                 part.lastOf(Kind.HOLD, from, order.index()).map(it -> placed(it, chain)),
                 Optional.of(notice)));
+  }
+
+  /** For the part's own order, as the witness keeps it. Empty if it is for an earlier part. */
+  Optional<LateErasure> ofWitnessedOrder(Ruling order, RestoreNotice notice) {
+    return Control.of(order.entry()) instanceof Control.Erase
+        ? Optional.of(
+            new LateErasure(
+                List.of(),
+                List.of(),
+                order.receipt(),
+                placed(order),
+                Optional.empty(),
+                Optional.of(notice)))
+        : Optional.empty();
+  }
+
+  /** For a successor's order, with what this device knows of how its author came to rule. */
+  LateErasure ofWitnessedOrder(Ruling order, List<Entry> foundings) {
+    List<Entry> held =
+        foundings.stream()
+            .takeWhile(it -> conversations.headIndex(it.header().conversation()) >= 0)
+            .toList();
+    LateErasure.Placed placed = placed(order);
+    return new LateErasure(
+        foundings,
+        appointments(order.entry(), placed.index(), Lists.transform(held, this::stateOf)),
+        order.receipt(),
+        placed,
+        lastHoldIn(held.subList(0, Math.min(held.size(), foundings.size() - 1))));
+  }
+
+  private static LateErasure.Placed placed(Ruling ruling) {
+    return new LateErasure.Placed(ruling.previous(), ruling.entry(), ruling.path());
   }
 
   /** Under the newest receipt that the device has, since the first one's key may be revoked. */
@@ -99,15 +133,15 @@ record ErasureProofs(ActiveConversations conversations) {
    * Before an heir's it takes every change of members, to show that no admin was left.
    */
   private static List<LateErasure.Placed> appointments(
-      StoredEntry order, List<ConversationState> parts) {
+      Entry order, long index, List<ConversationState> parts) {
     List<LateErasure.Placed> found = new ArrayList<>();
-    UserId admin = order.entry().sender().subject();
+    UserId admin = order.sender().subject();
     boolean hasPolicy = false;
     boolean inherited = false;
     for (ConversationState part : parts.reversed()) {
-      boolean holdsOrder = part.id().equals(order.entry().header().conversation());
+      boolean holdsOrder = part.id().equals(order.header().conversation());
       for (RosterStep step : part.roster().steps().reversed()) {
-        if (holdsOrder && step.index() > order.index()) {
+        if (holdsOrder && step.index() > index) {
           continue;
         }
         boolean seats = Seats.addedBy(step.control()).contains(new Control.Seat(admin, true));

@@ -2,7 +2,6 @@ package org.chainmail.device.restoring;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Status;
 import org.chainmail.client.Summary;
@@ -21,8 +20,6 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.LateErasure;
-import org.chainmail.protocol.RestoreNotice;
 
 /**
  * Learns all that can be known of a restored conversation: what the witness holds, and then what
@@ -107,14 +104,13 @@ final class OldChainExaminer {
   }
 
   /** Nobody who holds the order itself may ever come back, and the bodies are served meanwhile. */
-  private static void passOn(Ruling order, ActiveConversation old) {
-    Optional<RestoreNotice> notice = old.summary().restore();
-    if (order.head().index() > old.state.view().head().index() && notice.isPresent()) {
-      LateErasure.Placed placed =
-          new LateErasure.Placed(order.previous(), order.entry(), order.path());
-      LateErasure proof =
-          new LateErasure(List.of(), List.of(), order.receipt(), placed, Optional.empty(), notice);
-      old.state.requests().ask(old.state.id().shard(), LateErasures.showing(proof), _ -> {});
+  private void passOn(Ruling order, ActiveConversation old) {
+    if (order.head().index() > old.state.view().head().index()) {
+      old.summary()
+          .restore()
+          .flatMap(notice -> new ErasureProofs(conversations).ofWitnessedOrder(order, notice))
+          .map(LateErasures::showing)
+          .ifPresent(proof -> old.state.requests().ask(old.state.id().shard(), proof, _ -> {}));
     }
   }
 

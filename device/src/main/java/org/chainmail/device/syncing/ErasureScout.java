@@ -1,5 +1,8 @@
 package org.chainmail.device.syncing;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
@@ -7,11 +10,14 @@ import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.chain.Lookahead;
 import org.chainmail.device.chain.Verifier;
+import org.chainmail.device.chain.VoidedErasures;
 import org.chainmail.device.history.Backfill;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.step.Task;
+import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Fault;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.RelayFrame;
 
 /**
@@ -28,6 +34,7 @@ public final class ErasureScout {
   private final Backfill backfill;
   private final long erased;
   private final Lookahead ahead;
+  private final Set<UserId> adminsAhead = new HashSet<>();
   private boolean reading;
   private boolean ended;
 
@@ -63,6 +70,7 @@ public final class ErasureScout {
     try {
       if (reply.hasDelivery() && reply.getDelivery().getEntriesCount() == 0) {
         LateErasures.learn(reply.getDelivery(), ahead.state(), verifier, state.store());
+        VoidedErasures.learn(reply.getDelivery(), ahead.state(), adminsAhead, verifier, state);
         onHeadReached(LateErasures.claimedBefore(reply.getDelivery()));
       } else if (reply.getDelivery().getIndex() == ahead.state().head().index() + 1
           && reply.hasDelivery()) {
@@ -84,7 +92,10 @@ public final class ErasureScout {
       gap.fail();
       return;
     }
-    ahead.extend(page, verifier);
+    ahead.extend(page, verifier).entries().stream()
+        .filter(StoredEntry::changesRoster)
+        .flatMap(stored -> VoidedErasures.adminsMadeBy(Control.of(stored.entry())))
+        .forEach(adminsAhead::add);
     if (ahead.state().access().erasedBefore() > erased) {
       intake.allowErasure(ahead.state().access().erasedBefore(), true);
       end();
@@ -97,9 +108,13 @@ public final class ErasureScout {
       end();
       return;
     }
+    if (VoidedErasures.explains(erased, state)) {
+      intake.allowErasure(VoidedErasures.before(state), false);
+      end();
+      return;
+    }
     if (claimedBefore > erased && state.isRestored() && readsAll()) {
-      // An entry that came back since may have voided the order. No node has those bodies then, and
-      // a device that stopped here could never write in the successor.
+      // No node may have those bodies, and a device that stopped here could never write again.
       state.brokenLink(new BrokenChain(erased, Fault.MISSING_BODY));
       intake.allowErasure(claimedBefore, false);
       end();

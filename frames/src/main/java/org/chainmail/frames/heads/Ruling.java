@@ -30,6 +30,7 @@ public record Ruling(Head previous, Entry entry, List<Hash> path, Receipt receip
     return switch (Control.of(entry)) {
       case Control.Hold(boolean held) when held -> Optional.of(entry.header().conversation());
       case Control.Erase _ -> Optional.of(entry.header().conversation());
+      case Control.EraseEarlier _ -> Optional.of(entry.header().conversation());
       case Control.Found found when entry.isFounding() ->
           found.predecessor().map(Control.Predecessor::conversation);
       default -> Optional.empty();
@@ -84,7 +85,11 @@ public record Ruling(Head previous, Entry entry, List<Hash> path, Receipt receip
     return kind() == other.kind()
         && switch (Control.of(entry)) {
           case Control.Erase(long before) ->
-              before >= ((Control.Erase) Control.of(other.entry)).before();
+              Control.of(other.entry) instanceof Control.Erase rival && before >= rival.before();
+          case Control.EraseEarlier(ConversationId part, long before) ->
+              Control.of(other.entry) instanceof Control.EraseEarlier rival
+                  && rival.part().equals(part)
+                  && before >= rival.before();
           case Control.Hold _ -> previous.index() >= other.previous.index();
           default -> receipt.conversation().equals(other.receipt.conversation());
         };

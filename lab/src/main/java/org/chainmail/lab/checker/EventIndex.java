@@ -143,11 +143,6 @@ public final class EventIndex {
             .filter(part -> chain(part).isMember(user, Long.MAX_VALUE)));
   }
 
-  /** Whether a successor was founded without this entry. */
-  boolean cameLate(String conversation, long index) {
-    return index > lastAgreed.getOrDefault(conversation, Long.MAX_VALUE);
-  }
-
   /** The conversations for which a send has left its device. */
   Set<String> leftFor(String send) {
     return departures.get(send);

@@ -22,17 +22,7 @@ final class LieRules {
     return ledger
         .all(Alarm.class)
         .filter(alarm -> isFork(alarm) || !ledger.wasLiedTo(alarm.device(), 0, alarm.at()))
-        .filter(alarm -> !mayBeOfAVoidedOrder(ledger, alarm))
         .map(Observation::toString);
-  }
-
-  /** A hold or a loss of rights that is handed back after an erasure cannot undo it. */
-  private static boolean mayBeOfAVoidedOrder(EventIndex ledger, Alarm alarm) {
-    return alarm.detail().contains("its body is missing")
-        && ledger
-            .all(Observation.ForbidsErasure.class)
-            .filter(it -> it.conversation().equals(alarm.conversation()))
-            .anyMatch(it -> ledger.cameLate(it.conversation(), it.index()));
   }
 
   static Stream<String> liesExposed(EventIndex ledger) {

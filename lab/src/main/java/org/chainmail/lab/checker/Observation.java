@@ -159,11 +159,6 @@ public sealed interface Observation {
   /** An admin has ordered this message's body erased. */
   record Erased(long at, String conversation, long index) implements Observation {}
 
-  /**
-   * This entry is a hold or a loss of rights, and so stands against a successor's order to erase.
-   */
-  record ForbidsErasure(long at, String conversation, long index) implements Observation {}
-
   /** The relay holds an entry that the chain's rules do not allow there. */
   record Invalid(long at, String conversation, long index, String fault) implements Observation {}
 

@@ -133,7 +133,6 @@ final class ChainAudit implements FrameHandler {
         };
     ChainState state = ChainState.empty(id);
     for (Entry entry : entries) {
-      Access before = state.access();
       switch (ChainRules.extend(state, entry, history, trust)) {
         case Verdict.Extends next -> state = next.state();
         case Verdict.BrokenLink(long index, Fault fault) -> {
@@ -147,30 +146,11 @@ final class ChainAudit implements FrameHandler {
       hashes.add(state.head().hash());
       long index = state.head().index();
       charters.put(id, state.access().charter());
-      if (forbidsErasure(id, before, state.access())) {
-        site.world()
-            .record(new Observation.ForbidsErasure(site.world().millis(), Texts.prefix(id), index));
-      }
       if (entry.header().kind() == Kind.MESSAGE && index < erasedBefore) {
         site.world().record(new Observation.Erased(site.world().millis(), Texts.prefix(id), index));
       }
     }
     outcomes.put(id, state.access());
-  }
-
-  private boolean forbidsErasure(ConversationId id, Access before, Access after) {
-    if (before.equals(after)) {
-      return false;
-    }
-    boolean holds = after.charter().held() && !before.charter().held();
-    // An order also falls with the rights of the admin who appointed its author.
-    boolean demotes =
-        before.members().keySet().stream().anyMatch(it -> before.isAdmin(it) && !after.isAdmin(it));
-    return ordersToErase()
-        .filter(
-            entry ->
-                Control.of(entry) instanceof Control.EraseEarlier order && order.part().equals(id))
-        .anyMatch(order -> holds || (demotes && !after.isAdmin(order.sender().subject())));
   }
 
   private Stream<Entry> ordersToErase() {

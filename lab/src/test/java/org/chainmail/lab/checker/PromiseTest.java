@@ -591,14 +591,11 @@ class PromiseTest {
   }
 
   @Test
-  void onlyALateHoldOrLossOfRightsExplainsAMissingBody() {
+  void aRestoreExcusesNoAlarmOverAMissingBody() {
     events.add(new Observation.Continues(46, "next", WARD, 2));
     events.add(new Observation.Erased(60, WARD, 1));
     events.add(new Observation.Alarm(50, "bob-1", WARD, "its body is missing"));
-    events.add(new Observation.ForbidsErasure(60, WARD, 2));
     assertBroken(Promise.NO_FALSE_ALARM);
-    events.add(new Observation.ForbidsErasure(60, WARD, 3));
-    assertBroken();
   }
 
   @Test

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.chainmail.client.Message;
+import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
+import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
@@ -81,7 +83,6 @@ class ReadingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "alarms on a new device")
   void aDemotionThatComesBackAfterAnErasureRaisesNoAlarm() {
     send(doctor, "to be erased");
     List<Long> backup = relay.backUp();
@@ -99,13 +100,17 @@ class ReadingAfterRestoreTest extends DisasterWard {
     SimulatedDevice tablet = enrol("sister");
     world.runFor(Duration.ofMinutes(1));
 
-    assertThat(tablet.view(ward).orElseThrow().standing().alarms())
-        .as("alarms on a new device")
-        .isEmpty();
+    assertThat(tablet.view(ward).orElseThrow().standing().alarms()).isEmpty();
+    assertThat(messagesOn(tablet))
+        .map(Message::legibility)
+        .containsExactly(Message.Legibility.UNREADABLE);
+    assertThat(now(tablet, DeviceCore::notices))
+        .filteredOn(notice -> notice.kind() == Notice.Kind.ERASURE)
+        .singleElement()
+        .satisfies(notice -> assertThat(notice.text()).contains("nurse", "void"));
   }
 
   @Test
-  @KnownIssue(failsAt = "what the first device to return is served")
   void anErasedMessageIsNotServedAgain() {
     SimulatedDevice tablet = enrol("nurse");
     settle();
@@ -123,6 +128,26 @@ class ReadingAfterRestoreTest extends DisasterWard {
         .map(Message::legibility)
         .as("what the first device to return is served")
         .doesNotContain(Message.Legibility.READABLE);
+  }
+
+  @Test
+  void anOrderForAnEarlierPartOutlastsASecondRestore() {
+    send(doctor, "to be erased");
+    restore(relay.backUp());
+    send(doctor, "we go on");
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    assertThat(outcomeOf(doctor, new Control.Erase(2))).isInstanceOf(Outcome.Saved.class);
+    doctor.machine().kill();
+    restore(backup);
+    wake(nurse);
+
+    SimulatedDevice tablet = enrol("nurse");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(messagesOn(tablet))
+        .map(Message::legibility)
+        .containsExactly(Message.Legibility.ERASED);
   }
 
   /** The witness loses its disk too, so only members can say what came before the revocation. */

@@ -1,0 +1,25 @@
+# Two things that nobody can know after a restore
+
+**Found by.** The project's own review. They are bugs 41 and 40, and both are still open.
+
+**A read misses a saved message, with no warning.** The witness is down. A doctor's message is saved, her phone goes off, and the relay is restored from a backup.
+Compare that with a day on which she wrote nothing. The backup, the witness and every other device hold the same bytes in both. So a reader that warns in one warns in the other,
+and one that waits for her phone waits for ever if it is lost. All that can be said truthfully is that the part was restored, which `Summary.restore()`, `read` and the page do say.
+If the witness or any online device has heard of the message, the read is *behind*.
+
+Only a second copy before the receipt would close this. Chat would then stop whenever the witness is down.
+
+**A send is neither saved nor refused.** It left the device, and no receipt came before the relay was lost. In one world it never arrived. In the other it was saved,
+and shown on one phone that is now off. The sender's device sees the same in both.
+
+| It could | In the second world |
+|---|---|
+| Refuse it | A refused order has been shown, and comes back |
+| Send it again | One send is on two chains, at two places |
+| Call it saved | Right there, but in the first world nobody ever sees it |
+
+So it says that the fate is unknown, and that the author should look and write it again. It still becomes saved if it is handed back. Asking every member's every device would decide it, but only if none is lost.
+
+**A copied folder that meets an erased message** is not of this kind. A hash of the send's id in the entry's header would decide it. That changes the format of every entry, and was not attempted.
+
+**Tests.** `ReadingAfterRestoreTest` and `SendingAfterRestoreTest` show all three, and are expected to fail.

@@ -21,12 +21,13 @@ class ReadingAfterRestoreTest extends DisasterWard {
   @Test
   @KnownIssue(failsAt = "the title on both devices")
   void devicesAgreeOnTheTitleThatARevokedDeviceGaveTheOldPart() {
+    List<Long> backup = relay.backUp();
     suspend(nurse);
     doctor.run(it -> it.conversation(ward).rename("Ward 8", it.newSendId(), SendWatcher.NONE));
     settle();
     assertThat(summaryOn(sister, ward).title()).isEqualTo("Ward 8");
 
-    revokeTheDoctorAndRestoreBeforeTheNurseIsBack();
+    revokeTheDoctorAndRestoreBeforeTheNurseIsBack(backup);
 
     assertThat(summaryOn(nurse, ward).title())
         .as("the title on both devices")
@@ -36,10 +37,11 @@ class ReadingAfterRestoreTest extends DisasterWard {
   @Test
   @KnownIssue(failsAt = "the mark on both devices")
   void devicesAgreeOnWhetherARevokedDevicesLastMessageStands() {
+    List<Long> backup = relay.backUp();
     suspend(nurse);
     send(doctor, "stop dose");
 
-    revokeTheDoctorAndRestoreBeforeTheNurseIsBack();
+    revokeTheDoctorAndRestoreBeforeTheNurseIsBack(backup);
 
     assertThat(held(nurse, "stop dose").disowned())
         .as("the mark on both devices")
@@ -151,14 +153,16 @@ class ReadingAfterRestoreTest extends DisasterWard {
   }
 
   /** The witness loses its disk too, so only members can say what came before the revocation. */
-  private void revokeTheDoctorAndRestoreBeforeTheNurseIsBack() {
+  private void revokeTheDoctorAndRestoreBeforeTheNurseIsBack(List<Long> backup) {
     doctor.machine().kill();
     site.witnesses().forEach(witness -> witness.machine().kill());
     site.witnesses().forEach(witness -> witness.machine().disk().wipe());
     doctor.revoke();
-    restore(relay.backUp());
+    suspend(sister);
+    restore(backup);
     site.witnesses().forEach(SimulatedWitness::start);
-    wake(nurse);
+    wake(nurse); // So she knows of the revocation before the sister hands its entries back.
+    wake(sister);
     send(sister, "we go on");
     send(nurse, "so do I");
     world.runFor(Duration.ofMinutes(2));

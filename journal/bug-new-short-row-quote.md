@@ -7,10 +7,11 @@ The same rule refused a valid list whose quoted address had as many commas as a 
 
 **Cause.** Swallowed rows were recognised by counting separators alone, and the first line had to be as wide as a row.
 
-**Fix.** A line passes for a row if it has a login in the login column. Whatever the widths, `sync` also refuses to revoke anyone whose login stands inside a cell of several lines.
+**Fix.** A line passes for a row if it is as wide as one and has a login in the login column. Whatever the widths, `sync` also refuses to revoke anyone whose login stands in that column inside a cell of several lines.
 
-**Wrong guess.** Treating every inner line that could be a login as a row would refuse an address with "Leeds" on a line of its own.
+**Wrong guess.** The first fix refused valid lists, as an independent check found: an address whose last line began with "Leeds", and a leaver who was still named as the manager in such a row.
+A short row that is closed on the very next line looks just like that address, so only the directory can tell them apart.
 
 **Test.** `StaffListTest`.
 
-**Cost.** A note of several lines that has a leaver's login on a line of its own must be edited. A swallowed *joiner* whose row is narrower than all others is still not invited.
+**Cost.** A note of several lines that has a leaver's login on a line of its own must be edited. A swallowed *joiner* goes unnoticed if their row is narrower than all others, or is the one that closes a short row's quote.

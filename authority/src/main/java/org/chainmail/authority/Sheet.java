@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -42,15 +44,29 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
    * A row with no cells stands for one whose quote is never closed.
    *
    * @param lines the cells that each of its lines would have as a row of its own
+   * @param quoted the pieces that its cells of several lines would then fall into
    * @param isRagged whether it has text after a quote that closes a cell of several lines
    */
-  record Row(long line, List<String> cells, List<List<String>> lines, boolean isRagged) {
-    /** A quote that was left open is closed by the next, and the rows between become its text. */
+  record Row(
+      long line,
+      List<String> cells,
+      List<List<String>> lines,
+      Set<String> quoted,
+      boolean isRagged) {
+    /**
+     * A quote that was left open is closed by the next, and the rows between become its text. The
+     * last line of any address runs on into its row's later cells, so that alone shows nothing.
+     */
     boolean mayHideRows(int userColumn, int narrowest) {
-      Predicate<List<String>> hasLogin = it -> isLogin(StaffColumns.cell(it, userColumn));
+      int suspect = lines.getFirst().size() >= narrowest ? lines.size() : lines.size() - 1;
       return isRagged
-          || ((hasLogin.test(lines.getFirst()) || lines.getFirst().size() >= narrowest)
-              && lines.stream().skip(1).anyMatch(hasLogin.and(it -> it.size() >= narrowest)));
+          || lines.stream()
+              .limit(suspect)
+              .skip(1)
+              .anyMatch(
+                  it ->
+                      it.size() >= narrowest
+                          && asLogin(StaffColumns.cell(it, userColumn)).isPresent());
     }
   }
 
@@ -123,22 +139,17 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
     }
   }
 
-  /** What could be logins inside the rows of several lines, with the line of each row. */
-  Map<String, Long> quotedLogins() {
+  /** The logins that quoted lines would have as rows of their own, with the line of each row. */
+  Map<String, Long> quotedLogins(int userColumn) {
     Map<String, Long> found = new HashMap<>();
     for (Row row : rows) {
-      if (row.lines.size() > 1) {
-        row.lines.stream()
-            .flatMap(List::stream)
-            .flatMap(cell -> asLogin(QUOTE.trimFrom(cell)).stream())
-            .forEach(user -> found.putIfAbsent(user.name(), row.line));
-      }
+      row.lines.stream()
+          .map(cells -> QUOTE.trimFrom(StaffColumns.cell(cells, userColumn)))
+          .filter(row.quoted::contains)
+          .flatMap(cell -> asLogin(cell).stream())
+          .forEach(user -> found.putIfAbsent(user.name(), row.line));
     }
     return found;
-  }
-
-  private static boolean isLogin(String cell) {
-    return asLogin(cell).isPresent();
   }
 
   private static Optional<UserId> asLogin(String cell) {
@@ -200,11 +211,12 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
                 spanned.size() == 1
                     ? List.of(cells)
                     : Lists.transform(spanned, it -> cellsOf(it, separator)),
+                spanned.size() == 1 ? Set.of() : piecesOf(record, separator),
                 spanned.size() > 1 && !isWellQuoted(spanned, format)));
         line = last + 1;
       }
     } catch (UncheckedIOException e) {
-      rows.add(new Row(line, List.of(), List.of(), false));
+      rows.add(new Row(line, List.of(), List.of(), Set.of(), false));
     }
     return rows;
   }
@@ -218,6 +230,14 @@ record Sheet(Path file, List<String> headings, List<Row> rows) {
         .map(Sheet::tidy)
         .map(cell -> cell.startsWith("\"") ? QUOTE.trimFrom(cell) : cell)
         .toList();
+  }
+
+  private static Set<String> piecesOf(CSVRecord record, char separator) {
+    return record.stream()
+        .filter(CharMatcher.anyOf("\r\n")::matchesAnyOf)
+        .flatMap(String::lines)
+        .flatMap(line -> cellsOf(line, separator).stream())
+        .collect(Collectors.toSet());
   }
 
   private static boolean isWellQuoted(List<String> lines, CSVFormat lenient) throws IOException {

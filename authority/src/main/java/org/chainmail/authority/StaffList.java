@@ -61,7 +61,10 @@ public record StaffList(
     StaffColumns columns =
         StaffColumns.of(file, sheet.headings(), userHeading, nameHeading, numberHeading);
     return new StaffList(
-        file, sheet.headings().get(columns.user()), people(sheet, columns), sheet.quotedLogins());
+        file,
+        sheet.headings().get(columns.user()),
+        people(sheet, columns),
+        sheet.quotedLogins(columns.user()));
   }
 
   /** Without a number, nothing tells a newcomer from a colleague who had their login and name. */

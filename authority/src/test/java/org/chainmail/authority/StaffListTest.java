@@ -111,6 +111,27 @@ class StaffListTest {
   }
 
   @Test
+  void aTownIsNoRowAndALeaverMayStillBeSomeonesManager() throws IOException {
+    StaffList list =
+        read(
+            """
+            name,ward,user,address,number,manager
+            Ada,7,ada,"1 High St
+            Flat 2, Headingley, Leeds, LS1",1,ben
+            Cy,7,cy,"2 High St
+            LS1 4AB",2,ben
+            Di,7,di,,3,
+            """,
+            UTF_8);
+    List<PersonRecord> staff = List.of(PersonRecord.newBuilder().setUser("ben").build());
+
+    assertThat(people(list)).containsExactly("ada: Ada", "cy: Cy", "di: Di");
+    assertThat(
+            StaffPlan.of(staff, list, Set.of(), Duration.ofDays(1)).count(StaffPlan.Change.LEAVES))
+        .isOne();
+  }
+
+  @Test
   void anAddressWithAnApostropheIsALogin() throws IOException {
     assertThat(people(read("Email,Name\nNiamh.O’Keeffe@example.org,Niamh\n", UTF_8)))
         .containsExactly("niamh.o'keeffe@example.org: Niamh");

@@ -116,7 +116,7 @@ public final class EventIndex {
   }
 
   /** Whether an entry of a later part added the user. A seat in its founding is not enough. */
-  boolean wasAddedLater(String user, String part) {
+  public boolean wasAddedLater(String user, String part) {
     return partsOfWard(part).stream()
         .filter(later -> !later.equals(part) && partsThrough(later).contains(part))
         .anyMatch(later -> chain(later).isAddedAfter(user, 0));

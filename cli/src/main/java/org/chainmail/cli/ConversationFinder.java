@@ -230,11 +230,16 @@ final class ConversationFinder {
   private List<Summary> matching(String name) {
     List<Summary> all = device.conversationsNamed(name).join();
     successors = new Successors(device, all);
+    // A successor that this device is founding has the title already, and no chain to link it yet.
+    boolean isRestored =
+        all.stream().anyMatch(it -> it.title().equals(name) && it.restore().isPresent());
     return all.stream()
         .filter(
             summary ->
                 startsId(name, summary.id())
-                    || (summary.title().equals(name) && successors.of(summary).isEmpty()))
+                    || (summary.title().equals(name)
+                        && successors.of(summary).isEmpty()
+                        && !(isRestored && summary.head().index() < 0)))
         .toList();
   }
 

@@ -19,7 +19,9 @@ class RestoreIT {
       throws IOException {
     try (Ward ward = new Ward(folder)) {
       ward.up();
-      ward.enroll("alice", "bob", "lab");
+      ward.enroll("alice", "bob", "lab", "cleo", "dan");
+      String late = ward.create("dan", "Late", "cleo");
+      ward.read("cleo", late);
       String chat = ward.create("alice", "Ward 7", "bob");
       ward.as("alice", "send", chat, "before the backup").succeeds();
       ward.read("bob", chat);
@@ -40,6 +42,7 @@ class RestoreIT {
       nodes.forEach(node -> ward.onCluster("cluster", "backup", node, node + "-backup").succeeds());
       ward.as("alice", "send", chat, "after the backup").succeeds();
 
+      ward.as("dan", "send", late, "stop dose").succeeds();
       ward.as("alice", "send", results, "result A1").succeeds();
       ward.onCluster("down").succeeds();
       for (String node : nodes) {
@@ -92,10 +95,22 @@ class RestoreIT {
           .hasSize(5);
       anIndexNeverPicksBetweenTwoMessages(ward, scans, folder);
       aProgramsIndexNeverPicksBetweenTwoCalls(ward);
+      aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(ward, late);
       ward.as("alice", "status").succeeds();
 
       ward.as("alice", "erase", scans, "--before=2").succeeds();
     }
+  }
+
+  private static void aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(Ward ward, String old) {
+    ward.as("cleo", "send", old, "handover at 8").succeeds();
+    Typed screen = ward.as("cleo", "read", old, "--follow");
+    await().atMost(Typed.PATIENCE).until(() -> screen.out().contains("handover at 8"));
+    assertThat(screen.out()).doesNotContain("stop dose");
+    Typed phone = ward.as("dan", "pipe");
+    await().atMost(Typed.PATIENCE).until(() -> screen.out().contains("stop dose"));
+    phone.succeeds();
+    screen.kill();
   }
 
   private static void aProgramsIndexNeverPicksBetweenTwoCalls(Ward ward) {
@@ -103,6 +118,14 @@ class RestoreIT {
     String correction = "{'op':'send','role':'Cardio','text':'Bed 1 K 4.6','correct':1}";
     Typed pipe = ward.as("alice", "pipe").input(List.of(correction.replace('\'', '"')));
     assertThat(pipe.succeeds().out()).contains("#1 could be any of these");
+
+    assertThat(
+            Ward.texts(ward.as("alice", "read", "Cardio", "--from=2", "--json").succeeds().lines()))
+        .containsExactly("Bed 2 Na 118");
+    String follow = "{'op':'follow','role':'Cardio','from':2}".replace('\'', '"');
+    Typed follower = ward.as("alice", "pipe").input(List.of(follow));
+    await().atMost(Typed.PATIENCE).until(() -> follower.out().contains("Bed 2 Na 118"));
+    assertThat(follower.succeeds().out()).contains("restored").doesNotContain("Bed 1");
   }
 
   private static void anIndexNeverPicksBetweenTwoMessages(Ward ward, String old, Path folder) {

@@ -23,6 +23,19 @@ class ErasingTest {
   private final ConversationId id = ward.found(admin, nurse);
 
   @Test
+  void aFastClockErasesNothingEarlyThoughTheAuthorityIsSilent() {
+    say(3);
+    order(new Control.Erase(3));
+    passDays(2);
+    nurse.clockAhead = Duration.ofDays(40);
+    passDays(2);
+    assertThat(erasedOn(nurse)).isEmpty();
+
+    passDays(13);
+    assertThat(erasedOn(nurse)).containsExactly(1L, 2L);
+  }
+
+  @Test
   void everyDeviceErasesItsCopiesAfterTwoWeeksThoughItRestarts() {
     say(300);
     order(new Control.Erase(300));

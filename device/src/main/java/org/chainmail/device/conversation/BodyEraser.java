@@ -90,10 +90,10 @@ public record BodyEraser(
     return store.note(ANY_NOTE) != null;
   }
 
-  /** The day. */
+  /** The day, which a fast clock on this device must not bring forward. */
   @Override
   public long version() {
-    return Duration.ofMillis(clock.nowMillis()).toDays();
+    return Duration.ofMillis(clock.provenMillis()).toDays();
   }
 
   @Override

@@ -75,6 +75,11 @@ public final class AuthorityClock implements Revocations.Clock {
     return Math.max(steps.wallMillis() + lagMillis, steps.nowMillis() + floorMillis);
   }
 
+  /** It is at least this late by the authority's own word, or 0. No setting of a clock moves it. */
+  public long provenMillis() {
+    return Math.max(0, steps.nowMillis() + floorMillis);
+  }
+
   /** A clock that jumps by just its lag has been set right. Any other jump may be a sleep. */
   private void followSettings() {
     long setting = steps.wallMillis() - steps.nowMillis();

@@ -210,9 +210,7 @@ final class Leadership {
   private CompletableFuture<RelayFrame> upload(Caller caller, PutChunk chunk) {
     requireRoom(Payer.ordinary(caller.user()));
     Operation.Builder put =
-        op().setUser(caller.user().name())
-            .setAtMillis(services.scheduler().wallMillis())
-            .setChunk(chunk);
+        op().setUser(caller.user().name()).setAtMillis(services.latestMillis()).setChunk(chunk);
     return stored(() -> requirePlaceFor(caller.user(), chunk))
         .thenCompose(_ -> sequencer.commit(List.of(put.build())))
         .thenApply(_ -> DONE);
@@ -411,6 +409,7 @@ final class Leadership {
   }
 
   private CompletableFuture<RelayFrame> load(List<Append> runs) {
+    services.cluster().onBulkLoad();
     return sequencer
         .commit(runs.stream().map(run -> op().setQuietAppend(run).build()).toList())
         .thenCompose(_ -> stored(() -> requireLanded(runs)));

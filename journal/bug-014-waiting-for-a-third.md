@@ -6,7 +6,7 @@
 
 B's disk was copied while it shunned C, and was put back while A was dead. B then shunned both. But one of three shuns one voter at a time, so if C serves and holds B's pledge, the older one was taken back (`PledgeRule.notTakenBack`).
 
-**Tests.** `SilentReplicaTest.anOldDiskThatShunsTheOnlyOtherSurvivorServesWithIt`, and the model in `PledgeRuleTest`. Five replicas still wait. **Cost.** None.
+**Tests.** `SilentReplicaTest.anOldDiskThatShunsTheOnlyOtherSurvivorServesWithIt`, and the model in `PledgeRuleTest`. With any two disks falling back in turn it has 5,887,968 states, all safe. One old disk and a restart did not finish in the time given. Five replicas still wait. **Cost.** None.
 
 ## All three crash, and A stays down: waiting is the only right answer
 

@@ -19,7 +19,7 @@
 **Fix.** The leader lodges a commit, and waits for one witness's answer, before its machine sees it. A witness answers on a thread of its own and without a sync. One that is down or a second late is not waited for.
 The script now finds the shard closed. **Tests:** `RolledBackTest.theRecordHasACommandBeforeItsLeaderActsOnIt`, `WitnessedPositionsTest.aLeaderWaitsForAWitnessUntilThatHasUsedUpItsPatience`.
 
-**Cost.** Every receipt and delivery takes one more round trip, to the nearest witness, and each batch one more signature. A witness that hangs pauses chat once, for 1.1 s.
+**Cost.** Every receipt and delivery takes one more round trip, to the nearest witness, and each batch one more signature. A witness that hangs pauses chat once, for 1.1 s. [The figures](cost-of-the-fixes.md#waiting-for-a-witness) are for one on the same machine.
 
 ## A snapshot with memory
 

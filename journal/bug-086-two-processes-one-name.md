@@ -17,3 +17,6 @@ It may now do so until one of its replicas is confirmed (`aNodeWhoseEarlierRunHa
 
 **A host that was rebooted** took the name back, as an independent check by a model suspected: its new run was the highest, so at any break in the replacement's links it fenced that for good, from an address that devices were not sent to.
 A folder now notes its last run in which a replica was confirmed. If another has run since, peers take it only over a link that they dialled, which is at the map's address (`aHungHostThatIsRebootedDoesNotTakeItsNameBack`). An old disk at a new address needs `cluster add` first.
+
+The same check then showed a neighbour that had been off too letting the old host in, and spreading its run. Each run now says which it is known to follow, and one that skips a known run counts for nothing (`RunsTest`).
+That made two nodes with old disks wait for each other's dial, which `RolledBackTest` caught. The one that refuses now says who it is first.

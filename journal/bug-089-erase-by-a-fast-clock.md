@@ -15,3 +15,5 @@
 **Cost.** `--keep-days` orders nothing while the authority is down.
 
 **On nodes,** a leader whose clock was a month fast discarded files whose messages had yet to be saved. A draft's age now goes by the earlier of the leader's clock and the authority's last signed head (`DraftsTest.aDraftIsOldOnlyIfTheAuthoritysClockAgreesWithTheLeaders`). Nothing ages while the authority is down.
+
+**On devices,** the two weeks before bodies are erased now go by the authority's signed time alone (`ErasingTest.aFastClockErasesNothingEarlyThoughTheAuthorityIsSilent`).

@@ -12,3 +12,6 @@ A conversation goes on past a damaged entry once another node or a device has su
 **What is left.** The shard still closes. Entries are found through later ones, so damage can hide up to a whole subtree of earlier entries in that copy. A copy whose table of conversations is damaged, in its snapshot too, gives nothing. Read marks are not given back.
 
 **Cost.** Until the operator deletes the folder, each start reads its keys and files again, in the background. Two new messages between nodes, and one new field in the log.
+
+**Two gaps,** found by an independent check by a model. A latecomer gave back only what its machine had synced, so it now notes how much of its log is beyond doubt as it is set aside (`ClosedShardTest.aLatecomerLosesNothing…`).
+And a backup that was still being copied in was read once, and never again. It is now read when its files have stopped changing, and again if they change (`SetAsideReplicaTest`).

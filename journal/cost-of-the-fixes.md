@@ -15,3 +15,14 @@ That is 15,004 devices and 4,010 saves a second, on three nodes, with one killed
 The p99 is mostly the two seconds after the kill. In the first pair the victim seems not to have led the shard. `--light` leaves out full devices, so the cost on a real device's store is not in these figures.
 
 A browser's first download grew to just over 1.5 MB, so its test now allows 1.6. Each bug's own entry has what its fix costs in availability and in formats.
+
+## Waiting for a witness
+
+The same command, on the commits before and after receipts began to wait for a witness. That ran on the same machine, so a real one adds its round trip.
+
+| Commit | Delivery p50, ms | p99 | Longest stall | Relay cores | Witness cores | Violations |
+|---|---|---|---|---|---|---|
+| `c779f4b7` | 28.7, 28.4, 28.5 | 526, 529, 545 | 365, 206, 198 | 4.07, 3.94, 3.96 | 0.45, 0.39, 0.40 | 0 |
+| `0a422c4e` | 29.0, 29.9, 29.2 | 461, 676, 453 | 248, 203, 163 | 3.84, 4.18, 3.96 | 0.42, 0.48, 0.45 | 0 |
+
+The delivery figures are those of the report's `hit` row, for the devices that the fault reached.

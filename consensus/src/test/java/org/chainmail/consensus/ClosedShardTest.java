@@ -1,5 +1,6 @@
 package org.chainmail.consensus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
 
@@ -7,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +18,7 @@ import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.consensus.storage.Disk;
 import org.chainmail.consensus.storage.ReplicaStore;
+import org.chainmail.consensus.storage.SetAsideReplica;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +29,7 @@ class ClosedShardTest {
   private static final long SMALL_LOG = 8 << 10;
 
   @TempDir Path folder;
+  private final TestWitness witness = new TestWitness();
   private volatile boolean resumed;
 
   private final OutsideRecord outside =
@@ -93,6 +97,73 @@ class ClosedShardTest {
       cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "handed back"));
       assertThat(survivor.commands(0)).doesNotContain("give dose");
     }
+  }
+
+  @Test
+  void aCrashedLeaderCutsNothingThatAWitnessWhichIsLateKnowsOf() throws IOException {
+    try (TestCluster cluster = withWitness()) {
+      TestNode survivor = cluster.leader(0);
+      syncAndThenCommit(cluster, survivor);
+      survivor.crash();
+      cluster.nodes.forEach(TestNode::crash);
+      for (TestNode lost : cluster.without(survivor)) {
+        lost.wipe();
+      }
+      witness.unheard = survivor.name();
+      cluster.nodes.forEach(TestNode::start);
+      await()
+          .until(
+              () ->
+                  !survivor.status().getWaitsFor().isEmpty()
+                      || ReplicaStore.readState(survivor.data.resolve("shard-0"))
+                          .getMayHaveLostData());
+
+      witness.unheard = "";
+      cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "stop dose"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLatecomerLosesNothingThatItsMachineHadYetToSync(boolean afterResume) throws IOException {
+    try (TestCluster cluster = withWitness()) {
+      TestNode late = cluster.nodes.getLast();
+      cluster.without(late).forEach(this::backUp);
+      syncAndThenCommit(cluster, late);
+      cluster.nodes.forEach(TestNode::crash);
+      for (TestNode node : cluster.without(late)) {
+        restore(node);
+        node.start();
+      }
+      commitWithoutN3(cluster, "handed back");
+
+      resumed = afterResume;
+      late.start();
+      cluster.awaitAgreement(0, cluster.nodes, List.of(afterResume ? "handed back" : "stop dose"));
+      if (afterResume) {
+        List<String> givenBack = new ArrayList<>();
+        new SetAsideReplica(late.data.resolve("shard-0.damaged"))
+            .replay(1, (_, command) -> givenBack.add(UTF_8.decode(command).toString()));
+        assertThat(givenBack).contains("stop dose");
+      }
+    }
+  }
+
+  private TestCluster withWitness() throws IOException {
+    TestCluster cluster = new TestCluster(folder, 0).create(3, 1);
+    cluster.nodes.forEach(TestNode::crash);
+    cluster.nodes.forEach(node -> node.outside = witness.of(node.name(), outside));
+    cluster.nodes.forEach(TestNode::start);
+    cluster.awaitSettled();
+    return cluster;
+  }
+
+  private void syncAndThenCommit(TestCluster cluster, TestNode node) throws IOException {
+    cluster.commit(0, "admit");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("admit"));
+    node.machines.get(0).saveSnapshot(folder.resolve("only to sync the machine"));
+    cluster.commit(0, "stop dose");
+    cluster.awaitAgreement(0, cluster.nodes, List.of("stop dose"));
   }
 
   @ParameterizedTest

@@ -3,9 +3,6 @@ package org.chainmail.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.chainmail.consensus.TestCluster.await;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.chainmail.consensus.admin.ClusterCommand;
@@ -33,16 +28,14 @@ import org.junit.jupiter.api.io.TempDir;
 class RolledBackTest {
   private static final Position FAR = Positions.of(1_000, 1_000_000);
 
-  private final Table<Integer, String, Position> lodged = HashBasedTable.create();
-  private volatile boolean answers = true;
-  private volatile String unheard = "";
+  private final TestWitness witness = new TestWitness();
   private TestCluster cluster;
 
   @BeforeEach
   void create(@TempDir Path folder) throws IOException {
     cluster = new TestCluster(folder, 0).create(3, 1);
     cluster.commit(0, "admit");
-    cluster.nodes.forEach(node -> node.outside = new SharedRecord(node.name()));
+    cluster.nodes.forEach(node -> node.outside = witness.of(node.name(), OutsideRecord.NONE));
     cluster.nodes.forEach(TestNode::crash);
   }
 
@@ -56,12 +49,12 @@ class RolledBackTest {
     Map<TestNode, Path> images = imagesOf(cluster.nodes);
     cluster.nodes.forEach(TestNode::start);
     cluster.commit(0, "stop dose");
-    await().until(() -> !lodgedFor(0).isEmpty());
+    await().until(() -> !witness.lodgedFor(0).isEmpty());
     cluster.nodes.forEach(TestNode::crash);
     assertThat(closedAfterStart()).containsExactly(false);
 
     rollBack(images);
-    answers = false;
+    witness.answers = false;
     cluster.nodes.forEach(TestNode::start);
     await()
         .during(Duration.ofSeconds(1))
@@ -69,7 +62,7 @@ class RolledBackTest {
             () ->
                 cluster.nodes.stream()
                     .allMatch(node -> node.state(0) == ReplicaStatus.State.UNCONFIRMED));
-    answers = true;
+    witness.answers = true;
     assertThat(closed()).containsExactly(true);
   }
 
@@ -116,7 +109,7 @@ class RolledBackTest {
     await().until(() -> old.state(0) == ReplicaStatus.State.CATCHING_UP);
     holder.crash();
     holder.wipe();
-    unheard = holder.name();
+    witness.unheard = holder.name();
     cluster.heal();
     holder.start();
 
@@ -149,9 +142,23 @@ class RolledBackTest {
   void replicasThatNeverRestartedCloseOnceTheRecordShowsThemAllBehind() {
     assertThat(closedAfterStart()).containsExactly(false);
     Position reached = furthest();
-    lodge(0, "n1", Positions.of(reached.getTerm(), reached.getIndex() + 1_000));
+    witness.lodge(0, "n1", Positions.of(reached.getTerm(), reached.getIndex() + 1_000));
 
     await().until(() -> closed().equals(List.of(true)));
+  }
+
+  @Test
+  void oldCopiesFromBeforeTheShardClosedDoNotOpenItAgain() throws IOException {
+    closedAfterStart();
+    cluster.nodes.forEach(TestNode::crash);
+    Map<TestNode, Path> images = imagesOf(cluster.nodes);
+    for (TestNode node : cluster.nodes.subList(0, 2)) {
+      node.wipe();
+    }
+    assertThat(closedAfterStart()).containsExactly(true);
+
+    rollBack(images);
+    assertThat(closedAfterStart()).containsExactly(true);
   }
 
   @Test
@@ -169,7 +176,7 @@ class RolledBackTest {
   @Test
   void oneReplicaThatRestartsBesideOthersWaitsForNoRecord() {
     assertThat(closedAfterStart()).containsExactly(false);
-    answers = false;
+    witness.answers = false;
     cluster.nodes.getFirst().crash();
     cluster.nodes.getFirst().start();
     assertThat(closed()).containsExactly(false);
@@ -182,7 +189,7 @@ class RolledBackTest {
     Path holder = cluster.nodes.get(1).data.resolve("shard-0");
     cluster.nodes.get(2).crash();
     await().until(() -> ReplicaStore.readState(holder).containsPledges(restarted.name()));
-    answers = false;
+    witness.answers = false;
     restarted.crash();
     restarted.start();
     cluster.commit(0, "stop dose");
@@ -191,8 +198,8 @@ class RolledBackTest {
 
   @Test
   void aNodeThatHoldsNoReplicaCanCloseOnlyAShardThatIsMadeAgain() {
-    lodge(0, "gateway", FAR);
-    lodge(1, "gateway", FAR);
+    witness.lodge(0, "gateway", FAR);
+    witness.lodge(1, "gateway", FAR);
     assertThat(closedAfterStart()).containsExactly(false);
 
     cluster.run(ClusterCommand.newBuilder().setGrowToShards(3));
@@ -216,7 +223,7 @@ class RolledBackTest {
   }
 
   private Position furthest() {
-    return lodgedFor(0).values().stream().reduce(Positions.START, Positions::max);
+    return witness.lodgedFor(0).values().stream().reduce(Positions.START, Positions::max);
   }
 
   private List<Boolean> closedAfterStart() {
@@ -228,36 +235,5 @@ class RolledBackTest {
     return cluster.awaitSettled().getShardsList().stream()
         .map(ShardStatus::getMayHaveLostData)
         .toList();
-  }
-
-  private synchronized void lodge(int shard, String node, Position position) {
-    lodged.row(shard).merge(node, position, Positions::max);
-  }
-
-  private synchronized Map<String, Position> lodgedFor(int shard) {
-    return Map.copyOf(lodged.row(shard));
-  }
-
-  private final class SharedRecord implements OutsideRecord {
-    private final String node;
-
-    SharedRecord(String node) {
-      this.node = node;
-    }
-
-    @Override
-    public void lodge(ByteString founding, int shard, Position committed) {
-      RolledBackTest.this.lodge(shard, node, committed);
-    }
-
-    @Override
-    public Optional<Map<String, Position>> lodged(ByteString founding, int shard) {
-      return Optional.of(lodgedFor(shard)).filter(_ -> answers && !node.equals(unheard));
-    }
-
-    @Override
-    public OptionalInt successorOf(int shard) {
-      return OptionalInt.empty();
-    }
   }
 }

@@ -31,6 +31,7 @@ class ErasingTest {
     passDays(2);
     assertThat(erasedOn(nurse)).isEmpty();
 
+    nurse.clockAhead = Duration.ZERO;
     passDays(13);
     assertThat(erasedOn(nurse)).containsExactly(1L, 2L);
   }

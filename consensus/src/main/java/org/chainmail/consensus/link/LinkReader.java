@@ -109,9 +109,18 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
     if (links.isOutdated(from) && !from.dialled()) {
       greet(from); // So that it learns why.
     }
+    if (links.admits(from) && links.mustBeDialled(from, greeting)) {
+      // The other end learns who is at this address. Or two with old disks would refuse each other.
+      greet(from, links.greeting().toBuilder().setDialsInstead(true).build());
+      from.close();
+      return;
+    }
+    if (greeting.getDialsInstead() && links.admits(from) && !links.isOutdated(from)) {
+      links.onMet(from, greeting);
+    }
     if (!links.admits(from)
         || links.isOutdated(from)
-        || links.mustBeDialled(from, greeting)
+        || greeting.getDialsInstead()
         || !links.prefers(from)
         || (from.dialled() && greetedAs != links.run())) {
       from.close();
@@ -130,7 +139,10 @@ final class LinkReader extends LengthFieldBasedFrameDecoder {
   }
 
   private void greet(NodeLink to) {
-    Greeting greeting = links.greeting();
+    greet(to, links.greeting());
+  }
+
+  private void greet(NodeLink to, Greeting greeting) {
     greetedAs = greeting.getRun();
     to.send(NodeLink.HELLO, Bytes.concat(new byte[] {NodeLink.VERSION}, greeting.toByteArray()));
   }

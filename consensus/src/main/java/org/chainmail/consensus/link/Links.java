@@ -337,13 +337,18 @@ public final class Links implements AutoCloseable {
     return silentTicks.containsKey(link);
   }
 
-  void onUp(NodeLink link, Greeting greeting) {
-    runs.onLinked(greeting);
+  /** Takes note of the runs in a greeting. */
+  void onMet(NodeLink link, Greeting greeting) {
+    runs.onLinked(link.node(), greeting);
     for (NodeLink other : List.copyOf(up.values())) {
-      if (isOutdated(other)) {
-        drop(other, "a later process has taken its name");
+      if (other.run() != runs.newest(other.node())) {
+        drop(other, "another process has taken its name");
       }
     }
+  }
+
+  void onUp(NodeLink link, Greeting greeting) {
+    onMet(link, greeting);
     NodeLink replaced = up.get(link.node());
     if (replaced != null) {
       drop(replaced, "it connected again");

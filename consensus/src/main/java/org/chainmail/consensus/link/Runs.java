@@ -62,7 +62,7 @@ public final class Runs {
   private void renumber() {
     long above = Math.max(System.currentTimeMillis(), (newest(self) >>> RANDOM_BITS) + 1);
     own = above << RANDOM_BITS | random.nextInt(1 << RANDOM_BITS);
-    raise(self, own);
+    note(self, own, own);
   }
 
   /** Whether a restart would forget none of it. */
@@ -113,21 +113,43 @@ public final class Runs {
 
   /** Takes note of what a peer knows of this node, whether or not their link is kept. */
   synchronized void onGreeted(Greeting greeting) {
-    raise(self, greeting.getKnown().getNewestOrDefault(self, 0));
+    onHearsay(self, greeting.getKnown());
     if (isReplaced() && !reliedOn) {
       renumber();
     }
   }
 
-  synchronized void onLinked(Greeting greeting) {
-    greeting.getKnown().getNewestMap().forEach(this::raise);
+  synchronized void onLinked(String peer, Greeting greeting) {
+    long last = greeting.getKnown().getLastReliedOn();
+    if (greeting.getRun() > newest(peer)) {
+      note(peer, greeting.getRun(), last == 0 ? greeting.getRun() : Math.max(last, newest(peer)));
+    }
+    greeting.getKnown().getNewestMap().keySet().stream()
+        .filter(node -> !node.equals(peer))
+        .forEach(node -> onHearsay(node, greeting.getKnown()));
   }
 
-  private void raise(String node, long run) {
-    if (run > newest(node)) {
-      known = known.toBuilder().putNewest(node, run).build();
-      saver.execute(this::save);
+  /**
+   * A node that was off while a host was replaced may let that host in when both boot. Such a run
+   * does not follow the replacement's, so it counts for nothing among those who know of that one,
+   * and the node that let it in takes it back, unless a replica of its own has been confirmed.
+   */
+  private void onHearsay(String node, KnownRuns told) {
+    long run = told.getNewestOrDefault(node, 0);
+    long follows = told.getFollowsOrDefault(node, run);
+    long newest = newest(node);
+    long newestFollows = known.getFollowsOrDefault(node, newest);
+    boolean mayRenumber = node.equals(self) && !reliedOn;
+    if (run > newest
+        ? follows >= newest || mayRenumber
+        : run == newest ? follows > newestFollows : run > newestFollows && !reliedOn) {
+      note(node, run, follows);
     }
+  }
+
+  private void note(String node, long run, long follows) {
+    known = known.toBuilder().putNewest(node, run).putFollows(node, follows).build();
+    saver.execute(this::save);
   }
 
   private void save() {

@@ -1,8 +1,11 @@
 package org.chainmail.consensus.replica;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.chainmail.consensus.machine.ShardMachine;
 import org.chainmail.consensus.peer.Manifest;
 import org.chainmail.consensus.peer.Position;
@@ -35,7 +38,7 @@ final class Closing {
   private final ReplicaStore store;
   private final ShardMachine machine;
   private Position offer = Positions.START;
-  private long witnessedTerm;
+  private final Set<Position> witnessedByOthers = new HashSet<>();
 
   /** Before the log is in use. */
   Closing(ReplicaContext context, ShardMachine machine) throws IOException {
@@ -90,7 +93,7 @@ final class Closing {
     Probe.Builder probe =
         Probe.newBuilder()
             .setMayHaveLostData(context.isClosed())
-            .setWitnessedTerm(witnessedTerm)
+            .addAllWitnessed(context.isClosed() ? witnessed() : Set.of())
             .setOffer(offer);
     return (hasGoneOn() ? probe.setGoneOnFrom(store.state().getClosedAt()) : probe).build();
   }
@@ -106,14 +109,17 @@ final class Closing {
     if (hasGoneOn()
         && !isSettled()
         && !Positions.reaches(store.state().getClosedAt(), probe.getOffer())) {
-      throw HistoryChanged.diverged(
-          "another replica has come with more than the shard closed with");
+      throw setAside("another replica has come with more than the shard closed with");
     }
     if (probe.getMayHaveLostData() && !context.isClosed()) {
       if (probe.hasGoneOnFrom() && !Positions.reaches(probe.getGoneOnFrom(), store.last())) {
         return false;
       }
-      close(probe.getWitnessedTerm());
+      witnessedByOthers.addAll(probe.getWitnessedList());
+      if (awaitsWitnesses()) {
+        return false;
+      }
+      close();
     }
     return true;
   }
@@ -123,7 +129,7 @@ final class Closing {
    * next probe has them start again from its log. Once devices may have handed entries back to
    * them, it is this one that gives way.
    */
-  boolean mayJoin(Collection<ProbeReply> replies) throws HistoryChanged {
+  boolean mayJoin(Collection<ProbeReply> replies) throws IOException {
     offer = Positions.START;
     if (context.isClosed()) {
       return mayJoinThoughClosed(replies);
@@ -133,7 +139,7 @@ final class Closing {
       return true;
     }
     if (replies.stream().anyMatch(reply -> reply.hasGoneOnFrom() && reply.getSettled())) {
-      throw HistoryChanged.diverged("the shard was closed and resumed without what it holds");
+      throw setAside("the shard was closed and resumed without what it holds");
     }
     offer = store.last();
     return false;
@@ -171,9 +177,9 @@ final class Closing {
     }
     if (machine.appliedPosition() <= store.last().getIndex()
         || replies.stream().anyMatch(ProbeReply::hasGoneOnFrom)) {
-      throw HistoryChanged.diverged("the shard's log ends before what it has applied");
+      throw setAside("the shard's log ends before what it has applied");
     }
-    close(0);
+    close();
     Manifest manifest =
         Manifest.newBuilder()
             .setPosition(Positions.of(floor.term(), applied))
@@ -188,18 +194,15 @@ final class Closing {
   /**
    * Stores that the shard may lack entries. The end of this log may be a rival of what the lost
    * replicas committed. If there is reason to think so, it is cut off and the replica restarts.
-   *
-   * @param laterTerm the last term in which something is known to have been committed
    */
-  void close(long laterTerm) throws IOException {
-    witnessedTerm = Math.max(witnessedTerm, laterTerm);
+  void close() throws IOException {
     if (context.isClosed()) {
       return;
     }
     log.error(
         "{} may lack saved entries, because a majority of its replicas lost their data", context);
     Position last = store.last();
-    long kept = lastBeyondDoubt(last, laterTerm);
+    long kept = lastBeyondDoubt();
     store.update(
         state -> {
           state.setMayHaveLostData(true).setClosedAt(last);
@@ -212,17 +215,39 @@ final class Closing {
     }
   }
 
-  private long lastBeyondDoubt(Position last, long laterTerm) {
+  /** Whether it would cut entries off that the witnesses may yet vouch for. */
+  boolean awaitsWitnesses() {
+    return !context.isClosed()
+        && context.lodgedWhileOpen().isEmpty()
+        && lastBeyondDoubt() < store.last().getIndex();
+  }
+
+  /** Notes first how much of the log may be given back. What a closed shard logs always may. */
+  private HistoryChanged setAside(String reason) throws IOException {
+    long trusted = context.isClosed() ? store.last().getIndex() : lastBeyondDoubt();
+    store.update(state -> state.setTrustedThrough(trusted));
+    return HistoryChanged.diverged(reason);
+  }
+
+  private Set<Position> witnessed() {
+    return Sets.union(
+        witnessedByOthers, Set.copyOf(context.lodgedWhileOpen().orElse(Map.of()).values()));
+  }
+
+  private long lastBeyondDoubt() {
+    Position last = store.last();
+    Set<Position> witnessed = witnessed();
+    boolean laterTerm = witnessed.stream().anyMatch(word -> word.getTerm() > last.getTerm());
     ReplicaState state = store.state();
     boolean sawTermEnd = state.getInDoubtAfter().getTerm() == last.getTerm();
-    if (context.group() == Groups.META || !(sawTermEnd || laterTerm > last.getTerm())) {
+    if (context.group() == Groups.META || !(sawTermEnd || laterTerm)) {
       return last.getIndex();
     }
     long kept =
         Math.max(
             context.applied(),
             Math.max(state.getTrustedThrough(), state.getInDoubtAfter().getIndex()));
-    for (Position word : context.lodged().orElse(Map.of()).values()) {
+    for (Position word : witnessed) {
       kept = word.getTerm() == last.getTerm() ? Math.max(kept, word.getIndex()) : kept;
     }
     for (LogRecord configuration : store.configurationsAfter(kept)) {

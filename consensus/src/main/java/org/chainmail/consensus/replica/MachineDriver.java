@@ -101,13 +101,7 @@ final class MachineDriver extends StateMachineAdapter {
   /** Before the machine can give a receipt, so that no copy of the disks lacks one unnoticed. */
   private void lodge(long term) {
     if (context.group() != Groups.META) {
-      NodeServices services = context.services();
-      services
-          .outside()
-          .lodge(
-              services.map().get().getFounding(),
-              context.group(),
-              Positions.of(term, Math.max(lastOffered, context.applied())));
+      context.lodge(Positions.of(term, Math.max(lastOffered, context.applied())));
     }
   }
 

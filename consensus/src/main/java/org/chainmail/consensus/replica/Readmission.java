@@ -101,7 +101,7 @@ final class Readmission {
   /** Needs no probes, because the process remembers what its disk has lost. */
   void inherit(Legacy legacy) throws IOException {
     if (legacy.floor.lost()) {
-      closing.close(0);
+      closing.close();
     }
     pledges.onConfirmed(Map.of(), legacy.shunned);
     adopt(legacy.floor);
@@ -218,13 +218,14 @@ final class Readmission {
       Round round, Floor found, Map<String, ProbeReply> replies, ReplicaContext.Task afterRound)
       throws IOException {
     if (isOpenShardsVoter(round.placement)
+        && !found.lost()
         && replies.entrySet().stream()
             .allMatch(
                 reply ->
                     reply.getValue().getServing()
                         || !round.placement.getVotersList().contains(reply.getKey()))
         && isExposed(found.position(), round)) {
-      closing.close(lastTermOf(round.committed));
+      closing.close();
       probe(afterRound); // Tells the others.
     }
   }
@@ -248,7 +249,16 @@ final class Readmission {
     if (found != null && serving) {
       closeIfResumedFromSnapshots(round, found, replies, afterRound);
     }
-    if (found == null || serving || !closing.mayJoin(replies.values())) {
+    if (found == null || serving) {
+      return;
+    }
+    // Only the witnesses know how much of this log the shard had committed before it closed.
+    awaitsWitnesses =
+        found.lost()
+            && isOpenShardsVoter(placement)
+            && own.getLast().getIndex() > 0
+            && committed.isEmpty();
+    if (awaitsWitnesses || !closing.mayJoin(replies.values())) {
       return;
     }
     boolean lost = found.lost();
@@ -265,7 +275,7 @@ final class Readmission {
     }
     if (lost && !round.probe.getMayHaveLostData()) {
       // The next round tells the others, before this replica helps any of them lead.
-      closing.close(lastTermOf(committed));
+      closing.close();
       return;
     }
     if (!confirmed()) {

@@ -2,6 +2,7 @@ package org.chainmail.consensus.replica;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.chainmail.consensus.peer.PeerRequest;
 import org.chainmail.consensus.peer.Placement;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.placement.Groups;
+import org.chainmail.consensus.storage.Positions;
 import org.chainmail.consensus.storage.ReplicaStore;
 import org.chainmail.consensus.storage.Snapshot;
 
@@ -21,6 +23,9 @@ final class ReplicaContext {
   interface Task {
     void run() throws IOException;
   }
+
+  /** A closed shard lodges under another number, so that how far the open one came stays known. */
+  private static final int CLOSED = 1 << 15;
 
   private final NodeServices services;
   private final int group;
@@ -71,9 +76,33 @@ final class ReplicaContext {
     return Groups.placement(services.map().get(), group);
   }
 
+  /** Blocks, as {@link OutsideRecord#lodge} does. */
+  void lodge(Position committed) {
+    int key = isClosed() ? CLOSED | group : group;
+    services.outside().lodge(services.map().get().getFounding(), key, committed);
+  }
+
   /** What each leader told the witnesses. Empty until they have all answered. */
   Optional<Map<String, Position>> lodged() {
-    return services.outside().lodged(services.map().get().getFounding(), group);
+    return lodgedWhileOpen()
+        .map(
+            open -> {
+              Map<String, Position> all = new HashMap<>(open);
+              lodgedUnder(CLOSED | group)
+                  .orElse(Map.of())
+                  .forEach((node, position) -> all.merge(node, position, Positions::max));
+              return all;
+            });
+  }
+
+  Optional<Map<String, Position>> lodgedWhileOpen() {
+    return lodgedUnder(group);
+  }
+
+  private Optional<Map<String, Position>> lodgedUnder(int key) {
+    return group == Groups.META
+        ? Optional.of(Map.of())
+        : services.outside().lodged(services.map().get().getFounding(), key);
   }
 
   LoadMeter load() {

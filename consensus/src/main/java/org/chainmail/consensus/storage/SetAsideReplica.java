@@ -1,11 +1,14 @@
 package org.chainmail.consensus.storage;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.chainmail.consensus.peer.Manifest;
 
@@ -28,6 +31,18 @@ public record SetAsideReplica(Path folder) {
     return all;
   }
 
+  /** Changes for as long as an operator is copying a backup here. Reading it changes nothing. */
+  public Map<Path, Long> fileSizes() {
+    Map<Path, Long> sizes = new HashMap<>();
+    for (String part : List.of(ReplicaStore.LOG, ReplicaStore.SNAPSHOTS)) {
+      for (File file :
+          com.google.common.io.Files.fileTraverser().breadthFirst(folder.resolve(part).toFile())) {
+        sizes.put(file.toPath(), file.length());
+      }
+    }
+    return sizes;
+  }
+
   /** A backup has none. */
   public Optional<Path> machine() {
     return Optional.of(folder.resolve(ReplicaStore.MACHINE)).filter(Files::isDirectory);
@@ -35,7 +50,11 @@ public record SetAsideReplica(Path folder) {
 
   /** An empty place in which to rebuild a machine. */
   public Path newScratch() throws IOException {
-    Path scratch = folder.resolve("rebuilt");
+    return emptied("rebuilt");
+  }
+
+  private Path emptied(String name) throws IOException {
+    Path scratch = folder.resolve(name);
     Disk.delete(scratch);
     return scratch;
   }
@@ -62,8 +81,12 @@ public record SetAsideReplica(Path folder) {
     if (applied < snapshot.getLastCommand() || through <= applied) {
       return;
     }
-    try (var log =
-        SegmentLog.open(folder.resolve(ReplicaStore.LOG), start, SegmentLog.SEGMENT_BYTES)) {
+    Path copy = emptied("replayed"); // Opening a log cuts off a record that is only half there.
+    Disk.createFolder(copy);
+    for (Path file : Disk.list(folder.resolve(ReplicaStore.LOG))) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    try (var log = SegmentLog.open(copy, start, SegmentLog.SEGMENT_BYTES)) {
       long last = Math.min(through, log.last().getIndex());
       for (long index = Math.max(applied, start) + 1; index <= last; index++) {
         LogRecord record = log.read(index);
@@ -74,6 +97,8 @@ public record SetAsideReplica(Path folder) {
           machine.apply(index, record.payload().slice());
         }
       }
+    } finally {
+      Disk.delete(copy);
     }
   }
 }

@@ -54,12 +54,17 @@ class SetAsideReplicaTest {
     for (Server node : cluster.nodes()) {
       Disks.delete(node.dataDir().resolve(shard));
     }
-    Disks.copy(backup.resolve(shard), holder.dataDir().resolve(shard + ".damaged"));
+    Path copy = Files.createDirectories(holder.dataDir().resolve(shard + ".damaged"));
 
     cluster.start(cluster.nodes());
     await()
         .atMost(Hospital.PATIENCE)
         .until(() -> Files.readString(holder.log()).contains("has been given"));
+    // The node has read the folder before the copy has brought anything.
+    Files.move(backup.resolve(shard).resolve("log"), copy.resolve("log"));
+    await()
+        .atMost(Hospital.PATIENCE)
+        .until(() -> Files.readString(holder.log()).matches("(?s).*has been given [1-9].*"));
 
     Device again = hospital.open(anns, new MemoryStore());
     await()

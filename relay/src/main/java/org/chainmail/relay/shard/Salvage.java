@@ -1,5 +1,6 @@
 package org.chainmail.relay.shard;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ final class Salvage {
   /** For each replica that has been read: the conversations that wait for a damaged entry. */
   private final Map<SetAsideReplica, Map<ConversationId, Long>> stuck = new HashMap<>();
 
+  private final Map<SetAsideReplica, Map<Path, Long>> lastSeen = new HashMap<>();
   private final BlockingQueue<Long> taken = new LinkedBlockingQueue<>();
   private final List<Operation> batch = new ArrayList<>();
   private long batchBytes;
@@ -48,6 +50,11 @@ final class Salvage {
   void step(List<SetAsideReplica> replicas, ChainStore live) {
     try {
       for (SetAsideReplica replica : replicas) {
+        Map<Path, Long> files = replica.fileSizes();
+        if (!files.equals(lastSeen.put(replica, files))) {
+          stuck.remove(replica); // It may still be being copied.
+          continue;
+        }
         Map<ConversationId, Long> waiting = stuck.get(replica);
         if (waiting == null
             || waiting.entrySet().stream()

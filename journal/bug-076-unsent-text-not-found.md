@@ -6,6 +6,8 @@
 
 **Cause and fix.** After a restore it was kept under the old part's id, and the outbox now covers every part. See [the page and the parts of a ward](bug-074-page-stays-on-old-part.md).
 
-**Still open.** After a change of spare key it is sealed to a key that the PC never sees again.
+**After a change of spare key** it is sealed to a key that can no longer sign in. That key still opens it, so what it opens now waits in memory for the same user's next sign-in, and the locked screen says to give the old key first.
 
-**Test.** None shows the first case at a shared PC.
+**Still open.** Someone who no longer has the old key cannot get the text. The PC is locked while the key changes, so nothing can seal it again. A copy that the authority could open would break the promise that no server reads a message.
+
+**Test.** `SharedPcTest.whatHadNoReceiptComesBackIfTheOldPhraseIsGivenBeforeTheNew`. None shows the case of a restore at a shared PC.

@@ -92,7 +92,8 @@ const unsentWarning = (count) =>
   html`<p class="panel caution" role="status">
     <span>
       <b>${counted(count, "message")} written here may not have been sent.</b> Whoever wrote
-      ${count === 1 ? "it" : "one"} will find it on signing in here again.
+      ${count === 1 ? "it" : "one"} will find it on signing in here again. If your spare key has
+      changed since, give the old one first.
     </span>
   </p>`;
 

@@ -38,4 +38,29 @@ class KeyedThrottleTest {
     assertThat(story)
         .containsExactly("0 ms", "first", "50 ms", "busy ward", "50 ms", "quiet chat", "50 ms");
   }
+
+  @Test
+  void aFlushStartsAllThatWaitAndEndsWithTheLast() {
+    List<String> story = new ArrayList<>();
+    Queue<Runnable> timers = new ArrayDeque<>();
+    Queue<Runnable> underWay = new ArrayDeque<>();
+    KeyedThrottle<String> pacer =
+        new KeyedThrottle<>(
+            (_, work) -> timers.add(work),
+            Duration.ofSeconds(5),
+            (key, onDone) -> {
+              story.add(key);
+              underWay.add(onDone);
+            });
+    List.of("ward", "chat", "ward 2").forEach(pacer::request);
+    timers.remove().run();
+
+    pacer.flush(() -> story.add("flushed"));
+    underWay.remove().run();
+    underWay.remove().run();
+    assertThat(story).containsExactly("ward", "chat", "ward 2");
+
+    underWay.remove().run();
+    assertThat(story).endsWith("flushed");
+  }
 }

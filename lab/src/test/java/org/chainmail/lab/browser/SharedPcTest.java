@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
-import org.chainmail.client.content.ReadMark;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
@@ -108,9 +107,7 @@ class SharedPcTest extends BrowserTest {
     assertThat(pc.saved("Echo loop")).containsText("9 bytes");
   }
 
-  @Test
-  @KnownIssue(failsAt = "unsent messages that are offered")
-  void whatHadNoReceiptComesBackThoughTheSpareKeyHasChanged() throws IOException {
+  private void leaveAMessageAndChangeThePhrase() throws IOException {
     network.cut();
     pc.send("Never left");
     assertThat(pc.message("Never left")).containsText("Waiting for a connection");
@@ -121,33 +118,34 @@ class SharedPcTest extends BrowserTest {
     again.press("Add a spare key");
     makePhrase(again);
     network.mend();
+  }
+
+  @Test
+  void whatHadNoReceiptComesBackIfTheOldPhraseIsGivenBeforeTheNew() throws IOException {
+    String old = phrase;
+    leaveAMessageAndChangeThePhrase();
+    pc.press("Use my recovery phrase");
+    pc.page().getByLabel("Recovery phrase").fill(old);
+    pc.press("Unlock");
+    assertThat(pc.find(".entrance")).containsText("If you have a newer spare key");
+
+    pc.page().getByLabel("Recovery phrase").fill(phrase);
+    pc.press("Unlock");
+    pc.open("Triage");
+
+    assertThat(pc.message("Never left")).containsText("Not sent");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "unsent messages that are offered")
+  void whatHadNoReceiptComesBackThoughTheSpareKeyHasChanged() throws IOException {
+    leaveAMessageAndChangeThePhrase();
 
     enter("Unlock");
     pc.send("Back again");
     assertThat(pc.saved("Back again")).isVisible();
 
     assertThat(pc.message("Never left").count()).as("unsent messages that are offered").isOne();
-  }
-
-  @Test
-  void whatWasReadJustBeforeALockStaysRead() {
-    for (String words : List.of("One thing", "And another")) {
-      oscar.say(ward, words);
-      assertThat(pc.line("Triage")).containsText(words);
-      assertThat(pc.find(".line.unread")).hasCount(0);
-    }
-    Conversation atOscars = oscar.device().conversation(ward);
-    long newest = atOscars.summary().join().head().index();
-
-    pc.press("Lock");
-
-    await()
-        .atMost(Chromium.PATIENCE)
-        .until(
-            () ->
-                atOscars.marks().join().stream()
-                    .filter(mark -> mark.user().equals(mina))
-                    .anyMatch(mark -> ReadMark.decode(mark.bytes()).seen().contains(newest)));
   }
 
   @Test

@@ -41,6 +41,7 @@ final class Entrance {
   private @Nullable BrowserHost host;
   private @Nullable PageService page;
   private boolean joining;
+  private final StrandedStays stranded = new StrandedStays();
   private boolean askingIfRevoked;
 
   /** {@code kept} is null if this browser has no storage yet. */
@@ -168,7 +169,7 @@ final class Entrance {
               joining = false;
               refuse(reply, why);
             });
-    Consumer<Site> signIn = SharedPc.signIn(request.json(), outcome);
+    Consumer<Site> signIn = SharedPc.signIn(request.json(), stranded, outcome);
     beginJoining();
     Site.fetch(browser, outcome.after(signIn));
   }

@@ -61,7 +61,7 @@ final class SharedPc {
   }
 
   /** Unlocks the user's newest stay here, if there is one and no invitation. */
-  static Consumer<Site> signIn(Fields asked, Callback<SharedPc> result) {
+  static Consumer<Site> signIn(Fields asked, StrandedStays stranded, Callback<SharedPc> result) {
     SpareKey key = SpareKeyRoutes.keyIn(asked);
     String invitation = asked.text("invitation");
     List<Stay.Unlocked> earlier =
@@ -78,16 +78,22 @@ final class SharedPc {
     byte[] seed = new byte[Ed25519.KEY_BYTES];
     new SecureRandom().nextBytes(seed);
     SigningIn signingIn = new SigningIn(key, new SigningKey(Ed25519.portable(), seed));
+    Callback<SharedPc> explained =
+        Callback.of(result::accept, why -> result.fail(stranded.onRefused(earlier, why)));
     Consumer<Site> ask =
         site ->
             GuestCall.askAs(
                 asker,
                 site,
                 signingIn.request(invitation),
-                result.from(
-                    reply ->
-                        new SharedPc(
-                            site, signingIn.accept(reply.getSignedIn(), site.trust()), earlier)));
+                explained.from(
+                    reply -> {
+                      Stay stay = signingIn.accept(reply.getSignedIn(), site.trust());
+                      return new SharedPc(
+                          site,
+                          stay,
+                          stranded.before(earlier, stay.signer().certificate().subject()));
+                    }));
     if (!asked.flag("isNew")) {
       return ask;
     }

@@ -13,8 +13,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Item;
 import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.directory.AuthorityClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,7 +125,15 @@ class SharedPcTest extends BrowserTest {
   @Test
   void whatHadNoReceiptComesBackIfTheOldPhraseIsGivenBeforeTheNew() throws IOException {
     String old = phrase;
-    leaveAMessageAndChangeThePhrase();
+    try (AuthorityClient authority = hospital.authority()) {
+      Certificate oldKey =
+          authority.certificates(mina).stream()
+              .filter(Certificate::isSpareKey)
+              .findAny()
+              .orElseThrow();
+      leaveAMessageAndChangeThePhrase();
+      authority.revoke(mina, oldKey.id());
+    }
     pc.press("Use my recovery phrase");
     pc.page().getByLabel("Recovery phrase").fill(old);
     pc.press("Unlock");

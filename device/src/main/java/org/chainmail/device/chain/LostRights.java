@@ -12,6 +12,7 @@ import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.Rota;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 
@@ -102,6 +103,11 @@ public final class LostRights {
       if (step.warrant().orElse(null) instanceof Warrant.Vacancy) {
         // A vacancy that was made on purpose lets its maker choose the heir.
         step.promoted().forEach(seized ? demoted::add : demoted::remove);
+      } else if (step.warrant().orElse(null) instanceof Rota rota
+          && !intruders.contains(rota.role())
+          && doubtedRole.isEmpty()) {
+        // The seat is the authority's gift, and would be given again after every removal.
+        step.admitted().forEach(intruders::remove);
       } else if (step.needsAdmin()
           && (!isEntitled(step.sender())
               || chain.old().access().revoked().contains(step.device()))) {

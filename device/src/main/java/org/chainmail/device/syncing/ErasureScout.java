@@ -33,6 +33,7 @@ public final class ErasureScout {
   private final Intake intake;
   private final Backfill backfill;
   private final long erased;
+  private final long headAtFirst;
   private final Lookahead ahead;
   private final Set<UserId> adminsAhead = new HashSet<>();
   private boolean reading;
@@ -52,6 +53,7 @@ public final class ErasureScout {
     this.intake = intake;
     this.backfill = backfill;
     erased = intake.unexplainedErasure();
+    headAtFirst = gap.hinted();
     ahead = new Lookahead(state.view().chain(), state::hashAt);
   }
 
@@ -121,7 +123,8 @@ public final class ErasureScout {
       return;
     }
     if (readsAll() || ahead.state().head().index() < erased) {
-      if (!gap.isClosed() && !state.isRestored()) {
+      // A chain that has shrunk may be the first sign of a restore.
+      if (!gap.isClosed() && !state.isRestored() && ahead.state().head().index() >= headAtFirst) {
         throw new BrokenChain(erased, Fault.MISSING_BODY);
       }
       reading = true;

@@ -23,7 +23,10 @@ import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Kind;
 import org.chainmail.wire.relay.Delivery;
+import org.chainmail.wire.relay.RelayFrame;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a device still holds goes back to a restored relay. */
 class HandBackTest extends DisasterWard {
@@ -190,8 +193,9 @@ class HandBackTest extends DisasterWard {
     return isMessage ? List.of() : List.of(frame);
   }
 
-  @Test
-  void aRestoreThatTakesAnOrderToEraseInMidReadRaisesNoAlarm() {
+  @ParameterizedTest(name = "the gateway knows that the shard is closed: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRestoreThatTakesAnOrderToEraseInMidReadRaisesNoAlarm(boolean known) {
     suspend(nurse, sister);
     send(doctor, "give dose");
     List<Long> backup = relay.backUp();
@@ -208,11 +212,19 @@ class HandBackTest extends DisasterWard {
 
     relay.nodes().forEach(node -> node.machine().kill());
     settle();
-    nurse.setLie(ServerRole.RELAY, List::of);
+    nurse.setLie(ServerRole.RELAY, known ? List::of : HandBackTest::withNoShardClosed);
     loseAllSince(backup);
 
     assertThat(wordsOn(nurse)).containsExactly("give dose");
     assertThat(summaryOn(nurse, ward).status().alarms()).isEmpty();
+  }
+
+  private static List<byte[]> withNoShardClosed(byte[] frame) {
+    RelayFrame.Builder told = Lie.parse(frame).toBuilder();
+    if (told.hasWelcome()) {
+      told.getWelcomeBuilder().clearClosedShards();
+    }
+    return List.of(told.build().toByteArray());
   }
 
   private Hash sendScan(SimulatedDevice sender) {

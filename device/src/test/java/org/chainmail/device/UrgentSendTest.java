@@ -50,6 +50,16 @@ class UrgentSendTest {
   }
 
   @Test
+  void oneThatWasStillHeldWhenTheSignalWentIsKnownNotToHaveLeft() {
+    SendId send = sendUrgent();
+    doctor.cutOff();
+
+    ward.pass(Duration.ofMinutes(3));
+
+    assertThat(doctor.outcomes.get(send)).isEqualTo(new Outcome.Refused(Refusal.EXPIRED));
+  }
+
+  @Test
   void aRefusalDisarmsItAndWakesNobody() throws IOException {
     ward.relay.loses = DeviceFrame::hasAppend;
     SendId send = sendUrgent();

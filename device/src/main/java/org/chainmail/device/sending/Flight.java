@@ -83,6 +83,11 @@ final class Flight {
     }
   }
 
+  /** Whether it has yet to leave for the first time. */
+  boolean isHeld() {
+    return signed == null;
+  }
+
   private boolean hasJustLost() {
     return transmissions == 1
         && unanswered

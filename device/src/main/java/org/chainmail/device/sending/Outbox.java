@@ -256,11 +256,11 @@ public final class Outbox {
     }
   }
 
-  /** The relay's word refuses nothing that has left the device: a void on the chain does. */
+  /** The relay's word refuses nothing: a void on the chain does. */
   private void stopPosts(Predicate<Outgoing> which, Refusal why) {
     for (Outgoing send : store.pending(state.id(), Integer.MAX_VALUE)) {
       if (isPost(send) && which.test(send)) {
-        outcomes.stop(send, why);
+        outcomes.stopByVoid(send, why);
       }
     }
     mustReview = true;
@@ -295,6 +295,12 @@ public final class Outbox {
     }
     if (flight != null && state.view().chain().lastSeq(state.device()) >= flight.run.firstSeq()) {
       conclude(flight);
+    }
+    if (flight != null
+        && flight.isHeld()
+        && (!state.relay().isOnline() || gap.isClosed() || state.isRestored())) {
+      flight.run.sends.forEach(outcomes::takeBack);
+      flight = null;
     }
     if (isShardMissing() || hasLostToRival()) {
       return;

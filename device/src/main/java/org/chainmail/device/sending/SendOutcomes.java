@@ -133,10 +133,32 @@ final class SendOutcomes {
     if (isFounding(send)) {
       return false; // There is no chain yet on which to void it.
     }
-    store.put(send.stoppedFor(why));
-    state.markChanged();
-    task.soon();
+    stopByVoid(send, why);
     return true;
+  }
+
+  void stopByVoid(Outgoing send, Refusal why) {
+    if (send.stopReason() == null) {
+      store.put(send.stoppedFor(why));
+      state.markChanged();
+      task.soon();
+    }
+  }
+
+  /**
+   * For a message as it was before a run that never left was sealed, so that a restore does not
+   * make its fate unknown. Not if another process has sealed it too.
+   */
+  void takeBack(Outgoing unsealed) {
+    Outgoing now = store.outgoing(unsealed.id());
+    if (now != null
+        && now.isPending()
+        && now.conversation().equals(state.id())
+        && now.intent() instanceof Outgoing.Post sealed
+        && unsealed.intent() instanceof Outgoing.Post post
+        && sealed.bodies().size() == post.bodies().size() + 1) {
+      store.put(unsealed.stoppedFor(now.stopReason()));
+    }
   }
 
   /**

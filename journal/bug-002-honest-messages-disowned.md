@@ -19,10 +19,15 @@ The first form also asked only about the first 16 devices until they were dated,
 
 At first every node answered the witness. The simulation then showed a relay that was cut off from the authority vouching for a thief's message to a witness that asked late. Only a node that knows of the revocation answers now.
 
-**Test.** `RevocationDatingTest`.
+**A second round.** An independent check by a model revoked a phone while the relay was down, and no node answered in the 8 s. Waiting for the first node's word would have let a lying relay put a revocation off
+by playing dead. Reporting on the receipt would race with the phone's end. So a device pledges each head that it signs to the witness as the append leaves (`Pledges`).
+A witness that lost its disk lost its datings. It now signs them and leaves them with the nodes (`DatingCopies`), which can withhold one but not move it. They were also not synced, so a power cut had a revocation dated again, later. At first a pledge still counted in the 8 s after the revocation, and a dating that a crash had cut short was begun again. The simulation showed a thief's message standing, and both went.
+
+**Test.** `RevocationDatingTest`, `UnwitnessedLastEntriesTest` and `TurnoverTest`.
 
 **Cost.** New fields between devices, witnesses and nodes, and a second connection from each node to each witness. The witness stores a few heads for each revocation and conversation.
 A device that meets such entries waits for one answer, or up to 5 s for a silent witness. A lying relay can put a revocation off by 8 s, and by the length of a witness's outage, up to an hour.
+Each signing of a run sends the witness a small frame, at most four a second after a burst of eight, and the witness keeps one record for each device and conversation in which it writes.
 
-**Left.** Without the witness's record the old rule applies: for revocations from before this release, after the witness has lost its disk, and where a member's doubt was on the chain before a witness
-that had been down heard of the revocation. An heir who follows a real thief's removal still needs a new conversation.
+**Left.** Without the witness's record the old rule applies: for revocations from before this release, where the witness was without its disk at the revocation, and where a member's doubt was on the chain before a witness
+that had been down heard of the revocation.

@@ -16,6 +16,8 @@
 
 **Test.** `PromiseTest` has a doctored record for each.
 
-**Left.** `AdversaryTest`'s `Secrets` still excuses what a former member or admin can do on a branch of her own. Those are known issues, and `ModifiedMemberTest` and `UndatedRevocationTest` show the vouching and the undated addition.
+`AdversaryTest`'s `Secrets` excused any thief's addition that only new devices saw. It now does so only where the witness answered that it could not date the revocation, as it does in half of the seeds.
+
+**Left.** `Secrets` still excuses what a former member or admin can do on a branch from before her removal, where the relay and the witness both lie and no device can know better.
 
 **Cost.** None to the product.

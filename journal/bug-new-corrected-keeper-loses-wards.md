@@ -11,5 +11,5 @@ The same lost the keys if it slept through its successor's tenure, or if the suc
 
 **Test.** Four tests of keepers in `LostPhonesTest`. Three failed before the fix, and the fourth guards the new wait.
 
-**Cost.** Each former keeper's device makes one grant for each conversation under each new policy. Its chain ends at its removal, so only the relay checks that the keeper has been seated. A lying relay could
+**Cost.** Each former keeper's device makes one grant for each conversation under each new policy. Its chain ends at its removal, so it asks the relay whether the keeper has been seated. (It first just sent the keys, and the simulation caught one leaving for a keeper who never was.) In a part from before a restore it gives only to the keeper that replaced it. A lying relay could
 so let the keeper whom the authority names read what the last one could, before members see the new name. A ward whose staff have all left may wait up to 15 minutes after a late keeper enrols.

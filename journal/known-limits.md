@@ -46,7 +46,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A second restore can lead to two successors | [**Fixed**](bug-029-second-restore-two-successors.md) |
 | Devices may differ on a restored conversation's old title and disowned entries | *Not done.* Claims cannot be settled on a closed chain, and would have to be posted in the successor |
 | A hold that is handed back after an erasure cannot undo it, and new devices then report a broken link | The loss is inherent, as nothing that could be reached knew of the hold. Sparing new devices the false alarm is *not done*: they would have to judge the order against the chain as the relay had it then |
-| An heir who follows a thief's removal cannot be confirmed | *Not done.* The operator could sign a warrant for one conversation, at the price of learning of it |
+| An heir who follows a thief's removal cannot be confirmed, if no ousted admin is still at the hospital | *Not done.* The operator could sign a warrant for one conversation, at the price of learning of it |
 | The authority's key cannot be replaced | [*Not done.*](bug-060-authority-key-cannot-be-replaced.md) Nothing that a device trusts can tell the hospital from the key's thief |
 
 ## What leaks
@@ -65,9 +65,9 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A shared PC has the spare key's decryption secret in memory | *Not done.* The user's phone could hand over its epoch keys instead, but would be needed at every unlocking. [That entry](spare-keys.md#what-is-not-met) has four designs |
 | A copy of a browser's profile is the device, and so is a stolen disk with no passphrase | Inherent for a device that opens unattended and offline, where the platform offers no key that is bound to hardware. A passkey at each start, or the desktop's keychain, is *not done* |
 | There is no forward secrecy, and a newcomer reads all history | Inherent in the product, which gives a new phone and a new nurse the ward's history |
-| A revocation can be hidden for up to 24 hours if relay and witness both lie | Inherent. It cannot be told from an outage of the authority, and a shorter time stops the hospital's chat sooner |
-| A revoked device's late addition stands if only new devices see it | [**Fixed**](bug-049-late-addition-seen-by-new-devices.md) while the witness is up |
-| A modified device can seat a former keeper, or pass over two heirs | Inherent in effect: that member could pass the history on anyway, and an heir already reads it |
+| A revocation can be hidden for up to 24 hours if relay and witness both lie, and the authority is out of reach | Inherent. It cannot be told from an outage of the authority, and a shorter time stops the hospital's chat sooner |
+| A revoked device's late addition stands if only new devices see it | [**Fixed**](bug-049-late-addition-seen-by-new-devices.md), unless the witness answers that it cannot date it |
+| A modified device can seat a former keeper, who gets no key, or pass over two heirs | Inherent in effect: that member could pass the history on anyway, and an heir already reads it |
 | The relay sees who talks to whom, and messages' lengths. A receipt lets its holder follow heads at the witness | The first is inherent in a relay that checks the chain's rules. Padding is *not done*, as devices that are not upgraded could not read a padded body. Neither is a proof of membership at the witness |
 | The authority, the provider, an unused invitation and the page's host can each let someone in | Inherent. Somebody must say who is who, and a browser runs what it is served. The user's other devices give notice |
 

@@ -78,7 +78,7 @@ class Cutoffs:
             upheld = self._upholds(step)
             match step.action:
                 case Members(warrant=Vacancy()):
-                    self._unconfirmed_admins.update(set(step.promoted) - self._ousted if heirs_in_doubt else [])
+                    self._unconfirmed_admins.update(step.promoted if heirs_in_doubt else [])
                 case Members() as change:
                     if upheld:
                         heirs_in_doubt &= not _shows_an_admin(step.sender, change)

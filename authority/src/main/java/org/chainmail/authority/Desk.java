@@ -140,6 +140,7 @@ final class Desk {
       case REDEEM,
           TIME,
           REVOCATION_OF,
+          REVOCATIONS_FROM,
           START_SIGN_IN,
           FINISH_SIGN_IN,
           START_SIGN_OUT,

@@ -25,6 +25,7 @@ import org.chainmail.wire.authority.SharedPcSignIn;
 import org.chainmail.wire.authority.SignedIn;
 import org.chainmail.wire.authority.SiteSettings;
 import org.chainmail.wire.directory.Staff;
+import org.chainmail.wire.relay.Lookup;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +92,7 @@ final class DeviceDesk implements AutoCloseable {
     boolean signedIn = peer.signIn().isPresent();
     return peer.role() == Role.DEVICE
         && switch (request.getKindCase()) {
-          case WAKE, KEEP_HEADS -> true;
+          case WAKE, KEEP_HEADS, REVOCATIONS_FROM -> true;
           case SHARED_PC -> signedIn;
           case PUSH_SUBSCRIPTION -> !signedIn;
           default -> false;
@@ -116,6 +117,17 @@ final class DeviceDesk implements AutoCloseable {
     switch (request.getKindCase()) {
       case SHARED_PC -> {
         return AuthorityReply.newBuilder().setSignedIn(signIn(request.getSharedPc(), device));
+      }
+      case REVOCATIONS_FROM -> {
+        return AuthorityReply.newBuilder()
+            .setRevocationList(
+                Protos.revocationList(
+                    authority
+                        .directory()
+                        .lookup(
+                            Lookup.newBuilder()
+                                .setRevocationsFrom(request.getRevocationsFrom())
+                                .build())));
       }
       case WAKE -> waker.wake(device.subject(), request.getWake());
       case PUSH_SUBSCRIPTION -> subscribe(device, request.getPushSubscription());

@@ -119,7 +119,13 @@ final class DeviceParts {
     decrees.onLost(() -> lostRevocations.get().onDecreesLost());
     revocationWatch =
         new RevocationWatch(
-            steps, revocations, directory, clock, setup.oldestRevocations(), events);
+            steps,
+            revocations,
+            directory,
+            this::askAuthority,
+            clock,
+            setup.oldestRevocations(),
+            events);
     Verifier verifier =
         new Verifier(setup.trust(), steps, revocations, relay, requests, listeners, this::onFork);
     findings =
@@ -176,7 +182,8 @@ final class DeviceParts {
             requests,
             listeners,
             () -> revocations.news(clock.nowMillis()),
-            id -> decrees.notice(id).isPresent());
+            id -> decrees.notice(id).isPresent(),
+            findings.heads().rounds().pledges()::add);
     Foreground foreground = new Foreground(steps, requests, conversations::reviewAll);
     services =
         new DeviceServices(

@@ -11,6 +11,8 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.MalformedException;
+import org.chainmail.wire.authority.RevocationList;
+import org.chainmail.wire.relay.Directory;
 import org.chainmail.wire.relay.RoleDuty;
 
 /** Converts between protocol values and the byte fields of frames. */
@@ -68,6 +70,13 @@ public final class Protos {
       entries.add(Entry.decode(conversation, entry.toByteArray()));
     }
     return entries;
+  }
+
+  public static RevocationList revocationList(Directory directory) {
+    return RevocationList.newBuilder()
+        .addAllRevocations(directory.getRevocationsList())
+        .setHead(directory.getRevocationHead())
+        .build();
   }
 
   public static RoleDuty duty(Duty duty) {

@@ -38,6 +38,7 @@ public enum Purpose {
   KEPT_HEADS,
   LOCKED,
   READ_MARK,
+  DATING,
   LODGED_POSITIONS;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never handed out.

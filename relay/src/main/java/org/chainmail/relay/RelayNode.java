@@ -7,6 +7,8 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.chainmail.consensus.Cluster;
@@ -24,6 +26,7 @@ import org.chainmail.relay.space.Budgets;
 import org.chainmail.relay.space.DataDisk;
 import org.chainmail.relay.store.Tuning;
 import org.chainmail.relay.timing.Timings;
+import org.chainmail.storage.DiskFolder;
 import org.chainmail.wire.directory.DirectoryMirror;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.monitor.Monitor;
@@ -116,7 +119,7 @@ public final class RelayNode implements AutoCloseable {
     parts.register(cluster::close);
     cluster.start(shards, new Switchboard(gate, shards, failure::complete));
 
-    tellWitnesses(identity, mirror, shards);
+    tellWitnesses(identity, mirror, shards, config.data().resolve("datings"));
 
     InetSocketAddress address = Transport.address(config.listen(), config.devicePort());
     parts.register(
@@ -129,7 +132,8 @@ public final class RelayNode implements AutoCloseable {
     LOG.info("Node {} listens for devices at {}", identity.name(), address);
   }
 
-  private void tellWitnesses(Identity identity, DirectoryMirror mirror, Shards shards) {
+  private void tellWitnesses(Identity identity, DirectoryMirror mirror, Shards shards, Path datings)
+      throws IOException {
     EventLoopGroup loop = Transport.newGroup("last-heads", 1);
     parts.register(() -> Transport.shutDown(loop));
     WebSocketClient client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
@@ -137,7 +141,8 @@ public final class RelayNode implements AutoCloseable {
             loop.next(),
             (address, open) -> client.connect(address, identity.signer(), Route.DIRECT, open),
             mirror.directory(),
-            shards::headsFor)
+            shards::headsFor,
+            new DiskFolder(Files.createDirectories(datings)))
         .start(mirror::witnesses);
   }
 

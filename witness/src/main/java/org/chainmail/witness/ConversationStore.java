@@ -74,6 +74,11 @@ final class ConversationStore implements AutoCloseable {
     return facts;
   }
 
+  /** The next {@link #cut} will outlast a loss of power. */
+  void syncNext() {
+    mustSync = true;
+  }
+
   Certificates certificates() {
     return certificates;
   }
@@ -197,6 +202,10 @@ final class ConversationStore implements AutoCloseable {
 
   void putFollower(UserId user, ConversationId conversation) {
     putFact(followerKey(user, conversation), Changes.NOTHING);
+  }
+
+  boolean hasFollower(UserId user, ConversationId conversation) {
+    return facts.get(RECORDS, followerKey(user, conversation)) != null;
   }
 
   /** The first conversations in which the user has a seat, of those wanted. */

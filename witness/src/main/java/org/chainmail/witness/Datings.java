@@ -1,7 +1,7 @@
 package org.chainmail.witness;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,43 +13,48 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.chainmail.frames.Protos;
+import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Head;
+import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Revocation;
 import org.chainmail.protocol.RevocationHead;
+import org.chainmail.protocol.Signer;
+import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
 import org.chainmail.storage.Changes;
-import org.chainmail.storage.Records;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.witness.Dating;
 import org.chainmail.wire.witness.LastHeads;
 import org.chainmail.wire.witness.Lodgements;
+import org.chainmail.wire.witness.Pledge;
 
 /**
  * Records the heads that a user's conversations have when one of her devices is revoked. A hash
- * commits to all before it, so no entry that is made later can pass for one that was in time. The
- * relay is asked too, since a phone may be lost before it has reported. For the owner's thread.
+ * commits to all before it, so no entry that is made later can pass for one that was in time. A
+ * phone may be lost before it has reported, so what it pledged counts, and the relay is asked too.
+ * For the owner's thread.
  */
 final class Datings {
   /** For the nodes to answer. It is also how far a lying one can put a revocation off. */
   private static final Duration OPEN_FOR = Duration.ofSeconds(8);
 
-  private static final int HEAD = 'v'; // conversation, device, source -> head
-  private static final byte[] PROGRESS = {
-    'V'
-  }; // -> the size and the date of the list, as last seen
+  /** Its value is the size and the date of the last list whose datings are all finished. */
+  private static final byte[] PROGRESS = {'V'};
+
   private static final int REVOCATIONS_PER_FRAME = 256;
 
   private record Progress(long size, long issuedAtMillis) {}
 
-  private record Open(Revocation revocation, long untilNanos) {}
+  private record Open(
+      Revocation revocation, Progress before, long untilNanos, Set<ConversationId> conversations) {}
 
   private final ConversationStore store;
-  private final Records facts;
+  private final DatedHeads heads;
+  private final DatingCopies copies;
   private final DirectoryState directory;
   private final WitnessConfig config;
   private final LongSupplier nanoTime;
@@ -66,46 +71,64 @@ final class Datings {
       ConversationStore store,
       DirectoryState directory,
       WitnessConfig config,
+      Signer signer,
+      Trust trust,
       LongSupplier nanoTime) {
     this.store = store;
     this.directory = directory;
     this.config = config;
     this.nanoTime = nanoTime;
-    facts = store.facts();
+    heads = new DatedHeads(store);
+    copies = new DatingCopies(heads, directory, signer, trust, nanoTime);
     seen =
-        Optional.ofNullable(facts.get(WitnessTuning.RECORDS, PROGRESS))
+        Optional.ofNullable(store.facts().get(WitnessTuning.RECORDS, PROGRESS))
             .map(it -> Decoder.whole(it, "progress", in -> new Progress(in.u64(), in.u64())));
   }
 
   /** Call often, and before taking any report. True if it wrote anything. */
   boolean review() {
-    if (!open.isEmpty()) {
-      open.values().removeIf(each -> each.untilNanos - nanoTime.getAsLong() <= 0);
-    }
+    boolean finished = !open.isEmpty() && open.values().removeIf(this::finishIfDue);
     Optional<Progress> now =
         directory.head().map(it -> new Progress(it.size(), it.issuedAtMillis()));
-    if (now.isEmpty() || now.equals(seen)) {
-      return false;
+    boolean moved = now.isPresent() && !now.equals(seen);
+    if (moved) {
+      // Like a member's device, it vouches for nothing on a list that had expired.
+      seen.filter(last -> now.get().size > last.size)
+          .filter(
+              last ->
+                  now.get().issuedAtMillis - last.issuedAtMillis
+                      <= RevocationHead.LIFETIME.toMillis())
+          .ifPresent(last -> date(last, now.get().size));
+      seen = now;
     }
-    // Like a member's device, it vouches for nothing on a list that had expired.
-    seen.filter(last -> now.get().size > last.size)
-        .filter(
-            last ->
-                now.get().issuedAtMillis - last.issuedAtMillis
-                    <= RevocationHead.LIFETIME.toMillis())
-        .ifPresent(last -> date(last.size, now.get().size));
-    seen = now;
-    put(PROGRESS, new Encoder().u64(now.get().size).u64(now.get().issuedAtMillis).toBytes());
-    return true;
+    if (moved || finished) {
+      open.values().stream().map(Open::before).findFirst().or(() -> seen).ifPresent(this::save);
+    }
+    return moved || finished;
   }
 
-  private void date(long from, long size) {
-    long position = Math.min(from, listedThrough);
+  private boolean finishIfDue(Open dating) {
+    boolean due = dating.untilNanos - nanoTime.getAsLong() <= 0;
+    if (due) {
+      copies.leave(dating.revocation.certificate(), dating.conversations);
+    }
+    return due;
+  }
+
+  /** Synced, so that a loss of power does not pass for a long absence. */
+  private void save(Progress finished) {
+    byte[] value = new Encoder().u64(finished.size).u64(finished.issuedAtMillis).toBytes();
+    store.facts().write(Changes.of(WitnessTuning.RECORDS, PROGRESS, value));
+    store.syncNext();
+  }
+
+  private void date(Progress before, long size) {
+    long position = Math.min(before.size, listedThrough);
     List<Revocation> news = new ArrayList<>();
     for (Revocation revocation : directory.revocations(position)) {
       if (position < size
           && listed.add(revocation.certificate())
-          && position >= from
+          && position >= before.size
           && !directory.wasHandedBack(revocation.certificate())
           && !revocation.isDeparture()) {
         news.add(revocation);
@@ -113,47 +136,65 @@ final class Datings {
       position++;
     }
     listedThrough = size;
-    news.forEach(this::date);
-    nodes.forEach(node -> ask(node, news));
+    news.forEach(revocation -> date(revocation, before));
+    nodes.forEach(
+        node -> ask(node, news.stream().filter(it -> open.containsKey(it.certificate())).toList()));
   }
 
-  private void date(Revocation revocation) {
+  private void date(Revocation revocation, Progress before) {
+    Hash device = revocation.certificate();
+    Set<ConversationId> conversations =
+        new LinkedHashSet<>(
+            store.conversationsOf(revocation.subject(), Integer.MAX_VALUE, _ -> true));
+    if (heads.isDated(device)) {
+      // The witness stopped before it had finished. What it has heard since came too late.
+      copies.leave(device, conversations);
+      return;
+    }
     open.put(
-        revocation.certificate(), new Open(revocation, nanoTime.getAsLong() + OPEN_FOR.toNanos()));
-    for (ConversationId id :
-        store.conversationsOf(revocation.subject(), Integer.MAX_VALUE, _ -> true)) {
-      for (Head head : store.get(id).heads()) {
-        put(
-            keyOf(id, revocation.certificate()).hash(head.hash()).toBytes(),
-            head.write(new Encoder()).toBytes());
-      }
+        device,
+        new Open(revocation, before, nanoTime.getAsLong() + OPEN_FOR.toNanos(), conversations));
+    heads.putDated(device);
+    for (ConversationId id : conversations) {
+      store.get(id).heads().forEach(head -> heads.put(id, device, head));
+      heads.fixPledge(id, device);
     }
   }
 
-  /** True if it wrote anything. It keeps each node's first word and its last. */
-  boolean onHeads(Connection link, UserId node, LastHeads heads) {
+  void onPledge(UserId user, Hash device, Pledge pledge) {
+    ConversationId id = Protos.conversation(pledge.getConversation());
+    MalformedException.requireAtMost(
+        pledge.getHeadsCount(), PostLimits.PLEDGED_HEADS, "the number of heads in a pledge");
+    if (!directory.isRevoked(device) && store.hasFollower(user, id)) {
+      heads.putPledged(id, device, DatedHeads.decode(pledge.getHeadsList()));
+    }
+  }
+
+  /** True if it wrote anything. */
+  boolean onHeads(Connection link, UserId node, LastHeads told)
+      throws InvalidProtocolBufferException {
     boolean wrote = review();
     if (nodes.add(link)) {
       ask(link, open.values().stream().map(Open::revocation).toList());
+      copies.onOpen(link);
     }
-    for (LastHeads.Item item : heads.getItemsList()) {
+    for (LastHeads.Item item : told.getItemsList()) {
       ConversationId id = Protos.conversation(item.getConversation());
       Hash device = Protos.hash(item.getDevice());
-      Head head = Decoder.whole(item.getHead().toByteArray(), "head", Head::read);
-      if (open.containsKey(device) && id.shard() % config.partitions() == config.partition()) {
-        byte[] first = keyOf(id, device).name(node.name()).toBytes();
-        byte[] later = keyOf(id, device).name(node.name()).u8(1).toBytes();
-        put(
-            facts.get(WitnessTuning.RECORDS, first) == null ? first : later,
-            head.write(new Encoder()).toBytes());
+      Open dating = open.get(device);
+      if (dating != null && id.shard() % config.partitions() == config.partition()) {
+        heads.putWordOf(node, id, device, DatedHeads.decode(item.getHead()));
+        dating.conversations.add(id);
         wrote = true;
       }
     }
-    return wrote;
+    boolean recalled = copies.onAnswer(link, told);
+    return wrote || recalled;
   }
 
   void onClose(Connection link) {
     nodes.remove(link);
+    copies.onClose(link);
   }
 
   private static void ask(Connection node, List<Revocation> revocations) {
@@ -166,33 +207,19 @@ final class Datings {
 
   /** {@code readable} hides from a former member how far the conversation has gone since. */
   Dating of(ConversationId id, Hash device, long readable) {
-    Set<ByteString> heads = new LinkedHashSet<>();
-    facts.scan(
-        WitnessTuning.RECORDS,
-        keyOf(id, device).toBytes(),
-        (_, value) -> {
-          Head head = Decoder.whole(value, "head", Head::read);
-          Head told = head.index() > readable ? new Head(readable + 1, Hash.ZERO) : head;
-          heads.add(Protos.bytes(told.write(new Encoder()).toBytes()));
-          return true;
-        });
-    return Dating.newBuilder()
+    return heads
+        .get(id, device, readable)
         .setDevice(Protos.bytes(device))
-        .addAllHeads(heads)
-        .setOpen(open.containsKey(device) || !directory.isRevoked(device) || isBehind())
+        .setOpen(
+            open.containsKey(device)
+                || !directory.isRevoked(device)
+                || isBehind()
+                || copies.recall(device))
         .build();
   }
 
   /** The directory grows on another thread. */
   private boolean isBehind() {
     return !directory.head().map(RevocationHead::size).equals(seen.map(Progress::size));
-  }
-
-  private static Encoder keyOf(ConversationId id, Hash device) {
-    return id.write(new Encoder().u8(HEAD)).hash(device);
-  }
-
-  private void put(byte[] key, byte[] value) {
-    facts.write(Changes.of(WitnessTuning.RECORDS, key, value));
   }
 }

@@ -29,6 +29,7 @@ import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dispatch;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Errand;
+import org.chainmail.wire.witness.Pledge;
 import org.chainmail.wire.witness.Post;
 import org.chainmail.wire.witness.Report;
 
@@ -116,6 +117,11 @@ final class DeviceSession implements FrameHandler {
     if (post.getReportsCount() > 0) {
       forwardReports(post);
     }
+    for (Pledge pledge : post.getPledgesList()) {
+      rounds.forward(
+          Protos.conversation(pledge.getConversation()),
+          errand().setPledge(pledge).setDevice(Protos.bytes(device.id())).build());
+    }
     for (ByteString evidence : post.getEvidenceList()) {
       ConversationId conversation = Evidence.decode(evidence.toByteArray()).conversation();
       rounds.forward(conversation, errand().setEvidence(evidence).build());
@@ -147,6 +153,7 @@ final class DeviceSession implements FrameHandler {
             && post.getReportsCount() <= PostLimits.ITEMS
             && post.getEvidenceCount() <= PostLimits.ITEMS
             && post.getAsksCount() <= PostLimits.ITEMS
+            && post.getPledgesCount() <= PostLimits.ITEMS
             && post.getRolesCount() <= PostLimits.ITEMS
             && post.getLagsCount() <= post.getAsksCount()
             && post.getRevokedCount() <= post.getAsksCount()

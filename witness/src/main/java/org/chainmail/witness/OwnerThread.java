@@ -1,5 +1,6 @@
 package org.chainmail.witness;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
@@ -100,7 +101,7 @@ final class OwnerThread {
       saveIf(owner.datings.onHeads(connection, node, heads));
     } catch (StorageException e) {
       failure.complete(e);
-    } catch (MalformedException e) {
+    } catch (MalformedException | InvalidProtocolBufferException e) {
       connection.close(new Disconnect(Disconnect.Reason.MALFORMED, "its heads are malformed"));
     }
   }

@@ -124,6 +124,8 @@ final class PartitionOwner {
       case REPORT -> onReport(from, errand);
       case EVIDENCE -> onEvidence(from, Evidence.decode(errand.getEvidence().toByteArray()));
       case ASK -> answer(from, Protos.conversation(errand.getAsk()), errand);
+      case PLEDGE ->
+          datings.onPledge(from.user(), Protos.hash(errand.getDevice()), errand.getPledge());
       case KIND_NOT_SET -> {}
     }
   }

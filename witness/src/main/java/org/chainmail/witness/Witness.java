@@ -73,6 +73,7 @@ public final class Witness implements AutoCloseable {
                   store,
                   new WitnessService(
                       config,
+                      identity.signer(),
                       receipts,
                       directory,
                       store,

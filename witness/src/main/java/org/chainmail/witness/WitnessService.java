@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Folder;
@@ -55,6 +56,7 @@ public final class WitnessService implements Gate, AutoCloseable {
 
   public WitnessService(
       WitnessConfig config,
+      Signer signer,
       Trust trust,
       DirectoryState directory,
       Database database,
@@ -66,7 +68,8 @@ public final class WitnessService implements Gate, AutoCloseable {
     this.directory = directory;
     this.threads = threads;
     store = new ConversationStore(database, folder, random);
-    Datings datings = new Datings(store, directory, config, threads.owner.ticker()::nanoTime);
+    Datings datings =
+        new Datings(store, directory, config, signer, trust, threads.owner.ticker()::nanoTime);
     PartitionOwner owner = new PartitionOwner(store, trust, directory, datings, meters);
     partition = new OwnerThread(config, owner, threads.owner, threads.disk, failure);
     this.lodgements = lodgements;

@@ -63,7 +63,13 @@ class OwnerThreadTest {
             store,
             issuer.anchor().newTrust(Ed25519.portable()),
             directory,
-            new Datings(store, directory, config, System::nanoTime),
+            new Datings(
+                store,
+                directory,
+                config,
+                issuer.newIdentity(Role.WITNESS, "w1").signer(),
+                issuer.anchor().newTrust(Ed25519.portable()),
+                System::nanoTime),
             new SimpleMeterRegistry());
     Connection.over(
         link, new OwnerThread(config, owner, link.eventLoop(), disk::add, failure)::serve);

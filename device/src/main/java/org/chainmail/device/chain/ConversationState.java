@@ -1,8 +1,10 @@
 package org.chainmail.device.chain;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -24,6 +26,7 @@ import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Link;
@@ -51,7 +54,13 @@ public final class ConversationState {
       Requests requests,
       Listeners listeners,
       Supplier<RevocationNews> revocationNews,
-      Predicate<ConversationId> isRestored) {}
+      Predicate<ConversationId> isRestored,
+      Pledger pledger) {}
+
+  /** Tells the witness what this device has signed. */
+  public interface Pledger {
+    void add(ConversationId conversation, Head verified, Head signed);
+  }
 
   private final ConversationId id;
   private final Shared shared;
@@ -140,6 +149,17 @@ public final class ConversationState {
       put(view().roster().reviewed(revocationNews()));
     }
     return view().roster();
+  }
+
+  /** For a run that is leaving, with the head that it gives if it lands. */
+  public void pledge(Head signed) {
+    shared.pledger.add(id, view().head(), signed);
+  }
+
+  /** See {@link RosterLog#presumedSeats}. Without this device's own user. */
+  public Set<UserId> presumedSeats() {
+    Set<UserId> all = view().roster().presumedSeats(view().chain());
+    return all.isEmpty() ? all : Sets.difference(all, Set.of(user()));
   }
 
   public RevocationNews revocationNews() {

@@ -131,7 +131,6 @@ public final class Gap {
   public boolean mayAct() {
     return isCurrent()
         && !state.view().awaitsDating()
-        && !presumesASeat()
         && state.view().isTrusted()
         && state.unexaminedPart().isEmpty();
   }
@@ -141,15 +140,9 @@ public final class Gap {
     return listings.isInStep(state.id().shard())
         && isLevel()
         && !state.view().awaitsDating()
-        && !presumesASeat()
         && !state.view().standing().isForked()
         && state.view().isTrusted()
         && state.unexaminedPart().isEmpty();
-  }
-
-  /** Whether only the witness can show that all the members belong. */
-  public boolean presumesASeat() {
-    return state.view().roster().presumesASeat(state.view().chain());
   }
 
   /** Whether a sync is under way that is likely to bring the missed pushes themselves. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.chainmail.client.store.StoredEntry;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
@@ -106,6 +107,10 @@ final class RevocationDating {
         state.view().awaitsDating() ? state.roster().awaited(chain) : state.roster().undated(chain);
     if (asked.keySet().stream().anyMatch(left::contains)) {
       retries.fail();
+      long patienceLeft = patientUntilMillis - state.steps().nowMillis();
+      if (patienceLeft > 0) {
+        retries.shorten(patienceLeft);
+      }
     } else {
       retries.reset(); // The next of a long list need not wait.
     }
@@ -118,11 +123,12 @@ final class RevocationDating {
       state.put(state.roster().afterAsking(device, askedSeq, false));
       return;
     }
-    List<Head> told = dating.getHeadsList().stream().flatMap(head -> parse(head).stream()).toList();
+    List<Head> told = parse(dating.getHeadsList()).toList();
     View view = state.view();
     OptionalLong recordedAt = view.roster().recordedAt(device);
-    told.stream()
-        .filter(this::isOnThisChain)
+    Stream.concat(
+            told.stream().filter(this::isOnThisChain),
+            parse(dating.getPledgedList()).filter(this::isStored))
         .mapToLong(head -> Math.min(head.index(), view.head().index()))
         // A head that holds the revocation itself was taken late, as by a witness that was down.
         .filter(index -> index < recordedAt.orElse(Long.MAX_VALUE))
@@ -144,6 +150,10 @@ final class RevocationDating {
     }
   }
 
+  private static Stream<Head> parse(List<ByteString> heads) {
+    return heads.stream().flatMap(head -> parse(head).stream());
+  }
+
   private static Optional<Head> parse(ByteString head) {
     return MalformedException.orEmpty(
         () -> Optional.of(Decoder.whole(head.toByteArray(), "head", Head::read)));
@@ -154,8 +164,13 @@ final class RevocationDating {
     if (head.index() > state.view().head().index()) {
       return isComplete();
     }
-    return head.index() < state.view().origin().oldest()
-        || head.hash().equals(state.hashAt(head.index()));
+    return head.index() < state.view().origin().oldest() || isStored(head);
+  }
+
+  private boolean isStored(Head head) {
+    return head.index() >= state.view().origin().oldest()
+        && head.index() <= state.view().head().index()
+        && head.hash().equals(state.hashAt(head.index()));
   }
 
   /** Whether the device will be given no more of the chain. */

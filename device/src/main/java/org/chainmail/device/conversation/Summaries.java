@@ -159,7 +159,7 @@ public record Summaries(
             || (state.isRestored() && !state.examinations().mayLeave(state.id())))) {
       waits.add(Status.Wait.WITNESS);
     }
-    if (state.isMember() && conversation.gap.presumesASeat()) {
+    if (state.isMember() && !state.presumedSeats().isEmpty()) {
       waits.add(Status.Wait.WITNESS);
     }
     if (conversation.awaitsWitness()) {

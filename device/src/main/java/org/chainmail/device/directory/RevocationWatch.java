@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.chainmail.device.link.AuthorityAsker;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.MalformedException;
@@ -11,8 +12,9 @@ import org.chainmail.protocol.RevocationHead;
 import org.chainmail.wire.relay.Directory;
 
 /**
- * Keeps the revocation list fresh through the relay, so that it does not rest on the witness, and
- * says when it is too old to rely on. Its age is all that shows a revocation being hidden.
+ * Keeps the revocation list fresh through the relay, or failing that the authority, so that it does
+ * not rest on the witness, and says when it is too old to rely on. Its age is all that shows a
+ * revocation being hidden.
  */
 public final class RevocationWatch {
   /** The witness renews the list every minute, so only a device without one gets this far. */
@@ -32,6 +34,7 @@ public final class RevocationWatch {
   private final Steps steps;
   private final Revocations list;
   private final DirectoryLookups directory;
+  private final ListFromAuthority source;
   private final AuthorityClock time;
   private final Duration oldestUsable;
   private final Events events;
@@ -43,6 +46,9 @@ public final class RevocationWatch {
   private boolean wasCurrent;
   private boolean warned;
 
+  /** Whether the list was due for renewal when the timer last ran, and the relay was asked. */
+  private boolean overdue;
+
   /** A new connection first gets its chance to bring a newer list. */
   private boolean mayWarn;
 
@@ -50,12 +56,14 @@ public final class RevocationWatch {
       Steps steps,
       Revocations list,
       DirectoryLookups directory,
+      AuthorityAsker authority,
       AuthorityClock time,
       Duration oldestUsable,
       Events events) {
     this.steps = steps;
     this.list = list;
     this.directory = directory;
+    source = new ListFromAuthority(steps, list, authority, this::onNews);
     this.time = time;
     this.oldestUsable = oldestUsable;
     this.events = events;
@@ -87,11 +95,18 @@ public final class RevocationWatch {
 
   /** If not, a newer list is sought, and {@link Events#onUsable} follows. */
   public boolean allowsSealing() {
-    if (!isUsable() && !sendsWait) {
+    if (list.isExpired(time.nowMillis())) {
+      source.askIfDue();
+    }
+    if (!maySeal() && !sendsWait) {
       sendsWait = true;
       review();
     }
-    return isUsable();
+    return maySeal();
+  }
+
+  private boolean maySeal() {
+    return isUsable() && !(source.isWorthAwaiting() && list.isExpired(time.nowMillis()));
   }
 
   /** Whether a message would wait for more than an answer that is on its way. */
@@ -130,8 +145,13 @@ public final class RevocationWatch {
 
   private void onTimer() {
     mayWarn = true;
-    if (untilRenewalMillis() <= 0) {
+    boolean wasOverdue = overdue;
+    overdue = untilRenewalMillis() <= 0;
+    if (overdue) {
       ask();
+      if (wasOverdue) {
+        source.askIfDue();
+      }
       if (list.isExpired(time.nowMillis())) {
         time.doubt(); // It may only be the clock that is wrong.
       }
@@ -160,7 +180,7 @@ public final class RevocationWatch {
   private void review() {
     boolean becameCurrent = !wasCurrent && list.isCurrent(time.nowMillis());
     wasCurrent = list.isCurrent(time.nowMillis());
-    if (becameCurrent || (sendsWait && isUsable())) {
+    if (becameCurrent || (sendsWait && maySeal())) {
       sendsWait = false;
       events.onUsable();
     }

@@ -34,6 +34,7 @@ import org.chainmail.wire.relay.ProvenEntry;
 import org.chainmail.wire.witness.Bulletin;
 import org.chainmail.wire.witness.Dossier;
 import org.chainmail.wire.witness.Notice;
+import org.chainmail.wire.witness.Pledge;
 import org.chainmail.wire.witness.Post;
 import org.chainmail.wire.witness.Progress;
 import org.chainmail.wire.witness.Report;
@@ -58,6 +59,7 @@ public final class WitnessRounds
   private final Reconciler reconciler;
   private final DossierAsks asks = new DossierAsks();
   private final Connector<Bulletin> connector;
+  private final Pledges pledges;
   private final Task poster;
   private final Task silence;
   private final Set<ConversationId> borrowing = new HashSet<>();
@@ -87,6 +89,7 @@ public final class WitnessRounds
     this.confirmations = confirmations;
     reconciler = new Reconciler(chains, self.certificate().subject(), this, steps::chance);
     connector = new Connector<>(ServerRole.WITNESS, host, steps, this);
+    pledges = new Pledges(steps, this::postPledges);
     poster = steps.task(() -> guarded(this::post));
     silence = steps.task(this::checkSilence);
   }
@@ -160,6 +163,18 @@ public final class WitnessRounds
       borrowed.add(Reports.of(head).addAllRoster(roster).addAllRulings(rulings).build());
       hurry();
     }
+  }
+
+  public Pledges pledges() {
+    return pledges;
+  }
+
+  private boolean postPledges(List<Pledge> some) {
+    if (briefed) {
+      connector.send(
+          Post.newBuilder().addAllPledges(some).setBacklog(announcedBacklog).build().toByteArray());
+    }
+    return briefed;
   }
 
   void watch(ConversationId conversation) {
@@ -301,6 +316,9 @@ public final class WitnessRounds
   }
 
   private void onBulletin(Bulletin bulletin) {
+    if (!briefed) {
+      pledges.onConnected();
+    }
     briefed = true;
     if (!bulletin.getRevocationHead().isEmpty()) {
       chains.revocations(

@@ -3,6 +3,7 @@ package org.chainmail.device.keys;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.crypto.Sealing;
@@ -17,6 +18,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a keyring in step with the epochs on a chain. */
@@ -143,7 +145,7 @@ public final class Epochs {
   }
 
   /** The newest key that only confirmed members can hold, if the device has one. */
-  public static @Nullable EpochKey forSealing(View view, Cutoffs cutoffs) {
+  public static @Nullable EpochKey forSealing(View view, Cutoffs cutoffs, Set<UserId> presumed) {
     Access access = view.access();
     return newestProved(
         view,
@@ -153,13 +155,14 @@ public final class Epochs {
               && access.isMember(opener.user())
               && !access.revoked().contains(opener.device())
               && !cutoffs.isUnconfirmed(opener.user())
+              && !presumed.contains(opener.user())
               && opener.base() >= cutoffs.firstSafeBase();
         });
   }
 
   /** As {@link #forSealing}, but a key from version 1 will do, since reading opens no epoch. */
   public static @Nullable EpochKey forMarks(View view, Cutoffs cutoffs) {
-    EpochKey key = forSealing(view, cutoffs);
+    EpochKey key = forSealing(view, cutoffs, Set.of());
     return key != null || !cutoffs.unconfirmed().isEmpty() ? key : newestProved(view, _ -> true);
   }
 

@@ -16,6 +16,7 @@ import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
@@ -73,6 +74,15 @@ public record KeyWrapper(
         .toList();
   }
 
+  /** Any member can apply a policy, and the chain's rules cannot tell that it has been replaced. */
+  private boolean isReplacedKeeper(UserId user, ConversationState state) {
+    Charter charter = state.view().access().charter();
+    return charter.guest().equals(Optional.of(user))
+        && !user.equals(state.user())
+        && revocations.isPolicyReplaced(charter.policy())
+        && !isKeeper(user);
+  }
+
   /** Those of the devices that may be given a key now. */
   List<Certificate> entitled(
       ConversationState state, List<Certificate> devices, Predicate<UserId> isMember) {
@@ -82,7 +92,10 @@ public record KeyWrapper(
     // In a closed part no seat can be taken back, and a key opens only what its seater could read.
     Set<UserId> lapsed =
         state.isRestored() ? Set.of() : RotaSeats.lapsedIn(state.view(), revocations, decrees);
+    Set<UserId> presumed = state.presumedSeats();
     return devices.stream()
+        .filter(device -> !presumed.contains(device.subject()))
+        .filter(device -> !isReplacedKeeper(device.subject(), state))
         .filter(device -> !lapsed.contains(device.subject()))
         .filter(
             device -> isMember.test(device.subject()) && !cutoffs.isUnconfirmed(device.subject()))

@@ -24,6 +24,7 @@ import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.FetchKeys;
+import org.chainmail.wire.relay.Grant;
 import org.chainmail.wire.relay.Wrap;
 
 /**
@@ -148,7 +149,11 @@ public final class Safekeeping {
 
   private List<Certificate> spareKeys() {
     List<Certificate> all = keepers.spareKeys();
-    return !all.isEmpty() && isConfirmed(state.user()) ? all : List.of();
+    // What a former member holds of a restored part may have come through a successor, and goes
+    // with it.
+    return !all.isEmpty() && (state.isMember() || !state.isRestored()) && isConfirmed(state.user())
+        ? all
+        : List.of();
   }
 
   /** The policy whose keeper is owed the keys. */
@@ -162,9 +167,33 @@ public final class Safekeeping {
 
   /** A former keeper's chain ends at its removal, so the relay judges who has been seated since. */
   private boolean isOwed(UserId keeper) {
-    return (state.isMember() && !state.view().access().charter().isKeeper(keeper))
-        ? policies.awaitNextKeeper(state)
-        : lastPolicy().filter(this::hadPartIn).isPresent();
+    if (state.isMember() && !isSeated(keeper)) {
+      return policies.awaitNextKeeper(state);
+    }
+    return (isSeated(keeper) || !state.isRestored())
+        && lastPolicy().filter(this::hadPartIn).isPresent();
+  }
+
+  private boolean isSeated(UserId keeper) {
+    return state.view().access().charter().isKeeper(keeper);
+  }
+
+  /** No key leaves for a keeper whom the members have not been shown. */
+  private void ifSeated(UserId keeper, Runnable then, Runnable done) {
+    if (isSeated(keeper)) {
+      then.run();
+      return;
+    }
+    Grant.Builder probe =
+        Grant.newBuilder().setConversation(Protos.bytes(state.id())).setKeeper(keeper.name());
+    state.ask(
+        task,
+        DeviceFrame.newBuilder().setGrant(probe),
+        reply -> {
+          boolean seated = reply.hasDone() && !gap.isClosed() && !state.isRestored();
+          lacking |= !seated;
+          (seated ? then : done).run();
+        });
   }
 
   private Optional<RosterStep> lastPolicy() {
@@ -258,7 +287,10 @@ public final class Safekeeping {
                 giveWay.run();
                 done.run();
               } else {
-                Countdown.forEach(devices, this::give, () -> onHandedOver(policy, done));
+                ifSeated(
+                    keeper,
+                    () -> Countdown.forEach(devices, this::give, () -> onHandedOver(policy, done)),
+                    done);
               }
             }));
   }

@@ -222,9 +222,7 @@ public final class Cutoffs {
       if (step.warrant().orElse(null) instanceof Warrant.Vacancy) {
         // Whoever posts it vouches for nobody. The rule chose, but from the roster as it was left.
         if (heirsInDoubt) {
-          step.promoted().stream()
-              .filter(heir -> !ousted.contains(heir))
-              .forEach(unconfirmedAdmins::add);
+          unconfirmedAdmins.addAll(step.promoted());
         }
       } else if (step.control() instanceof Control.Members change) {
         if (upholds(step) && showsAnAdmin(step) && !reinstates) {

@@ -23,6 +23,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePVector;
 
@@ -58,7 +59,7 @@ public final class RosterLog {
   private volatile @Nullable Set<Hash> recorded;
   private volatile @Nullable Set<Hash> undated;
   private volatile @Nullable List<RosterStep> renames;
-  private volatile @Nullable Boolean presumesASeat;
+  private volatile @Nullable Set<UserId> presumedSeats;
 
   private RosterLog(Head start, TreePVector<RosterStep> steps, Proof proof, Sightings sightings) {
     this.start = start;
@@ -263,20 +264,20 @@ public final class RosterLog {
   }
 
   /**
-   * Whether a member's seat rests on a revoked device's entry that nobody has dated, and that this
-   * device only found in place. It could be a thief's, so no key may be used or given.
+   * The members whose seats rest on a revoked device's entry that nobody has dated, and that this
+   * device only found in place. It could be a thief's, so it leaves their keys to those who know.
    */
-  public boolean presumesASeat(ChainState chain) {
+  public Set<UserId> presumedSeats(ChainState chain) {
     Set<Hash> devices = undated(chain);
     if (devices.isEmpty()) {
-      return false;
+      return Set.of();
     }
-    Boolean known = presumesASeat;
+    Set<UserId> known = presumedSeats;
     if (known == null) {
       Cutoffs strictest =
           Cutoffs.doubting(steps, step -> devices.contains(step.device()) && isPresumed(step));
-      known = !cutoffs().unconfirmed().containsAll(strictest.unconfirmed());
-      presumesASeat = known;
+      known = Sets.difference(strictest.unconfirmed(), cutoffs().unconfirmed()).immutableCopy();
+      presumedSeats = known;
     }
     return known;
   }

@@ -216,7 +216,7 @@ final class Rekeyer {
     if (!isConfirmed() || awaitsDecree()) {
       return null;
     }
-    EpochKey key = Epochs.forSealing(state.view(), state.roster().cutoffs());
+    EpochKey key = Epochs.forSealing(state.view(), state.roster().cutoffs(), state.presumedSeats());
     if (key != null) {
       return rotate(run) ? null : key;
     }

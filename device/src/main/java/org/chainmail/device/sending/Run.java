@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.chainmail.client.SendId;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.Outgoing;
@@ -57,6 +58,7 @@ final class Run {
   boolean firstForItsSeq;
 
   private final Signer signer;
+  private final Consumer<Head> onSigned;
   private final ChainState sealedOn;
   private final long firstSeq;
   private ChainState base;
@@ -64,7 +66,9 @@ final class Run {
   private Access checkedAgainst;
   private int bodyBytes;
 
-  Run(ChainState chain, Signer signer) {
+  /** {@code onSigned} is given the head that it would lead to, each time that it is signed. */
+  Run(ChainState chain, Signer signer, Consumer<Head> onSigned) {
+    this.onSigned = onSigned;
     this.signer = signer;
     sealedOn = chain;
     firstSeq = chain.nextSeq(signer.certificate()).orElseThrow();
@@ -171,6 +175,7 @@ final class Run {
       append.addEntries(Protos.bytes(entry.signedAfter(head, signer.key()).encode()));
       head = entry.headAfter(head);
     }
+    onSigned.accept(head);
     for (Outgoing send : sends) {
       if (send.intent() instanceof Outgoing.Post post) {
         post.chunks().forEach(chunk -> append.addChunks(Protos.bytes(chunk)));

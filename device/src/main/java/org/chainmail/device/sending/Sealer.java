@@ -47,7 +47,7 @@ final class Sealer {
 
   /** Null if something must happen first. That has been set in motion, and will wake the outbox. */
   @Nullable Run seal(List<Outgoing> sends) {
-    Run run = new Run(state.view().chain(), services.signer());
+    Run run = new Run(state.view().chain(), services.signer(), state::pledge);
     if (sends.isEmpty()) {
       return rekeyer.doChores(run) ? run : null;
     }

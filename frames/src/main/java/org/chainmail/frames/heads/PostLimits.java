@@ -28,6 +28,9 @@ public final class PostLimits {
   /** In the question about one conversation. */
   public static final int REVOKED_DEVICES = 16;
 
+  /** In one pledge. */
+  public static final int PLEDGED_HEADS = 4;
+
   /** In one report. */
   public static final int RULINGS = 4;
 

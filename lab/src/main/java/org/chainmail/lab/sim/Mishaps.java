@@ -2,8 +2,9 @@ package org.chainmail.lab.sim;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.servers.SimulatedNode;
@@ -30,11 +31,15 @@ final class Mishaps {
 
   /** The list of devices may grow. */
   Mishaps(SimulatedServers site, List<? extends Program> devices) {
+    this(site, devices, EnumSet.allOf(Mishap.class));
+  }
+
+  Mishaps(SimulatedServers site, List<? extends Program> devices, Set<Mishap> possible) {
     this.site = site;
     this.devices = devices;
     world = site.world();
     dice = world.dice().split();
-    kinds = Arrays.stream(Mishap.values()).filter(_ -> dice.oneIn(3)).toList();
+    kinds = possible.stream().sorted().filter(_ -> dice.oneIn(3)).toList();
     meanGapMillis = dice.spread(200, 4000);
   }
 

@@ -59,6 +59,7 @@ final class Secrecy {
   private final Map<String, Knowledge> knowledge = new HashMap<>();
   private final List<Witnessed> witnessed = new ArrayList<>();
   private final List<Certificate> outsiders = new ArrayList<>();
+  private List<String> allParts = List.of();
   private boolean allKnow;
 
   Secrecy(SimulatedServers site, SimulatedStaff staff) {
@@ -109,6 +110,7 @@ final class Secrecy {
   }
 
   void findLeaks(ChainAudit audit, EventIndex ledger) {
+    allParts = audit.chains().keySet().stream().map(Texts::prefix).toList();
     audit.chains().forEach((id, entries) -> findLeaks(id, entries, audit.charters(id), ledger));
   }
 
@@ -129,6 +131,9 @@ final class Secrecy {
       Hash holder = device.certificate().id();
       String user = device.user().name();
       long admittedAt = lostAdmissionAt(id, device.user(), 0, ledger);
+      boolean keepsWhatASuccessorGave =
+          device.certificate().device().isSpareKey()
+              && isSeatedInALaterPart(device.user(), id, ledger);
       for (long index = 0; index < entries.size(); index++) {
         Header header = entries.get((int) index).header();
         SentWraps.Sent wrap = staff.wraps().first(header.epoch(), holder).orElse(null);
@@ -141,7 +146,8 @@ final class Secrecy {
             bar != null
                 && bar.devices.contains(holder)
                 && (chain.isMember(user, index) || wrap.atMillis() <= bar.sentAtMillis);
-        boolean isOutsider = !chain.mayRead(user, index) && wrap.atMillis() < admittedAt;
+        boolean isOutsider =
+            !chain.mayRead(user, index) && wrap.atMillis() < admittedAt && !keepsWhatASuccessorGave;
         if (wrap.knowingly() || isBarred || isOutsider) {
           world.record(new Observation.KeyLeak(world.millis(), device.name(), where, index));
           break;
@@ -170,6 +176,14 @@ final class Secrecy {
             .mapToLong(Observation.Receipted::at)
             .min()
             .orElse(Long.MAX_VALUE);
+  }
+
+  /** Its epochs pass on the keys of the earlier parts. */
+  private boolean isSeatedInALaterPart(UserId user, ConversationId id, EventIndex ledger) {
+    String where = Texts.prefix(id);
+    return allParts.stream()
+        .filter(later -> !later.equals(where) && ledger.partsThrough(later).contains(where))
+        .anyMatch(later -> ledger.chain(later).mayRead(user.name(), 0));
   }
 
   private void findKeysOfOutsiders(String where, List<Entry> entries) {

@@ -2,7 +2,6 @@ package org.chainmail.lab.liar;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Sets;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -79,11 +78,11 @@ class ModifiedMemberTest extends RestoreStory {
   }
 
   @Test
-  @KnownIssue(failsAt = "who has been seated")
-  void sheCannotSeatAKeeperWhoHasBeenReplaced() throws IOException {
-    UserId kim = hospital.enrol("kim", "kim").signer().certificate().subject();
+  void aReplacedKeeperWhomSheSeatsGetsNoKey() throws IOException {
+    Forger kim = new Forger(hospital.enrol("kim", "kim"));
+    Forger colleague = new Forger(hospital.enrol("bob", "bob"));
     List.of(alice, bob).forEach(RestoreStory::goOffline);
-    RecordsPolicy replaced = nameKeeper(kim.name(), alice);
+    RecordsPolicy replaced = nameKeeper("kim", alice);
     nameKeeper("", alice);
     relay.hold(_ -> true);
     alice.resume();
@@ -91,10 +90,14 @@ class ModifiedMemberTest extends RestoreStory {
     Branch trunk = relay.trunk(ward);
 
     Summary after = shown(alice, eve.post(trunk, replaced.change(trunk.state().access())));
+    assertThat(after.members()).containsKey(kim.user());
 
-    assertThat(Sets.difference(after.members().keySet(), after.unconfirmed()))
-        .as("who has been seated")
-        .doesNotContain(kim);
+    // A colleague's wish goes behind hers, so that once it is answered, hers has been refused.
+    Hash epoch = trunk.entryAt(1).header().epoch();
+    relay.send(alice.user(), kim.wishFor(ward, List.of(epoch)));
+    relay.send(alice.user(), colleague.wishFor(ward, List.of(epoch)));
+    eventually().until(() -> colleague.keyOf(relay, ward, epoch).isPresent());
+    assertThat(kim.keyOf(relay, ward, epoch)).isEmpty();
   }
 
   @Test

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.chainmail.client.Device;
-import org.chainmail.client.Send;
-import org.chainmail.client.Status;
 import org.chainmail.protocol.Entry;
 import org.junit.jupiter.api.Test;
 
@@ -26,19 +24,11 @@ class UndatedRevocationTest extends Story {
     eventually().until(() -> summary(tablet).head().index() >= seated.head());
     eventually().until(() -> get(tablet.audit()).revoked().test(thief.device().id()));
 
-    Send send = in(tablet).send("the patient's name is");
-    eventually()
-        .until(
-            () ->
-                send.settled().isDone()
-                    || status(tablet).waitingFor().contains(Status.Wait.WITNESS));
+    long index = say(tablet, "the patient's name is").index();
 
-    if (send.settled().isDone()) {
-      long index = saved(send).index();
-      Entry message = relay.trunk(ward).entryAt(index);
-      assertThat(Loot.of(relay, ward, List.of(mallory), List.of()).opens(message))
-          .as("whether the thief's accomplice can read it")
-          .isFalse();
-    }
+    Entry message = relay.trunk(ward).entryAt(index);
+    assertThat(Loot.of(relay, ward, List.of(mallory), List.of()).opens(message))
+        .as("whether the thief's accomplice can read it")
+        .isFalse();
   }
 }

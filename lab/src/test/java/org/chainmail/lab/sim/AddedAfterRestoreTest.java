@@ -118,7 +118,7 @@ class AddedAfterRestoreTest extends DisasterWard {
   void aNewKeeperReadsAWardWhoseStaffHaveAllLeft() {
     enrol("keeper");
     site.authority().nameKeeper(Optional.of(new UserId("keeper")));
-    settle();
+    world.runFor(Duration.ofMinutes(2)); // Each device seats the keeper within a minute.
     for (SimulatedDevice leaver : List.of(sister, doctor, nurse)) {
       switchOff(leaver);
       leaver.revoke();

@@ -8,7 +8,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.chainmail.client.Outcome;
 import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.liar.Lies;
 import org.chainmail.wire.relay.RelayFrame;
@@ -21,7 +20,6 @@ class HiddenRevocationTest extends SimulatedWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "sent under the stolen device's key")
   void anHourLaterSheSendsNothingThatTheThiefCanRead() {
     send(doctor, "good morning");
     Stream.of(sister, doctor).forEach(device -> device.machine().kill());

@@ -110,6 +110,29 @@ class LostPhonesTest extends SimulatedWard {
   }
 
   @Test
+  void aRetiredPhraseKeepsItsWrapsOnAReplicaThatAppliesThemLate() {
+    List<SimulatedNode> storing =
+        site.relay().nodes().stream().filter(SimulatedNode::stores).toList();
+    SimulatedNode late = storing.getFirst();
+    List<SimulatedNode> others = storing.subList(1, storing.size());
+    late.machine().kill();
+    settle();
+    SpareKey old = newPhrase(sister);
+    switchOff(doctor, nurse);
+    lose(sister);
+
+    late.start();
+    settle();
+    for (int i = 0; i < 100 && others.stream().anyMatch(SimulatedNode::leadsAShard); i++) {
+      others.forEach(SimulatedNode::handOver);
+      settle();
+    }
+
+    assertThat(others).noneMatch(SimulatedNode::leadsAShard);
+    assertThat(readWith(old, sister)).containsExactly(HISTORY);
+  }
+
+  @Test
   void aPhraseGetsTheKeyThatItsUsersPhoneHadToAskFor() {
     SimulatedDevice porter = enrol("porter");
     SpareKey phrase = newPhrase(porter);

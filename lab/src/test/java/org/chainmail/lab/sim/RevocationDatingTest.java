@@ -10,6 +10,7 @@ import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.ChainState;
 import org.chainmail.protocol.Control;
@@ -45,6 +46,44 @@ class RevocationDatingTest extends SimulatedWard {
     restart(doctor);
 
     assertStand(doctor, 1);
+  }
+
+  @Test
+  void itStandsIfTheRelayWasDownAtTheRevocation() {
+    switchOff(doctor, nurse);
+    writeAndDie(sister, "stop the heparin");
+    site.relay().nodes().forEach(node -> node.machine().kill());
+    revoke(sister);
+    site.relay().nodes().forEach(SimulatedNode::start);
+    settle();
+
+    restart(doctor);
+
+    assertStand(doctor, 1);
+  }
+
+  @Test
+  void aLossOfPowerDoesNotHaveARevocationDatedAgain() {
+    // The witness syncs for this, so that what it knew of the list outlasts the loss.
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    switchOff(doctor, nurse);
+    var chain = sister.view(ward).orElseThrow().chain();
+    UserId outsider = enrol("outsider").user();
+    switchOff(sister);
+    List<Runnable> undoings = cutTheRelayFromTheAuthority();
+    revoke(sister);
+    site.witnesses().forEach(witness -> witness.machine().cutPower());
+    var _ = modified(sister).post(chain, List.of(seating(outsider)));
+    settle();
+    undoings.forEach(Runnable::run);
+    settle();
+    site.witnesses().forEach(SimulatedWitness::start);
+    world.runFor(Duration.ofMinutes(1));
+
+    restart(doctor);
+
+    assertThat(doctor.view(ward).orElseThrow().roster().cutoffs().unconfirmed())
+        .containsExactly(outsider);
   }
 
   @Test
@@ -162,9 +201,10 @@ class RevocationDatingTest extends SimulatedWard {
   }
 
   @Test
-  void aNewDeviceSendsNothingUntilTheWitnessHasDatedARevokedDevicesAddition() {
-    switchOff(doctor, nurse);
-    change(sister, seating(enrol("porter").user()));
+  void aNewDeviceGivesNoKeyUntilTheWitnessHasDatedARevokedDevicesAddition() {
+    SimulatedDevice porter = enrol("porter");
+    switchOff(doctor, nurse, porter);
+    change(sister, seating(porter.user()));
     switchOff(sister);
     revoke(sister);
     site.witnesses().forEach(witness -> witness.machine().kill());
@@ -173,16 +213,19 @@ class RevocationDatingTest extends SimulatedWard {
     outcomes.clear();
 
     send(fresh, "the patient's name is");
-    assertThat(outcomes).isEmpty();
+    restart(porter);
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    assertThat(messagesOn(porter)).noneMatch(it -> it.content().isPresent());
 
     site.witnesses().forEach(SimulatedWitness::start);
-    world.runFor(Duration.ofMinutes(1));
-    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(messagesOn(porter)).singleElement().matches(it -> it.content().isPresent());
   }
 
   @Test
   void aNewDeviceNeedsNoWitnessOnceAnEarlierMemberHasVouchedForTheAddition() {
-    change(sister, seating(enrol("porter").user()));
+    SimulatedDevice porter = enrol("porter");
+    change(sister, seating(porter.user()));
     switchOff(sister);
     revoke(sister);
     send(nurse, "welcome");
@@ -194,6 +237,8 @@ class RevocationDatingTest extends SimulatedWard {
     send(fresh, "give dose");
 
     assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    var view = fresh.view(ward).orElseThrow();
+    assertThat(view.roster().presumedSeats(view.chain())).isEmpty();
   }
 
   @Test

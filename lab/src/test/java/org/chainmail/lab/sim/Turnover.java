@@ -3,34 +3,48 @@ package org.chainmail.lab.sim;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.chainmail.client.Message;
 import org.chainmail.client.crypto.SpareKey;
 import org.chainmail.device.host.Callback;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.NodeKeys;
+import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
+import org.chainmail.protocol.UserId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seed's worth of lost phones, new phrases and new keepers, in any order and with nobody
- * stealing. Unlike in a shift, no device is sure to be there with every key.
+ * One seed's worth of lost phones, new phrases, new keepers and revoked nodes, in any order and
+ * with nobody stealing. Half of the deeds meet the simulation's faults. Unlike in a shift, no
+ * device is sure to be there with every key.
  */
 final class Turnover extends SimulatedWard {
   private static final int DEEDS = 24;
+  private static final Duration FAULTS_LAST = Duration.ofSeconds(20);
+
+  /** Nodes that lose their disks call for a restore, which has tests of its own. */
+  private static final Set<Mishap> FAULTS = EnumSet.complementOf(EnumSet.of(Mishap.WIPE));
 
   private enum Deed {
     WRITE,
     WRITE_AGAIN,
     BE_LEFT_ALONE,
     LOSE_THE_PHONE,
+    WRITE_AND_LOSE_THE_PHONE,
     RECOVER,
     NEW_PHRASE,
-    NEW_KEEPER
+    NEW_KEEPER,
+    KEEPER_WITHOUT_A_DEVICE,
+    REVOKE_THE_NODES,
+    WIPE_THE_WITNESSES
   }
 
   private static final class Person {
@@ -69,25 +83,58 @@ final class Turnover extends SimulatedWard {
       person = dice.oneIn(3) ? dice.pick(staff) : person;
       Deed deed = dice.pick(List.of(Deed.values()));
       story.add(person.phone.user() + " " + deed);
-      act(person, deed, "order " + i);
+      wake(person);
+      if (dice.nextBoolean()) {
+        actAmidFaults(person, deed, "order " + i);
+      } else {
+        act(person, deed, "order " + i);
+      }
       settle();
       staff.stream().filter(each -> each.online).forEach(this::read);
+    }
+    if (keeper != null) {
+      staff.forEach(this::wake);
+      staff.forEach(each -> kept.addAll(textsOn(each.phone)));
+      nameKeeper();
     }
     staff.forEach(each -> switchOff(each.phone));
     staff.forEach(this::checkPhrase);
     if (keeper != null) {
       staff.forEach(this::dismiss);
+      if (dice.nextBoolean()) {
+        Objects.requireNonNull(keeper).start();
+        nameKeeperWithoutADevice();
+        switchOff(keeper);
+      }
       nameKeeper();
     }
     return breaches.isEmpty() ? breaches : List.of(breaches + " after " + story);
   }
 
-  private void act(Person person, Deed deed, String text) {
+  private void wake(Person person) {
     if (!person.online) {
       person.phone.start();
       person.online = true;
       settle();
     }
+  }
+
+  private void actAmidFaults(Person person, Deed deed, String text) {
+    if (deed == Deed.REVOKE_THE_NODES || deed == Deed.WIPE_THE_WITNESSES) {
+      act(person, deed, text); // These stop and start servers themselves.
+      return;
+    }
+    Mishaps faults =
+        new Mishaps(site, deed == Deed.WRITE ? List.of(person.phone) : List.of(), FAULTS);
+    story.add("amid " + faults);
+    faults.begin();
+    world.after(FAULTS_LAST, faults::heal);
+    world.runFor(dice.millis(1, FAULTS_LAST.toMillis() / 2));
+    act(person, deed, text);
+    world.runFor(FAULTS_LAST.plusMinutes(1));
+  }
+
+  private void act(Person person, Deed deed, String text) {
     switch (deed) {
       case WRITE, WRITE_AGAIN -> beginSending(person.phone, text);
       case BE_LEFT_ALONE -> {
@@ -98,10 +145,11 @@ final class Turnover extends SimulatedWard {
           }
         }
       }
-      case LOSE_THE_PHONE -> {
-        switchOff(person.phone);
-        person.phone.revoke();
-        person.phone = enrol(person.phone.user().name());
+      case LOSE_THE_PHONE -> replacePhone(person);
+      case WRITE_AND_LOSE_THE_PHONE -> {
+        beginSending(person.phone, text);
+        world.runFor(dice.millis(1, 2000));
+        replacePhone(person);
       }
       case RECOVER -> person.phrases.forEach(phrase -> recover(person.phone, phrase));
       case NEW_PHRASE -> {
@@ -110,7 +158,26 @@ final class Turnover extends SimulatedWard {
         person.phone.run(it -> it.spareKeys().add(phrase, "", "", Callback.of(_ -> {}, _ -> {})));
       }
       case NEW_KEEPER -> nameKeeper();
+      case KEEPER_WITHOUT_A_DEVICE -> nameKeeperWithoutADevice();
+      case REVOKE_THE_NODES -> {
+        site.relay().nodes().forEach(node -> node.machine().kill());
+        NodeKeys.replace(site.relay()).forEach(site.authority()::revoke);
+        site.relay().nodes().forEach(SimulatedNode::start);
+        settle();
+      }
+      case WIPE_THE_WITNESSES -> wipeWitnesses();
     }
+  }
+
+  private void replacePhone(Person person) {
+    switchOff(person.phone);
+    person.phone.revoke();
+    person.phone = enrol(person.phone.user().name());
+  }
+
+  private void nameKeeperWithoutADevice() {
+    site.authority().nameKeeper(Optional.of(new UserId("absent" + ++keepers)));
+    world.runFor(Duration.ofMinutes(2));
   }
 
   private void read(Person person) {
@@ -132,7 +199,7 @@ final class Turnover extends SimulatedWard {
     SimulatedDevice next = enrol("keeper" + ++keepers);
     keeper = next;
     site.authority().nameKeeper(Optional.of(next.user()));
-    world.runFor(Duration.ofMinutes(2));
+    world.runFor(Duration.ofMinutes(4));
     require(kept, textsOn(next), "the keeper");
     Optional.ofNullable(last).ifPresent(SimulatedWard::switchOff);
     switchOff(next);

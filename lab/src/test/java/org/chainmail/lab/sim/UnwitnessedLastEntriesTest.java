@@ -4,27 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
-import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
 
-/** The doctor's phone is revoked, nobody saw its last entries arrive, and no witness can say. */
+/** The doctor's phone is revoked, nobody saw its last entries arrive, and the witness fails. */
 class UnwitnessedLastEntriesTest extends DisasterWard {
   @Test
-  @KnownIssue(failsAt = "whether an honest message is disowned")
   void anHonestLastMessageStandsThoughTheWitnessHasLostItsDiskSince() {
     suspend(sister, nurse);
     send(doctor, "stop dose");
     doctor.machine().kill();
     doctor.revoke();
     world.runFor(Duration.ofHours(2));
-    for (SimulatedWitness witness : site.witnesses()) {
-      witness.machine().kill();
-      witness.machine().disk().wipe();
-      witness.start();
-    }
+    wipeWitnesses();
     enrol("porter").revoke(); // Only then does this authority sign a new head.
     settle();
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ import org.chainmail.wire.relay.Failure;
 import org.chainmail.wire.relay.HeldHeads;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.relay.Sync;
+import org.chainmail.wire.relay.Wrap;
 import org.jspecify.annotations.Nullable;
 
 /** Answers what this node can answer itself, and forwards the rest to the shards' leaders. */
@@ -125,8 +127,31 @@ final class RequestRouter {
                       session,
                       frame,
                       RelayFrame.newBuilder().setClusterReply(Protos.bytes(reply))));
-      default -> forward(session, frame, screening.shardOf(frame));
+      default -> {
+        int shard = screening.shardOf(frame);
+        forward(session, withoutWrapsForTheRevoked(frame), shard);
+      }
     }
+  }
+
+  /**
+   * A replica cannot tell a new wrap for a retired spare key from an old one that it applies late.
+   */
+  private DeviceFrame withoutWrapsForTheRevoked(DeviceFrame frame) {
+    List<Wrap> wraps =
+        frame.hasGrant() ? frame.getGrant().getWrapsList() : frame.getAppend().getWrapsList();
+    if (wraps.isEmpty()) {
+      return frame;
+    }
+    List<Wrap> allowed =
+        wraps.stream().filter(wrap -> !roster.isRevoked(Protos.hash(wrap.getDevice()))).toList();
+    DeviceFrame.Builder kept = frame.toBuilder();
+    if (frame.hasGrant()) {
+      kept.getGrantBuilder().clearWraps().addAllWraps(allowed);
+    } else {
+      kept.getAppendBuilder().clearWraps().addAllWraps(allowed);
+    }
+    return kept.build();
   }
 
   /** Whoever has stolen a key must not get its wraps through some other member's device. */

@@ -14,17 +14,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.chainmail.frames.LastHeadsFrames;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.protocol.Revocation;
+import org.chainmail.storage.Folder;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
+import org.chainmail.wire.witness.KeptDating;
 import org.chainmail.wire.witness.LastHeads;
 import org.chainmail.wire.witness.Lodgements;
 
 /**
  * Tells each witness, when it asks, how far the conversations had come in which a device that has
- * just been revoked had written. That shows members that those entries were in time.
+ * just been revoked had written. That shows members that those entries were in time. It also keeps
+ * what the witnesses make of it.
  */
 public final class LastHeadsTeller {
   private static final long DIAL_MILLIS = 1000;
@@ -42,6 +46,7 @@ public final class LastHeadsTeller {
   private final Dialler dialler;
   private final DirectoryState directory;
   private final Function<Revocation, List<LastHeads.Item>> headsFor;
+  private final KeptDatings kept;
   private final Set<HostAndPort> linked = new HashSet<>();
 
   /** {@code headsFor} reads the disk, so the loop must serve nothing else. */
@@ -49,7 +54,9 @@ public final class LastHeadsTeller {
       EventLoop loop,
       Dialler dialler,
       DirectoryState directory,
-      Function<Revocation, List<LastHeads.Item>> headsFor) {
+      Function<Revocation, List<LastHeads.Item>> headsFor,
+      Folder datings) {
+    kept = new KeptDatings(datings);
     this.loop = loop;
     this.dialler = dialler;
     this.directory = directory;
@@ -88,8 +95,19 @@ public final class LastHeadsTeller {
     return new FrameHandler() {
       @Override
       public void onFrame(ByteBuf frame) throws IOException {
-        for (ByteString asked : Lodgements.parseFrom(frame.nioBuffer()).getRevocationsList()) {
+        Lodgements told = Lodgements.parseFrom(frame.nioBuffer());
+        for (ByteString asked : told.getRevocationsList()) {
           answer(connection, Revocation.decode(asked.toByteArray()));
+        }
+        for (KeptDating copy : told.getToKeepList()) {
+          kept.keep(copy);
+        }
+        for (ByteString device : told.getRecalledList()) {
+          for (KeptDating copy : kept.of(Protos.hash(device))) {
+            connection.send(LastHeadsFrames.encode(LastHeads.newBuilder().addKept(copy).build()));
+          }
+          connection.send(
+              LastHeadsFrames.encode(LastHeads.newBuilder().addRecalled(device).build()));
         }
       }
 

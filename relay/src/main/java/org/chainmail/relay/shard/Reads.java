@@ -254,7 +254,11 @@ final class Reads {
   /** A member may give keys to anyone. A former one may to her spare keys, and to the keeper. */
   ChainState asGranter(UserId user, Grant grant, DirectoryState directory) {
     ChainState state = view(user, grant.getConversation()).state;
-    if (state.access().isMember(user)) {
+    boolean findsKeeper =
+        grant.getWrapsCount() == 0
+            && !grant.getKeeper().isEmpty()
+            && state.access().charter().isKeeper(new UserId(grant.getKeeper()));
+    if (state.access().isMember(user) || findsKeeper) {
       return state;
     }
     List<ByteString> allowed =

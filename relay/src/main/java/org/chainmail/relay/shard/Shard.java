@@ -241,7 +241,7 @@ final class Shard implements ShardMachine {
 
   private void apply(long position, ParsedCommand command) {
     Transaction.Outcome outcome =
-        Transaction.apply(store, position, List.of(command), services.directory()::isRevoked);
+        Transaction.apply(store, position, List.of(command), services.directory()::losesItsWraps);
     long now = scheduler.nanoTime();
     for (Transaction.Written each : outcome.written()) {
       services.budgets().charge(each.account(), each.bytes(), now, scheduler.random());

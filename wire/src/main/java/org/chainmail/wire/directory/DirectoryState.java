@@ -49,6 +49,7 @@ public final class DirectoryState {
   private final Map<Hash, byte[]> revoked = new ConcurrentHashMap<>();
   private final Set<Hash> handedBack = ConcurrentHashMap.newKeySet();
   private volatile Map<UserId, List<Certificate>> retired = new ConcurrentHashMap<>();
+  private volatile Set<Hash> retiredIds = ConcurrentHashMap.newKeySet();
   private List<byte[]> revocations = new ArrayList<>();
   private Hash revocationList = Hash.ZERO;
   private @Nullable RevocationHead head;
@@ -146,8 +147,12 @@ public final class DirectoryState {
   }
 
   public boolean keepsWrapsOf(Revocation revoked) {
-    return retiredSpareKeys(revoked.subject()).stream()
-        .anyMatch(spare -> spare.id().equals(revoked.certificate()));
+    return retiredIds.contains(revoked.certificate());
+  }
+
+  /** Whether it is revoked, and is no retired spare key. */
+  public boolean losesItsWraps(Hash certificate) {
+    return isRevoked(certificate) && !retiredIds.contains(certificate);
   }
 
   /** All whose wraps are kept, retired or not. */
@@ -279,10 +284,13 @@ public final class DirectoryState {
     if (change.getHandedBack()) {
       made.forEach(it -> handedBack.add(it.certificate()));
     }
+    List<Certificate> retiring =
+        change.getRetiredList().stream().map(it -> Certificate.decode(it.toByteArray())).toList();
+    // First, so that no shard's thread sees one of them as merely revoked.
+    made.forEach(it -> retiredIds.remove(it.certificate()));
+    retiring.forEach(spare -> retiredIds.add(spare.id()));
     made.forEach(this::revoke);
-    for (ByteString encoded : change.getRetiredList()) {
-      addTo(retired, Certificate.decode(encoded.toByteArray()));
-    }
+    retiring.forEach(spare -> addTo(retired, spare));
     if (change.hasDecreed()) {
       decrees.apply(change.getDecreed());
     }
@@ -296,6 +304,7 @@ public final class DirectoryState {
 
   /** Takes over another branch of the directory. Whatever was revoked here stays so. */
   synchronized void become(DirectoryState other) {
+    retiredIds = other.retiredIds;
     revoked.putAll(other.revoked);
     handedBack.addAll(other.handedBack);
     other.decrees.onNews(decrees.listener());

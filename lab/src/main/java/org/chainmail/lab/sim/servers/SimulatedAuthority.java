@@ -38,6 +38,8 @@ import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
 import org.chainmail.wire.directory.DirectoryCopy;
 import org.chainmail.wire.directory.DirectoryState;
+import org.chainmail.wire.relay.Directory;
+import org.chainmail.wire.relay.Lookup;
 
 /** Stands in for the authority: it certifies and revokes, and each server hears a little later. */
 public final class SimulatedAuthority {
@@ -174,6 +176,11 @@ public final class SimulatedAuthority {
                     Protos.bytes(
                         RestoreNotice.issue(shard, next, machine.wallMillis(), key).encode())));
     publish(DirectoryChange.newBuilder().setDecreed(notices));
+  }
+
+  Directory revocationsFrom(long position) {
+    directory.signHead(key, machine.wallMillis());
+    return directory.lookup(Lookup.newBuilder().setRevocationsFrom(position).build());
   }
 
   public boolean isRevoked(Certificate device) {

@@ -59,6 +59,9 @@ final class SimulatedDesk implements Gate {
     AuthorityReply.Builder reply = AuthorityReply.newBuilder();
     return switch (request.getKindCase()) {
       case TIME -> reply.setTimeMs(authority.machine().wallMillis());
+      case REVOCATIONS_FROM ->
+          reply.setRevocationList(
+              Protos.revocationList(authority.revocationsFrom(request.getRevocationsFrom())));
       case WAKE, KEEP_HEADS -> reply.setDone(true);
       case HAND_OVER -> handOver(Handover.Request.decode(request.getHandOver().toByteArray()));
       case REDEEM -> {

@@ -3,6 +3,7 @@ package org.chainmail.lab.sim.servers;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.nio.file.Path;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
@@ -90,7 +91,8 @@ public final class SimulatedNode implements Program {
             teller,
             (witness, open) -> relay.network().dial(teller, witness, signer.certificate(), open),
             mirror.directory(),
-            shards::headsFor)
+            shards::headsFor,
+            machine.disk().folder(Path.of("datings")))
         .start(relay::witnesses);
     relay.network().listen(process, _ -> loops.next(), gateway);
   }

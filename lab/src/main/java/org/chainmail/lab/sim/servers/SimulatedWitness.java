@@ -18,8 +18,8 @@ import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.Program;
 import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.SimulatedThread;
-import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
+import org.chainmail.protocol.Signer;
 import org.chainmail.storage.Database;
 import org.chainmail.storage.Databases;
 import org.chainmail.wire.transport.FrameHandler;
@@ -42,7 +42,7 @@ public final class SimulatedWitness implements Program {
   private final Network network;
   private final Machine machine;
   private final WitnessConfig config;
-  private final Certificate certificate;
+  private final Signer signer;
   private final SimulatedAuthority.Mirror mirror;
 
   private SimulatedWitness(
@@ -60,7 +60,7 @@ public final class SimulatedWitness implements Program {
             partition,
             WitnessConfig.LONGEST_ROUND,
             WitnessConfig.DEFAULT_MAX_DEVICES);
-    certificate = authority.certify(Role.WITNESS, name()).certificate();
+    signer = authority.certify(Role.WITNESS, name());
     mirror = authority.mirrorOn(machine);
   }
 
@@ -83,6 +83,7 @@ public final class SimulatedWitness implements Program {
     WitnessService service =
         new WitnessService(
             config,
+            signer,
             authority.trust(),
             mirror.directory(),
             openDatabase(disk),
@@ -103,7 +104,7 @@ public final class SimulatedWitness implements Program {
         () ->
             service.start(
                 config.witnesses(),
-                (owner, open) -> network.dial(sockets, owner, certificate, open)));
+                (owner, open) -> network.dial(sockets, owner, signer.certificate(), open)));
   }
 
   private Database openDatabase(Databases disk) {

@@ -50,6 +50,12 @@ public final class MemoryDisk {
     };
   }
 
+  /** One with no database in it. */
+  public Folder folder(Path folder) {
+    return new MemoryFolder(
+        folders.computeIfAbsent(folder, _ -> new MemoryDatabase.Files(false)), this::filesAt);
+  }
+
   public void copyTo(MemoryDisk other, Path folder) {
     other.folders.put(folder, filesAt(folder).copy());
   }

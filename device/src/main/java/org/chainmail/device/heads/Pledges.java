@@ -1,0 +1,98 @@
+package org.chainmail.device.heads;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.chainmail.device.step.Steps;
+import org.chainmail.device.step.Task;
+import org.chainmail.frames.Protos;
+import org.chainmail.frames.heads.PostLimits;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Head;
+import org.chainmail.wire.witness.Pledge;
+
+/**
+ * Tells the witness what this device has signed, as it leaves for the relay. If the device is lost
+ * the next moment, its last entries can then be dated without the relay's word.
+ */
+public final class Pledges {
+  /** A person's sends are pledged at once, and a feed's a few times a second. */
+  private static final int BURST = 8;
+
+  private static final long SPACING_MILLIS = 250;
+
+  private record Signed(Head verified, List<Head> newestFirst) {}
+
+  private final Steps steps;
+  private final Predicate<List<Pledge>> post;
+  private final Task task;
+  private final LinkedHashMap<ConversationId, Signed> recent = new LinkedHashMap<>();
+  private final Set<ConversationId> unsent = new LinkedHashSet<>();
+  private long paidUntilMillis = Long.MIN_VALUE / 2;
+
+  /** {@code post} is false while there is no connection. */
+  Pledges(Steps steps, Predicate<List<Pledge>> post) {
+    this.steps = steps;
+    this.post = post;
+    task = steps.task(this::send);
+  }
+
+  /** {@code signed} is the head that a run gives if it lands. */
+  public void add(ConversationId conversation, Head verified, Head signed) {
+    List<Head> heads = new ArrayList<>(List.of(signed));
+    Signed before = recent.remove(conversation);
+    if (before != null) {
+      before.newestFirst.stream()
+          .filter(head -> head.index() > verified.index() && !head.equals(signed))
+          .limit(PostLimits.PLEDGED_HEADS - 2)
+          .forEach(heads::add);
+    }
+    recent.put(conversation, new Signed(verified, heads));
+    unsent.add(conversation);
+    if (recent.size() > PostLimits.ITEMS) {
+      ConversationId oldest = recent.keySet().iterator().next();
+      recent.remove(oldest);
+      unsent.remove(oldest);
+    }
+    task.soon();
+  }
+
+  void onConnected() {
+    task.soon();
+  }
+
+  private void send() {
+    long now = steps.nowMillis();
+    long allowedAt = paidUntilMillis - BURST * SPACING_MILLIS;
+    if (unsent.isEmpty()) {
+      return;
+    }
+    if (now < allowedAt) {
+      task.at(allowedAt);
+    } else if (post.test(
+        recent.entrySet().stream()
+            .filter(each -> unsent.contains(each.getKey()))
+            .map(Pledges::encode)
+            .toList())) {
+      unsent.clear();
+      paidUntilMillis = Math.max(paidUntilMillis, now) + SPACING_MILLIS;
+    }
+  }
+
+  private static Pledge encode(Map.Entry<ConversationId, Signed> each) {
+    Pledge.Builder pledge = Pledge.newBuilder().setConversation(Protos.bytes(each.getKey()));
+    Signed signed = each.getValue();
+    for (Head head : Iterables.concat(signed.newestFirst, List.of(signed.verified))) {
+      if (head.index() >= 0) {
+        pledge.addHeads(Protos.bytes(head.write(new Encoder()).toBytes()));
+      }
+    }
+    return pledge.build();
+  }
+}

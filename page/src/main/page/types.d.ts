@@ -23,7 +23,7 @@ interface Role {
   holder?: Person;
   backup?: Person;
   ended: boolean;
-  /** The number of its newest handover. */
+  /** The serial of its newest handover. */
   handover: number;
   since: number;
   /** Seconds for which an urgent message waits for the holder. */

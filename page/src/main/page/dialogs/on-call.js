@@ -118,6 +118,13 @@ function handOver(role) {
   });
 }
 
+/** The most handovers that are shown. */
+const RECORD_PAGE = 100;
+
+/** As after a restore. @param {number} number @param {Handover | undefined} before @param {number} shown */
+const followsAGap = (number, before, shown) =>
+  before ? before.number < number - 1 : number > 1 && shown < RECORD_PAGE;
+
 /** @param {Role} role */
 function record(role) {
   /** @type {Handover[] | undefined} */
@@ -127,12 +134,13 @@ function record(role) {
     view: () =>
       html`<ul class="findings">
         ${handovers?.map(
-          ({ at, holder, backup, signer }) =>
+          ({ number, at, holder, backup, signer }, place, all) =>
             html`<li>
               <span>
                 <b><bdi>${holder.name}</bdi></b>
                 <small>
                   ${backup ? html`Backup ${named(backup)}.` : nothing} Signed by ${named(signer)}.
+                  ${followsAGap(number, all[place + 1], all.length) ? "The handover before this one is missing." : nothing}
                 </small>
               </span>
               <time>${moment(at)}</time>

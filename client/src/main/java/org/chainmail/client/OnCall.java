@@ -60,9 +60,9 @@ public final class OnCall {
 
   /** For a user who has been shown the role. It fails if someone else has handed it over since. */
   public CompletableFuture<Duty> handOver(Duty seen, UserId holder, Optional<UserId> backup) {
-    OptionalLong number = OptionalLong.of(seen.head().index());
+    OptionalLong serial = OptionalLong.of(seen.handoverSerial());
     return thread.ask(
-        (core, result) -> core.roles().handOver(seen.role(), number, holder, backup, result));
+        (core, result) -> core.roles().handOver(seen.role(), serial, holder, backup, result));
   }
 
   /**

@@ -39,7 +39,7 @@ record People(DeviceCore device) {
         duty.holder().map(this::of).orElse(null),
         duty.backup().map(this::of).orElse(null),
         duty.hasEnded(),
-        duty.head().index(),
+        duty.handoverSerial(),
         duty.handover().map(Handover::atMillis).orElse(0L),
         duty.rota().patienceSeconds(),
         List.of());

@@ -131,7 +131,7 @@ public record OnCallRoles(
   /**
    * Anyone on the rota may. It fails if someone else's handover comes first.
    *
-   * @param seen the number of the newest handover that the user has been shown, if they looked
+   * @param seen the serial of the newest handover that the user has been shown, if they looked
    */
   public void handOver(
       UserId role,
@@ -166,7 +166,7 @@ public record OnCallRoles(
       return false;
     }
     return seen.isPresent()
-        ? seen.getAsLong() != duty.head().index()
+        ? seen.getAsLong() != duty.handoverSerial()
         : duty.holder().filter(holder -> !holder.equals(self)).isPresent()
             && Math.abs(clock.now().hospitalMillis() - last.atMillis()) < RACE_MILLIS;
   }

@@ -4,7 +4,7 @@
 
 **A read misses a saved message, with no warning.** The witness is down. A doctor's message is saved, her phone goes off, and the relay is restored from a backup.
 Compare that with a day on which she wrote nothing. The backup, the witness and every other device hold the same bytes in both. So a reader that warns in one warns in the other,
-and one that waits for her phone waits for ever if it is lost. All that can be said truthfully is that the part was restored, which `Summary.restore()`, `read` and the page do say.
+and one that waits for her phone waits for ever if it is lost. All that can be said truthfully is that the part was restored, which `Summary.restore()` and `read` say. The page now adds that the last messages may be missing.
 If the witness or any online device has heard of the message, the read is *behind*.
 
 Only a second copy before the receipt would close this. Chat would then stop whenever the witness is down.

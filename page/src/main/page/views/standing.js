@@ -147,6 +147,7 @@ const afterRestore = () => html`
     <div>
       <h3>The servers were restored from a backup</h3>
       <p>Write as usual. Members' devices give back whatever the backup lacked.</p>
+      <p>Until everyone has been online, the last messages from before then may be missing.</p>
     </div>
   </div>
 `;

@@ -15,6 +15,7 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
@@ -120,6 +121,28 @@ class HandBackTest extends DisasterWard {
     wake(nurse);
 
     assertThat(download(nurse, scan)).isEqualTo(SCAN);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the scan")
+  void aFileGoesBackAgainThoughItsHolderMissedTheLateBackup() {
+    List<Long> backup = relay.backUp();
+    Attachment scan = upload(doctor);
+    post(doctor, Content.of("the scan").with(scan));
+    restore(backup);
+    suspend(doctor);
+
+    relay.nodes().forEach(node -> node.machine().kill());
+    relay.restore(ward.shard(), backup.get(ward.shard()));
+    relay.nodes().forEach(SimulatedNode::start);
+    world.runFor(Duration.ofMinutes(1));
+    wake(doctor);
+    world.runFor(Duration.ofMinutes(1));
+
+    List<byte[]> got = new ArrayList<>();
+    nurse.run(it -> it.conversation(ward).chunks().download(scan, Callback.of(got::add, _ -> {})));
+    settle();
+    assertThat(got).as("the scan").containsExactly(SCAN);
   }
 
   private Attachment upload(SimulatedDevice sender) {

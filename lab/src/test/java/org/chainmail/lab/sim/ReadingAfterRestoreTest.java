@@ -133,6 +133,27 @@ class ReadingAfterRestoreTest extends DisasterWard {
   }
 
   @Test
+  @KnownIssue(failsAt = "what is served before the operator resumes")
+  void anErasedMessageIsNotServedWhileTheShardWaitsForTheOperator() {
+    send(doctor, "to be erased");
+    List<Long> backup = relay.backUp();
+    assertThat(outcomeOf(doctor, new Control.Erase(2))).isInstanceOf(Outcome.Saved.class);
+    suspend(sister, nurse);
+    SimulatedDevice tablet = enrol("nurse");
+    Stream.of(tablet, doctor).forEach(device -> device.machine().kill());
+    loseAllSince(backup);
+
+    tablet.start();
+    settle();
+
+    assertThat(tablet.view(ward).orElseThrow().head().index()).isEqualTo(1);
+    assertThat(messagesOn(tablet))
+        .map(Message::legibility)
+        .as("what is served before the operator resumes")
+        .containsExactly(Message.Legibility.ERASED);
+  }
+
+  @Test
   void anOrderForAnEarlierPartOutlastsASecondRestore() {
     send(doctor, "to be erased");
     restore(relay.backUp());

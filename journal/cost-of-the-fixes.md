@@ -26,3 +26,19 @@ The same command, on the commits before and after receipts began to wait for a w
 | `0a422c4e` | 29.0, 29.9, 29.2 | 461, 676, 453 | 248, 203, 163 | 3.84, 4.18, 3.96 | 0.42, 0.48, 0.45 | 0 |
 
 The delivery figures are those of the report's `hit` row, for the devices that the fault reached.
+
+## A ward whose members keep changing
+
+```sh
+./chainmail bench workloads/hot-churn.json --history-cap 2000 --light --no-rehearsal
+```
+
+Five runs of each commit, in turn, on the same kind of machine.
+
+| Commit | A change of members, p50, ms | Delivery p99 | Longest stall | Relay cores |
+|---|---|---|---|---|
+| `c3f85444` | 521, 520, 491, 494, 472 | 604, 633, 547, 570, 551 | 522, 456, 476, 562, 621 | 3.25, 3.14, 2.88, 3.09, 2.88 |
+| `658d9e30` | 868, 772, **12,288**, 916, **3,748** | not kept, 497, not kept, 525, **2,769** | 152, 148, **3,495**, 169, 593 | 3.20, 3.09, 4.25, 2.99, 3.84 |
+
+Neither had a violation, and every change ended. In each run of `658d9e30`, one to three ended as refused, with `NO_LONGER_A_MEMBER`, which the report's table shows as "never".
+A change takes longer than it did, and **two of the five runs fell seconds behind**. The cause was not found. In the second of them the host also took processor time away.

@@ -147,7 +147,10 @@ final class Secrecy {
                 && bar.devices.contains(holder)
                 && (chain.isMember(user, index) || wrap.atMillis() <= bar.sentAtMillis);
         boolean isOutsider =
-            !chain.mayRead(user, index) && wrap.atMillis() < admittedAt && !keepsWhatASuccessorGave;
+            !chain.mayRead(user, index)
+                && !ledger.wasAddedLater(user, where)
+                && wrap.atMillis() < admittedAt
+                && !keepsWhatASuccessorGave;
         if (wrap.knowingly() || isBarred || isOutsider) {
           world.record(new Observation.KeyLeak(world.millis(), device.name(), where, index));
           break;
@@ -224,7 +227,7 @@ final class Secrecy {
                 || (message.base() >= 0
                     && message.base() < charters.size()
                     && charters.get((int) message.base()).isKeeper(device.user()));
-        if (!isAddedAgain && !isKeeper) {
+        if (!isAddedAgain && !isKeeper && !ledger.wasAddedLater(device.user().name(), where)) {
           world.record(
               new Observation.KeyLeak(world.millis(), device.name(), where, message.base() + 1));
         }

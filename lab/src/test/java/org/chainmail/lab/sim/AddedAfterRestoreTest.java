@@ -135,6 +135,26 @@ class AddedAfterRestoreTest extends DisasterWard {
   }
 
   @Test
+  void aNewcomerToARotaReadsTheCallsFromBeforeTheRestore() {
+    UserId role = new UserId("@cardiology");
+    site.authority().listRole(role, List.of(doctor.user()), 300);
+    settle();
+    ConversationId calls = await(sister, (it, result) -> it.roles().writeTo(role, result));
+    post(sister, calls, Content.of("bed 4 has chest pain"), PATIENT);
+    restore(relay.backUp());
+    SimulatedDevice locum = enrol("locum");
+    site.authority().listRole(role, List.of(doctor.user(), locum.user()), 300);
+    settle();
+
+    post(sister, calls, Content.of("any news?"), PATIENT);
+    settle();
+
+    assertThat(messagesOn(locum, calls))
+        .map(RestorableWard::words)
+        .containsExactly("bed 4 has chest pain");
+  }
+
+  @Test
   void aStrangerGainsNothingByFoundingASuccessorOfHerOwn() {
     restore(relay.backUp());
     SimulatedDevice stranger = enrol("stranger");

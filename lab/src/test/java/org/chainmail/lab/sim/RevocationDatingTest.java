@@ -2,6 +2,7 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.frames.heads.PostLimits;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
@@ -180,6 +182,24 @@ class RevocationDatingTest extends SimulatedWard {
     SimulatedDevice fresh = letAThiefSeat(outsider);
 
     assertThat(fresh.view(ward).orElseThrow().roster().cutoffs().unconfirmed())
+        .containsExactly(outsider);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "who gets no key")
+  void aNewDeviceDoubtsItThoughTheWitnessHadNoDiskAtTheRevocation() {
+    UserId outsider = enrol("outsider").user();
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    SimulatedDevice fresh = letAThiefSeat(outsider);
+
+    forgetUnfinishedDatings();
+    world.runFor(Duration.ofMinutes(1));
+
+    var view = fresh.view(ward).orElseThrow();
+    assertThat(
+            Sets.union(
+                view.roster().cutoffs().unconfirmed(), view.roster().presumedSeats(view.chain())))
+        .as("who gets no key")
         .containsExactly(outsider);
   }
 

@@ -99,6 +99,13 @@ class SimulatedWard {
     site.witnesses().forEach(witness -> witness.machine().kill());
     device.revoke();
     settle();
+    forgetUnfinishedDatings();
+  }
+
+  /** A simulated directory outlasts its disk, so it must first hear what is to be old news. */
+  void forgetUnfinishedDatings() {
+    wipeWitnesses();
+    world.runFor(Duration.ofSeconds(1));
     wipeWitnesses();
   }
 

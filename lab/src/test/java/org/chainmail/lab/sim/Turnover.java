@@ -92,14 +92,14 @@ final class Turnover extends SimulatedWard {
       settle();
       staff.stream().filter(each -> each.online).forEach(this::read);
     }
+    staff.forEach(each -> switchOff(each.phone));
+    staff.forEach(this::checkPhrase); // Before any colleague's phone can make good what it lacks.
     if (keeper != null) {
-      staff.forEach(this::wake);
+      staff.forEach(each -> each.phone.start());
+      settle();
       staff.forEach(each -> kept.addAll(textsOn(each.phone)));
       nameKeeper();
-    }
-    staff.forEach(each -> switchOff(each.phone));
-    staff.forEach(this::checkPhrase);
-    if (keeper != null) {
+      staff.forEach(each -> switchOff(each.phone));
       staff.forEach(this::dismiss);
       if (dice.nextBoolean()) {
         Objects.requireNonNull(keeper).start();

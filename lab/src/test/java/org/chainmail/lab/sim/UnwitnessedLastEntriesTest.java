@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,22 @@ class UnwitnessedLastEntriesTest extends DisasterWard {
     world.runFor(Duration.ofHours(2));
     wipeWitnesses();
     enrol("porter").revoke(); // Only then does this authority sign a new head.
+    settle();
+
+    wake(sister, nurse);
+
+    assertThat(held(nurse, "stop dose").disowned())
+        .as("whether an honest message is disowned")
+        .isFalse();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "whether an honest message is disowned")
+  void anHonestLastMessageStandsThoughTheWitnessHadNoDiskAtTheRevocation() {
+    suspend(sister, nurse);
+    send(doctor, "stop dose");
+    doctor.machine().kill();
+    revokeUndated(doctor);
     settle();
 
     wake(sister, nurse);

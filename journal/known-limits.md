@@ -45,7 +45,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | A modified device can spoil the one successor | [**Fixed**](bug-051-member-spoils-successor.md) |
 | A second restore can lead to two successors | [**Fixed**](bug-029-second-restore-two-successors.md) |
 | Devices may differ on a restored conversation's old title and disowned entries | *Not done.* Claims cannot be settled on a closed chain, and would have to be posted in the successor |
-| A hold that is handed back after an erasure cannot undo it, and new devices then report a broken link | The loss is inherent, as nothing that could be reached knew of the hold. Sparing new devices the false alarm is *not done*: they would have to judge the order against the chain as the relay had it then |
+| A hold that is handed back after an erasure cannot undo it | Inherent, as nothing that could be reached knew of the hold |
 | An heir who follows a thief's removal cannot be confirmed, if no ousted admin is still at the hospital | *Not done.* The operator could sign a warrant for one conversation, at the price of learning of it |
 | The authority's key cannot be replaced | [*Not done.*](bug-060-authority-key-cannot-be-replaced.md) Nothing that a device trusts can tell the hospital from the key's thief |
 
@@ -56,7 +56,7 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | Erasure missed members' devices | **Fixed.** See [below](#erasure-on-devices) (`ErasingTest`, `SqliteStoreTest`) |
 | Erasure missed files that were handed back after a restore | **Fixed**, as [the entry on chunks](uncited-chunks.md#after-a-restore) tells |
 | Erasure missed `shard-N.damaged`, and a device's damaged store | **Fixed.** The first is deleted once the replica is refilled, and the second after 30 days (`ReturningReplicaTest`, `DeviceFolderTest`) |
-| Backups and exports keep erased bodies, and a restore brings them back until a device hands back the order | Inherent for a copy that is offline. Destroying keys instead would reach backups, but every epoch's key opens the earlier ones, so that a newcomer can read history. Cutting that line at an erasure is *not done* |
+| Backups and exports keep erased bodies, and a restore brings them back until `cluster resume`, or while no witness answers | Inherent for a copy that is offline. Destroying keys instead would reach backups, but every epoch's key opens the earlier ones, so that a newcomer can read history. Cutting that line at an erasure is *not done* |
 | Files other than photos and videos keep positions | **Fixed** wherever a photo's metadata lies uncompressed in the file, as it does in a PDF or JPEG XL (`PhotosTest`). The rest is inherent: a position can be compressed, encrypted, or in the picture itself |
 | A newcomer with a colleague's login and name inherits, if the list has no staff numbers | [**Fixed**](bug-024-namesake-inherits-a-login.md): such a list is refused unless the operator accepts the risk |
 | After a restore, a removed person reads on if neither the witness nor any online device holds the removal | [**Fixed**](bug-035-removal-done-before-it-is-safe.md): a removal is done only once the witness keeps it |

@@ -14,6 +14,9 @@ the last one did. A new keeper was never seated. A phone that had been off hande
 - A device that holds more than a node tells it hands back its policy, rotas and handovers. The later stands. The authority no longer signs its own again to outrank a lost one.
 - Only a person's latest departure counts, at the authority and in wards. One that is handed back is not signed a second time.
 
+**A second find.** An independent check of this fix ordered, after the restore, just what the backup held. That changed nothing, so the lost order came back over it.
+The directory now dates such an order, and signs it again only if a lost one turns up. Signing it at once would put an entry into every conversation.
+
 **Wrong guess.** Ranking handovers by their dates needed no new field, but one wrong clock would have misdated every later one.
 
 **Tests.** `RestoredAuthorityTest` and `SalvageTest`.

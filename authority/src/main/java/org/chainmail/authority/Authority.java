@@ -80,7 +80,7 @@ public final class Authority implements AutoCloseable {
     invitations = ledger.invitations;
     Serials serials = new Serials(clock);
     registrar = new Registrar(directory, ledger.numbers, serials, issuer.signingKey());
-    decreer = new Decreer(directory, serials, issuer.signingKey());
+    decreer = new Decreer(directory, ledger.seals, serials, issuer.signingKey());
     certifier = new Certifier(ledger, registrar, issuer, clock);
     salvage = new Salvage(ledger, registrar, decreer, anchor().newTrust(Ed25519.fastest()));
     recordEarlierDepartures();
@@ -284,7 +284,7 @@ public final class Authority implements AutoCloseable {
   }
 
   private Decreed decree(DirectoryChange.Builder change) throws IOException {
-    if (change.hasDecreed()) {
+    if (change.hasDecreed() || change.getAffirmedCount() > 0) {
       ledger.commit(List.of(change));
     }
     return change.getDecreed();

@@ -40,10 +40,14 @@ final class Decreer {
   private static final int MOST_ROTA_BYTES = 4 << 20;
 
   private final DirectoryState directory;
+  private final Seals seals;
   private final Serials serials;
+  private final long startedAt;
   private final SigningKey key;
 
-  Decreer(DirectoryState directory, Serials serials, SigningKey key) {
+  Decreer(DirectoryState directory, Seals seals, Serials serials, SigningKey key) {
+    this.seals = seals;
+    startedAt = serials.after(0);
     this.serials = serials;
     this.directory = directory;
     this.key = key;
@@ -64,6 +68,8 @@ final class Decreer {
         .filter(it -> it.keeper().equals(keeper) && it.coversChats() == order.getCoversChats())
         .isEmpty()) {
       replacePolicy(keeper, order.getCoversChats(), change);
+    } else {
+      affirm(directory.decrees().policy().orElseThrow(), change);
     }
     return change;
   }
@@ -72,6 +78,47 @@ final class Decreer {
       Optional<UserId> keeper, boolean coversChats, DirectoryChange.Builder change) {
     long serial = nextSerial(RecordsPolicy.SUBJECT, directory.decrees().policy());
     enact(RecordsPolicy.issue(serial, keeper, coversChats, key), change);
+  }
+
+  /**
+   * An order that changes nothing must still outrank one that a restore has lost. A restore needs a
+   * restart, so once after each is enough.
+   */
+  private void affirm(Decree held, DirectoryChange.Builder change) {
+    if (Math.max(held.serial(), affirmedAt(held.subject())) < startedAt) {
+      change.addAffirmed(held.subject().name());
+    }
+  }
+
+  private long affirmedAt(UserId subject) {
+    return seals.settledAt(Seals.Matter.AFFIRMATION, subject.name());
+  }
+
+  /** Signs the policy or rota again if it was affirmed after a lost one that would replace it. */
+  Optional<DirectoryChange.Builder> outranking(UserId subject, long lostSerial) {
+    long serial = affirmedAt(subject);
+    return heldOn(subject)
+        .filter(held -> directory.stands(held) && held.serial() < lostSerial && lostSerial < serial)
+        .map(
+            held -> {
+              DirectoryChange.Builder change = DirectoryChange.newBuilder();
+              enact(
+                  switch (held) {
+                    case RecordsPolicy it ->
+                        RecordsPolicy.issue(serial, it.keeper(), it.coversChats(), key);
+                    case Rota it ->
+                        Rota.issue(
+                            it.role(),
+                            it.name(),
+                            it.people(),
+                            it.patienceSeconds(),
+                            serial,
+                            it.lapse(),
+                            key);
+                  },
+                  change);
+              return change;
+            });
   }
 
   private long nextSerial(UserId subject, Optional<? extends Decree> old) {
@@ -84,25 +131,24 @@ final class Decreer {
   DirectoryChange.Builder takeBack(Decree lost) {
     DirectoryChange.Builder change = DirectoryChange.newBuilder();
     enact(lost, change);
-    return change;
+    return outranking(lost.subject(), lost.serial()).orElse(change);
   }
 
   boolean isLost(Decree decree) {
     return directory.stands(decree)
-        && heldInPlaceOf(decree)
+        && heldOn(decree.subject())
             .filter(held -> held.serial() >= decree.serial() && directory.stands(held))
             .isEmpty();
   }
 
-  private Optional<? extends Decree> heldInPlaceOf(Decree decree) {
-    return switch (decree) {
-      case RecordsPolicy _ -> directory.decrees().policy();
-      case Rota rota -> directory.decrees().rota(rota.role());
-    };
+  private Optional<? extends Decree> heldOn(UserId subject) {
+    return subject.equals(RecordsPolicy.SUBJECT)
+        ? directory.decrees().policy()
+        : directory.decrees().rota(subject);
   }
 
   private void enact(Decree next, DirectoryChange.Builder change) {
-    heldInPlaceOf(next)
+    heldOn(next.subject())
         .ifPresent(old -> revoke(Revocation.issue(old.id(), old.subject(), key), change));
     revoke(Revocation.supersession(next.subject(), next.serial(), key), change);
     switch (next) {
@@ -138,6 +184,8 @@ final class Decreer {
           .isEmpty()) {
         replaceRota(role, order.getName(), people, patience, change);
         replacedBytes += old.map(it -> it.encode().length).orElse(0);
+      } else {
+        affirm(old.get(), change);
       }
     }
     if (directory.decrees().all().toBuilder().clearHandovers().build().getSerializedSize()

@@ -161,6 +161,11 @@ final class Salvage {
                       : retiring(user, found.keySet()))
           .filter(change -> change.getListingsCount() + change.getRetiredCount() > 0)
           .forEach(step::add);
+      // In the same step, so that no device acts on a lost order in between.
+      found.values().stream()
+          .filter(Revocation::isSupersession)
+          .collect(Collectors.toMap(Revocation::subject, Revocation::serial, Math::max))
+          .forEach((subject, serial) -> decreer.outranking(subject, serial).ifPresent(step::add));
       step.forEach(change -> change.setHandedBack(true));
       commit(step, "revocations");
       Set<UserId> named = takeDecrees(lost);

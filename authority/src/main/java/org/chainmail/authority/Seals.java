@@ -16,9 +16,10 @@ import org.chainmail.wire.identity.Issuer;
 final class Seals {
   private static final int BYTES = 16;
 
-  /** What a later record replaces, for one login or one device. */
+  /** What a later record replaces, for one login, device or role. */
   enum Matter {
     ACCOUNT,
+    AFFIRMATION,
     INVITATIONS,
     STAFF_NUMBER,
     SUBSCRIPTION
@@ -55,6 +56,7 @@ final class Seals {
     lastSerial = Math.max(lastSerial, change.getSerial());
     change.getAccountsList().forEach(it -> note(Matter.ACCOUNT, it.getUser(), change));
     change.getStaffNumbersList().forEach(it -> note(Matter.STAFF_NUMBER, it.getUser(), change));
+    change.getAffirmedList().forEach(subject -> note(Matter.AFFIRMATION, subject, change));
     if (change.getListingsCount() == 0) {
       change.getUninvitedList().forEach(user -> note(Matter.INVITATIONS, user, change));
     }

@@ -131,6 +131,39 @@ class SalvageTest {
   }
 
   @Test
+  void anOrderThatRepeatsTheBackupsOutranksOneThatWasLost() throws IOException {
+    order(BEN);
+    DirectoryChange.Builder held = restore();
+    repeatTheFirstOrder();
+    hospital.restart();
+
+    handBack(held.clone().clearDecreed());
+    assertInForce(ann.certificate().subject());
+    handBack(held);
+    assertInForce(ann.certificate().subject());
+  }
+
+  @Test
+  void anOrderThatWasRepeatedBeforeTheBackupDoesNot() throws IOException {
+    hospital.restart();
+    repeatTheFirstOrder();
+    backup = Files.readAllBytes(file());
+    hospital.restart();
+    order(BEN);
+
+    handBack(restore());
+
+    assertInForce(BEN);
+  }
+
+  private void repeatTheFirstOrder() throws IOException {
+    UserId user = ann.certificate().subject();
+    hospital.operator().nameKeeper(Optional.of(user), false);
+    ListRole same = ListRole.newBuilder().setName("ICU").addPeople(user.name()).build();
+    assertThat(hospital.operator().listRoles(List.of(same))).isEmpty();
+  }
+
+  @Test
   void theSameOrderReplacesOneWhoseSuccessorNobodyHandedBack() throws IOException {
     order(BEN);
     handBack(restore().clearDecreed());

@@ -28,6 +28,8 @@ import org.chainmail.client.SendOptions;
 import org.chainmail.client.Trouble;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.lab.known.KnownIssue;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.authority.ListRole;
@@ -193,6 +195,27 @@ class RestoredAuthorityTest {
 
     saved(waiting);
     assertThat(texts(ben, ward)).containsExactly("give 5 mg", "stop dose");
+  }
+
+  @Test
+  @KnownIssue(failsAt = "is a leaver")
+  void someoneWhoLeftAndReturnedAfterTheBackupStaysOnTheStaff() throws IOException {
+    Device ben = hospital.device("ben");
+    Certificate old = hospital.enrol("back").signer().certificate();
+    byte[] backup = Files.readAllBytes(file());
+    hospital.order(authority -> authority.revokeLeaver(old.subject()));
+    Order returns = Order.newBuilder().setUser(old.subject().name()).setReturning(true).build();
+    hospital.order(authority -> authority.draft(List.of(returns)).apply());
+    eventually(() -> get(ben.audit()).revoked().test(old.id()));
+
+    restore(backup);
+
+    try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
+      eventually(() -> authority.certificates(old.subject()).isEmpty());
+      assertThat(authority.person(old.subject()).orElseThrow().getLeft())
+          .as("is a leaver")
+          .isFalse();
+    }
   }
 
   private static Map<UserId, UserId> holders(Device device) {

@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.chainmail.client.Summary;
 import org.chainmail.device.host.Callback;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.liar.Lies;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
@@ -28,6 +29,16 @@ class HiddenHandoverTest extends SimulatedWard {
 
   @Test
   void bothLearnOfItAllTheSame() {
+    assertBothLearn(() -> {});
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the holder")
+  void soTheyDoWhileTheWitnessIsDown() {
+    assertBothLearn(() -> site.witnesses().forEach(witness -> witness.machine().kill()));
+  }
+
+  private void assertBothLearn(Runnable beforeTheHandover) {
     site.authority().listRole(ROLE, List.of(sister.user(), doctor.user()), 300);
     settle();
     handTo(sister);
@@ -40,9 +51,10 @@ class HiddenHandoverTest extends SimulatedWard {
       device.setLie(ServerRole.RELAY, it -> List.of(hiding.apply(Lie.parse(it)).toByteArray()));
     }
 
+    beforeTheHandover.run();
     handTo(doctor);
 
-    assertThat(holderFor(doctor, call[0])).contains(doctor.user());
+    assertThat(holderFor(doctor, call[0])).as("the holder").contains(doctor.user());
     assertThat(holderFor(nurse, call[0])).contains(doctor.user());
   }
 

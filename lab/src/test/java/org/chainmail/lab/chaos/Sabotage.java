@@ -34,8 +34,11 @@ enum Sabotage {
   Launch launch(Path folder) throws IOException {
     Path classes = folder.resolve("sabotage");
     switch (this) {
-      case RECEIPT_BEFORE_COMMIT ->
-          rewrite(classes, "org.chainmail.consensus.RaftCluster", "start", makeMachinesEager());
+      case RECEIPT_BEFORE_COMMIT -> {
+        rewrite(classes, "org.chainmail.consensus.RaftCluster", "start", makeMachinesEager());
+        // Its machine runs ahead of its log, and the witness would have the shard closed for that.
+        rewrite(classes, "org.chainmail.consensus.replica.Readmission", "isBehind", answer(false));
+      }
       case RETURNING_REPLICA_RULE_OFF -> {
         rewrite(classes, "org.chainmail.consensus.replica.ReturnRule", "allAnswered", answer(true));
         // A leader that had time to lodge its position with the witness would get the shard closed.

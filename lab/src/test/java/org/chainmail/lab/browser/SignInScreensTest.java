@@ -173,12 +173,12 @@ class SignInScreensTest extends BrowserTest {
 
   @Test
   void theProviderDoesNotOfferTheNameOfAColleagueWhoOnlyLockedThePc() throws IOException {
-    hospital.list("ben");
+    hospital.list("cleo");
     Tab pc = browse(hospital.page());
     plugInSecurityKey(pc);
     pc.press("This is a shared computer");
     pc.press("Sign in with my hospital account");
-    logIn(pc, "ben");
+    logIn(pc, "cleo");
     pc.press("I have none: make a passkey");
     pc.press("Lock");
 

@@ -102,7 +102,7 @@ class AcrossRestoreTest extends RestoreStory {
   void aHoldStandsInTheSuccessorWithoutTheKeeperUntilSheLiftsIt() throws IOException {
     Device keeper = hospital.device("records");
     nameKeeper("records", alice);
-    eventually().until(() -> summary(keeper).charter().isKeeper(keeper.user()));
+    awaitSeat(keeper);
     saved(in(keeper).hold(true));
     goOffline(keeper);
     announceRestore(alice, bob);

@@ -64,7 +64,7 @@ class ContinuedByHandTest extends Story {
   private Device seatKeeper() throws IOException {
     Device keeper = hospital.device("keeper");
     nameKeeper("keeper", alice);
-    eventually().until(() -> summary(keeper).charter().isKeeper(keeper.user()));
+    awaitSeat(keeper);
     return keeper;
   }
 

@@ -96,6 +96,13 @@ abstract class Story {
     return authority.directory().decrees().policy().orElseThrow();
   }
 
+  /** Where nobody writes, a device pauses for up to a minute before it seats a new keeper. */
+  void awaitSeat(Device keeper) {
+    eventually()
+        .atMost(PATIENCE.plusMinutes(1))
+        .until(() -> summary(keeper).charter().isKeeper(keeper.user()));
+  }
+
   /** Enough messages that a new device joins at a checkpoint. */
   void fillPastTwoCheckpoints(Device writer) {
     while (summary(writer).head().index() < 2 * Limits.CHECKPOINT_INTERVAL + 32) {

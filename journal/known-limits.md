@@ -29,14 +29,14 @@ settings is listed here, roughly by its harm to a patient. Limits of size and sp
 | Disks that are rolled back go unnoticed if the witnesses were too, or were down | [Inherent](bug-026-rollback-without-witness.md): nothing that is online differs from an honest restart. A reused index is still exposed |
 | A device over 1.2 s away gets into a busy channel only at a quiet moment | [**Fixed**](bug-011-far-device-gets-no-turn.md) up to 5 s |
 | A forward jump of the clock expires a send early | Inherent after a restart, when only the wall clock says how long the device was off. The refusal is true |
-| A listener can miss a call in a crash. One id posts once only on one device | Inherent for the first: a call and a commit cannot be one step, and `follow` repeats instead. Longer memory of ids is *not done* |
+| A listener can miss a call in a crash. One id posts once only on one device | Inherent for the first: a call and a commit cannot be one step, and `follow` repeats instead. Another device cannot know the id of a send that has yet to land |
 
 ## What is lost
 
 | Limit | Verdict |
 |---|---|
 | A stolen device can revoke its user's others | [**Fixed**](bug-058-thief-revokes-other-devices.md), except for earlier devices, in that device's first ten minutes |
-| Any node could close a shard at its next full restart | **Fixed**, as [its own entry](rolled-back-snapshots.md#whose-word-counts) tells |
+| Any node could close a shard at its next full restart | **Fixed** for nodes that hold no replica of it, as [its own entry](rolled-back-snapshots.md#whose-word-counts) tells. [Inherent](bug-059-one-node-closes-a-shard.md) for those that do |
 | A browser's eviction, or closing a private window, loses unsent text | Inherent. The page asks for lasting storage, and has no other place for a message that could not reach a server |
 | A file that was not yet stored, or was waiting at a shared PC when it locked, must be chosen again | Inherent for the first, as the page was closed before it had the bytes. For the second, sealing files to the spare key in the PC's storage is *not done*. The message stays and asks for it |
 | A damaged store loses drafts and some unsent messages | Inherent: it was the only copy. A notice says so |

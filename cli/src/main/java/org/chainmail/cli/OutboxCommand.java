@@ -10,6 +10,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.SendId;
+import org.chainmail.client.Status;
 import org.chainmail.client.Unsent;
 import org.chainmail.client.UnsentChange;
 import org.chainmail.client.content.Content;
@@ -77,7 +78,9 @@ final class OutboxCommand extends DeviceAction {
         conversation.dismiss(one.id());
       }
     }
-    if (unsent.isEmpty()) {
+    if (awaitsWitness(conversation)) {
+      status = Math.max(status, Exit.PENDING);
+    } else if (unsent.isEmpty()) {
       tell("Nothing is pending or refused: every message and change from this device is saved.");
     }
     new Reminders(this, device, conversation).tellAuthor();
@@ -86,17 +89,35 @@ final class OutboxCommand extends DeviceAction {
 
   private void awaitSettled(Device device, Conversation conversation) throws InterruptedException {
     Semaphore settled = new Semaphore(0);
+    Semaphore changed = new Semaphore(0);
     device.listen(
         new DeviceListener() {
           @Override
           public void onSettled(ConversationId id, SendId send, Outcome outcome) {
             settled.release();
           }
+
+          @Override
+          public void onChanged(ConversationId id) {
+            changed.release();
+          }
         });
     while (!pendingIn(conversation).isEmpty()
         && settled.tryAcquire(patience.toMillis(), TimeUnit.MILLISECONDS)) {
       settled.drainPermits();
     }
+    long endNanos = System.nanoTime() + patience.toNanos();
+    while (awaitsWitness(conversation)
+        && System.nanoTime() < endNanos
+        && changed.tryAcquire(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+      changed.drainPermits();
+    }
+  }
+
+  private static boolean awaitsWitness(Conversation conversation) {
+    return stored(conversation)
+        .filter(summary -> summary.status().waitingFor().contains(Status.Wait.RECORD))
+        .isPresent();
   }
 
   static List<SendId> pendingIn(Conversation conversation) {

@@ -109,6 +109,20 @@ class OutboxIT {
   }
 
   @Test
+  void aRemovalThatNoWitnessKeepsIsNotCalledDoneByALaterCommand() {
+    String chat = ward.create("alice", "Unwitnessed", "bob,carol");
+    ward.onCluster("cluster", "stop", "w1").succeeds();
+    try {
+      ward.as("alice", "remove", chat, "carol", "--wait=2").exitsWith(Exit.PENDING);
+      ward.as("alice", "outbox", chat, "--wait=2").exitsWith(Exit.PENDING);
+    } finally {
+      ward.onCluster("cluster", "start", "w1").succeeds();
+    }
+
+    ward.as("alice", "outbox", chat).succeeds();
+  }
+
+  @Test
   void nothingIsErasedByThisComputersClockAlone() {
     String chat = ward.create("alice", "Retention", "bob");
     ward.as("alice", "send", chat, "stop dose").succeeds();

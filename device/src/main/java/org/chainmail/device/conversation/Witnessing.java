@@ -5,6 +5,8 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
@@ -22,6 +24,7 @@ import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Decoder;
 import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
@@ -38,6 +41,7 @@ import org.chainmail.wire.witness.RosterProof;
  */
 final class Witnessing {
   private static final String NOTE = "rulings/";
+  private static final String UNKEPT = "unkept/";
   private static final long FIRST_PAUSE_MILLIS = 500;
   private static final long LONGEST_PAUSE_MILLIS = 8000;
 
@@ -98,8 +102,23 @@ final class Witnessing {
     return Stream.concat(own, successor.stream()).toList();
   }
 
+  /** It takes up what an earlier process left waiting. */
   boolean isAwaitedIn(ConversationId id) {
+    if (!awaited.contains(id)) {
+      unkept(id).forEach(index -> onceKept(id, index, () -> {}));
+    }
     return awaited.contains(id);
+  }
+
+  private List<Long> unkept(ConversationId id) {
+    return store.note(UNKEPT + id, in -> in.list(Decoder::u64)).orElse(List.of());
+  }
+
+  private void setUnkept(ConversationId id, long index, boolean isUnkept) {
+    Set<Long> all = new TreeSet<>(unkept(id));
+    if (isUnkept ? all.add(index) : all.remove(index)) {
+      store.putNote(UNKEPT + id, new Encoder().list(all, (each, out) -> out.u64(each)).toBytes());
+    }
   }
 
   /** Runs at once for any other entry, and where the hospital has no witness. */
@@ -108,10 +127,12 @@ final class Witnessing {
         store.entries(id, index, index).stream().map(StoredEntry::entry).findAny().orElse(null);
     ConversationId subject = entry == null ? null : subjectOf(entry).orElse(null);
     if (subject == null || !heads.hasWitness()) {
+      setUnkept(id, index, false);
       then.run();
       return;
     }
     awaited.add(id);
+    setUnkept(id, index, true);
     post(
         id,
         index,
@@ -119,6 +140,7 @@ final class Witnessing {
         FIRST_PAUSE_MILLIS,
         () -> {
           awaited.remove(id);
+          setUnkept(id, index, false);
           conversations.review(id).state.markChanged();
           then.run();
         });

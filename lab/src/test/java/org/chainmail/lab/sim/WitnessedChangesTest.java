@@ -31,6 +31,21 @@ class WitnessedChangesTest extends DisasterWard {
   }
 
   @Test
+  void aDeviceThatIsOpenedAgainStillKnowsThatNoWitnessHasItsRemoval() {
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    outcomeOf(doctor, new Control.Members(List.of(nurse.user()), List.of()));
+    doctor.machine().kill();
+    doctor.start();
+    settle();
+
+    assertThat(summaryOn(doctor, ward).status().waitingFor()).contains(Status.Wait.RECORD);
+
+    site.witnesses().forEach(SimulatedWitness::start);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(summaryOn(doctor, ward).status().waitingFor()).doesNotContain(Status.Wait.RECORD);
+  }
+
+  @Test
   void aRemovalThatWasCalledDoneOutlastsAPowerCutEverywhere() {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);

@@ -58,7 +58,7 @@ final class ChangeCommands {
 
     @Override
     Send change(Device device, Conversation conversation) throws Exception {
-      return new MemberChange(List.of(), users, admin).send(this, conversation);
+      return new MemberChange(List.of(), users, admin).send(this, device, conversation);
     }
   }
 
@@ -74,7 +74,7 @@ final class ChangeCommands {
 
     @Override
     Send change(Device device, Conversation conversation) throws Exception {
-      return new MemberChange(users, List.of(), null).send(this, conversation);
+      return new MemberChange(users, List.of(), null).send(this, device, conversation);
     }
   }
 

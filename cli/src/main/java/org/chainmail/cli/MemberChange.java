@@ -33,12 +33,12 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
     }
   }
 
-  Send send(DeviceAction action, Conversation conversation)
+  Send send(DeviceAction action, Device device, Conversation conversation)
       throws InterruptedException, ExecutionException {
     boolean current =
-        (!added.isEmpty() || !nonMembers(DeviceAction.stored(conversation)).isEmpty())
+        (!added.isEmpty() || !nonMembers(newest(device, conversation)).isEmpty())
             && action.catchesUp(conversation);
-    Optional<Summary> known = DeviceAction.stored(conversation);
+    Optional<Summary> known = newest(device, conversation);
     // The chain allows removing a stranger, and a mistyped name must not pass for a removal.
     if (!nonMembers(known).isEmpty()) {
       throw new CommandFailure(
@@ -54,6 +54,11 @@ record MemberChange(List<UserId> removed, List<UserId> added, @Nullable Boolean 
             .map(user -> seat(user, known))
             .filter(seat -> !(sparing && isHeld(seat, known)))
             .toList());
+  }
+
+  /** After a restore the change lands in the newest part, whichever was named. */
+  private static Optional<Summary> newest(Device device, Conversation named) {
+    return DeviceAction.stored(Successors.onFrom(device, named).getLast());
   }
 
   static boolean namedAStranger(Outcome outcome) {

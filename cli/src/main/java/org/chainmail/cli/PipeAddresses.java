@@ -84,7 +84,8 @@ final class PipeAddresses {
     }
     if (!roles.containsKey(request.role())) {
       // A repeat must not fail for want of the relay, since the first may land.
-      Optional<Duty> known = isRepeat(request) ? heldRole(request.role()) : Optional.empty();
+      Optional<Duty> known =
+          isRepeat(device, request) ? heldRole(request.role()) : Optional.empty();
       if (known.isPresent()) {
         return known.map(Duty::role);
       }
@@ -98,8 +99,8 @@ final class PipeAddresses {
     return Optional.of(roles.get(request.role()));
   }
 
-  private boolean isRepeat(PipeRequest request) throws InterruptedException, ExecutionException {
-    return request.id() != null && device.outcome(SendId.parse(request.id())).get().isPresent();
+  static boolean isRepeat(Device device, PipeRequest request) {
+    return request.id() != null && device.outcome(SendId.parse(request.id())).join().isPresent();
   }
 
   private Optional<Duty> heldRole(String name) throws InterruptedException, ExecutionException {

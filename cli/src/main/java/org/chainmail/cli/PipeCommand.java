@@ -166,7 +166,7 @@ final class PipeCommand extends DeviceAction {
           answerOnceSettled(
               device,
               request,
-              changeMembers(newestPart(device, addresses.existing(request)), request));
+              changeMembers(device, newestPart(device, addresses.existing(request)), request));
       case "status" ->
           output.emit(
               StatusCommand.json(newestPart(device, addresses.existing(request)).summary().get())
@@ -238,11 +238,11 @@ final class PipeCommand extends DeviceAction {
     return await(device.found(wanted, id));
   }
 
-  private Send changeMembers(Conversation conversation, PipeRequest request)
+  private Send changeMembers(Device device, Conversation conversation, PipeRequest request)
       throws InterruptedException, ExecutionException {
     Send change =
         new MemberChange(users(request.remove()), users(request.add()), request.admin())
-            .send(this, conversation);
+            .send(this, device, conversation);
     lastChanges.put(conversation.id(), change);
     hasSeated = true;
     return change;
@@ -296,7 +296,7 @@ final class PipeCommand extends DeviceAction {
     List<Conversation> holding =
         parts.stream().filter(part -> shown(device, part).reaches(index)).toList();
     if (holding.size() > 1) {
-      if (request.strict() && seen != null) {
+      if (request.strict() && seen != null && !PipeAddresses.isRepeat(device, request)) {
         throw PipeAddresses.ambiguous("seen", holding);
       }
       return shown(device, newest).sight();

@@ -14,6 +14,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** Backup and restore, as docs/operations.md has them. */
 @Tag("release")
 class RestoreIT {
+  private static final String FIRST_CALL =
+      "{'op':'send','role':'Cardio','text':'Bed 1 K 6.4','strict':true,'seen':0,'id':'%s'}"
+          .formatted("ab".repeat(16))
+          .replace('\'', '"');
+
   @Test
   void afterARestoreMembersKeepWhatTheyHadAndGoOnInASuccessor(@TempDir Path folder)
       throws IOException {
@@ -37,7 +42,7 @@ class RestoreIT {
       ward.as("alice", "send", scans, "old first").succeeds();
       ward.as("alice", "send", scans, "old second", "--file=results.txt").succeeds();
       ward.onCluster("authority", "role", "Cardio", "--people=bob").succeeds();
-      ward.as("alice", "send", "Cardio", "Bed 1 K 6.4").succeeds();
+      ward.as("alice", "pipe").input(List.of(FIRST_CALL)).succeeds();
       List<String> nodes = List.of("n1", "n2", "n3");
       nodes.forEach(node -> ward.onCluster("cluster", "backup", node, node + "-backup").succeeds());
       ward.as("alice", "send", chat, "after the backup").succeeds();
@@ -95,11 +100,23 @@ class RestoreIT {
           .hasSize(5);
       anIndexNeverPicksBetweenTwoMessages(ward, scans, folder);
       aProgramsIndexNeverPicksBetweenTwoCalls(ward);
+      anOldIdChangesThePresentMembers(ward, scans);
       aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(ward, late);
       ward.as("alice", "status").succeeds();
 
       ward.as("alice", "erase", scans, "--before=2").succeeds();
     }
+  }
+
+  private static void anOldIdChangesThePresentMembers(Ward ward, String old) {
+    ward.as("alice", "add", old, "cleo").succeeds();
+    ward.as("alice", "remove", old, "cleo").succeeds();
+    ward.as("alice", "add", old, "bob", "--admin").succeeds();
+    ward.as("alice", "add", old, "bob").succeeds();
+
+    assertThat(ward.as("alice", "status", "Scans").succeeds().out())
+        .contains("bob (admin)")
+        .doesNotContain("cleo");
   }
 
   private static void aFollowPrintsWhatIsHandedBackAfterTheWardWentOn(Ward ward, String old) {
@@ -118,6 +135,9 @@ class RestoreIT {
     String correction = "{'op':'send','role':'Cardio','text':'Bed 1 K 4.6','correct':1}";
     Typed pipe = ward.as("alice", "pipe").input(List.of(correction.replace('\'', '"')));
     assertThat(pipe.succeeds().out()).contains("#1 could be any of these");
+    assertThat(ward.as("alice", "pipe").input(List.of(FIRST_CALL)).succeeds().out())
+        .contains("saved")
+        .doesNotContain("error");
 
     assertThat(
             Ward.texts(ward.as("alice", "read", "Cardio", "--from=2", "--json").succeeds().lines()))

@@ -149,9 +149,10 @@ public final class Safekeeping {
 
   private List<Certificate> spareKeys() {
     List<Certificate> all = keepers.spareKeys();
-    // What a former member holds of a restored part may have come through a successor, and goes
-    // with it.
-    return !all.isEmpty() && (state.isMember() || !state.isRestored()) && isConfirmed(state.user())
+    // What a newcomer holds of a restored part came through a successor, and goes with it.
+    return !all.isEmpty()
+            && (state.isMember() || !state.wasJoinedLater())
+            && isConfirmed(state.user())
         ? all
         : List.of();
   }

@@ -155,6 +155,23 @@ class LostPhonesTest extends SimulatedWard {
     SimulatedRelay relay = site.relay();
     List<Long> backup = relay.backUp();
     SpareKey phrase = newPhrase(sister);
+    restore(backup);
+
+    assertThat(readWith(phrase, sister)).containsExactly(HISTORY);
+  }
+
+  @Test
+  void soDoesItIfItsUserHasLeftTheWard() {
+    change(doctor, new Control.Members(List.of(sister.user()), List.of()));
+    List<Long> backup = site.relay().backUp();
+    SpareKey phrase = newPhrase(sister);
+    restore(backup);
+
+    assertThat(readWith(phrase, sister)).containsExactly(HISTORY);
+  }
+
+  private void restore(List<Long> backup) {
+    SimulatedRelay relay = site.relay();
     relay.nodes().forEach(node -> node.machine().kill());
     relay.restore(ward.shard(), backup.get(ward.shard()));
     relay.addShard();
@@ -162,8 +179,6 @@ class LostPhonesTest extends SimulatedWard {
     site.authority().announceRestore(Map.of(ward.shard(), relay.shardCount() - 1));
     world.runFor(Duration.ofMinutes(1));
     switchOff(doctor, nurse);
-
-    assertThat(readWith(phrase, sister)).containsExactly(HISTORY);
   }
 
   @Test

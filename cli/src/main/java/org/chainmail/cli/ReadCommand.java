@@ -75,7 +75,23 @@ final class ReadCommand extends DeviceAction {
         left -= start > 0 ? left : Item.messagesIn(await(conversation.from(0, left))).size();
       }
     }
+    if (follow) {
+      followPartsBefore(device, conversation);
+    }
     return read(device, conversation, caughtUp, start);
+  }
+
+  /** {@code --last} leaves out what they hold now, but not what is handed back to them. */
+  private void followPartsBefore(Device device, Conversation first) throws Exception {
+    Conversation old = Successors.before(device, first).orElse(null);
+    if (old != null) {
+      Printed shown = new Printed(device, old);
+      Playback playback = new Playback(this, old, shown.reading(), true);
+      device.listen(playback);
+      playback.startAt(old.summary().get().shown() + 1);
+      followLateEntries(old, playback, shown);
+      followPartsBefore(device, old);
+    }
   }
 
   private int read(Device device, Conversation conversation, boolean caughtUp, long start)

@@ -124,10 +124,15 @@ class RestoreIT {
     Typed screen = ward.as("cleo", "read", old, "--follow");
     await().atMost(Typed.PATIENCE).until(() -> screen.out().contains("handover at 8"));
     assertThat(screen.out()).doesNotContain("stop dose");
+    ward.as("cleo", "send", old, "all quiet").succeeds();
+    Typed tail = ward.as("cleo", "read", old, "--follow", "--last=1");
+    await().atMost(Typed.PATIENCE).until(() -> tail.out().contains("all quiet"));
     Typed phone = ward.as("dan", "pipe");
     await().atMost(Typed.PATIENCE).until(() -> screen.out().contains("stop dose"));
+    await().atMost(Typed.PATIENCE).until(() -> tail.out().contains("stop dose"));
     phone.succeeds();
     screen.kill();
+    tail.kill();
   }
 
   private static void aProgramsIndexNeverPicksBetweenTwoCalls(Ward ward) {

@@ -26,6 +26,7 @@ The same command, on the commits before and after receipts began to wait for a w
 | `0a422c4e` | 29.0, 29.9, 29.2 | 461, 676, 453 | 248, 203, 163 | 3.84, 4.18, 3.96 | 0.42, 0.48, 0.45 | 0 |
 
 The delivery figures are those of the report's `hit` row, for the devices that the fault reached.
+These runs are from before a device began to tell the witness each head that it signs, which is one more small frame for each send.
 
 ## A ward whose members keep changing
 

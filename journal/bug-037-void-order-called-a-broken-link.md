@@ -13,3 +13,5 @@ The device shows those messages as unreadable, not as erased, and gives a notice
 
 **Cost.** After a real restore, a lying relay and someone who was once an admin can produce the same chains on purpose. A new device has nothing that tells the two apart.
 It now gives that notice in both cases, where it gave an alarm in both. Any other missing body is still a broken link.
+
+**Second reading.** A model that had not written the fix found that it gives up more than it needs to. A relay and an admin who was demoted long ago can now withhold a restored part's messages with a notice and no broken link. That is a known issue. The fix stays for now, since the false alarm needed nobody to lie.

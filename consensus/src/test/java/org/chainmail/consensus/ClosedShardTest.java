@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.chainmail.consensus.admin.ClusterCommand;
 import org.chainmail.consensus.peer.Position;
 import org.chainmail.consensus.replica.OutsideRecord;
@@ -271,6 +272,35 @@ class ClosedShardTest {
       cluster.awaitSettled();
       cluster.commit(0, "third");
       cluster.awaitAgreement(0, cluster.nodes, List.of("admit", "second", "third"));
+    }
+  }
+
+  @Test
+  void norDoesOneThatWasOnlyCutOffKeepWhatItAppliedThen() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 0).create(3, 1)) {
+      TestNode late = cluster.nodes.getLast();
+      cluster.commit(0, "admit");
+      cluster.nodes.forEach(this::backUp);
+      resumed = true;
+      for (TestNode node : cluster.nodes) {
+        node.outside = outside;
+        restore(node);
+      }
+      cluster.nodes.forEach(TestNode::start);
+      cluster.commit(0, "first");
+      cluster.awaitAgreement(0, cluster.nodes, List.of("first"));
+      cluster.isolate(late);
+      for (TestNode node : cluster.without(late)) {
+        restore(node);
+      }
+      cluster.without(late).forEach(TestNode::start);
+      await().until(() -> !late.machines.get(0).leads());
+      // More than the latecomer has applied, so that one request both contradicts and extends it.
+      List<String> second = IntStream.range(0, 20).mapToObj(i -> "second " + i).toList();
+      second.forEach(command -> commitWithoutN3(cluster, command));
+
+      cluster.heal();
+      cluster.awaitAgreement(0, cluster.nodes, second);
     }
   }
 

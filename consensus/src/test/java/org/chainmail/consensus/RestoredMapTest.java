@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore takes the cluster's map back too. */
 class RestoredMapTest {
@@ -79,11 +81,70 @@ class RestoredMapTest {
     assertThat(grow(ClusterCommand.newBuilder()).getMayHaveLostData()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatMissedASecondRestoreRejoinsThePlacementGroup(boolean keptRunning)
+      throws IOException {
+    restore();
+    gateway.start();
+    putGatewayIn("second");
+    // Terms that the next history will not reach by counting.
+    for (int election = 0; election < 4; election++) {
+      restartPlacementLeader();
+      cluster.awaitSettled();
+    }
+    TestNode late = stores.getLast();
+    cluster.isolate(late);
+    (keptRunning ? cluster.without(late) : cluster.nodes).forEach(TestNode::crash);
+    for (TestNode store : cluster.without(late, gateway)) {
+      store.restoreDisk(backups.get(store));
+      store.start();
+    }
+    awaitPlacementWithoutN3();
+    // An election's entry, which only Raft applies, takes the index of the change of zone.
+    restartPlacementLeader();
+    awaitPlacementWithoutN3();
+
+    cluster.heal();
+    gateway.start();
+    if (!keptRunning) {
+      late.start();
+    }
+    for (TestNode resting : List.of(stores.getFirst(), late)) {
+      cluster.awaitSettled();
+      resting.stop();
+      await().untilAsserted(() -> cluster.run(gatewayIn("without-" + resting)));
+      resting.start();
+    }
+  }
+
+  private void restartPlacementLeader() {
+    String name =
+        await().until(() -> cluster.anyUp().status().getMetaLeader(), it -> !it.isEmpty());
+    TestNode leader = stores.stream().filter(it -> it.name().equals(name)).findAny().orElseThrow();
+    leader.stop();
+    leader.start();
+  }
+
+  private void awaitPlacementWithoutN3() {
+    var abandon = ClusterCommand.newBuilder().setAbandonNode("n3");
+    await()
+        .until(
+            () -> {
+              stores.subList(0, 2).forEach(store -> store.command(abandon));
+              return stores.subList(0, 2).stream()
+                  .noneMatch(store -> store.status().getMetaLeader().isEmpty());
+            });
+  }
+
   private void putGatewayIn(String zone) {
-    cluster.run(
-        ClusterCommand.newBuilder()
-            .setAddNode(gateway.spec.toBuilder().setZone(zone).setJob(NodeSpec.Job.GATEWAY)));
+    cluster.run(gatewayIn(zone));
     cluster.awaitSettled();
+  }
+
+  private ClusterCommand.Builder gatewayIn(String zone) {
+    return ClusterCommand.newBuilder()
+        .setAddNode(gateway.spec.toBuilder().setZone(zone).setJob(NodeSpec.Job.GATEWAY));
   }
 
   private void restore() throws IOException {

@@ -116,6 +116,9 @@ final class InboundRaft {
   private @Nullable Message accept(AppendEntriesRequest append, RpcRequestClosure answer) {
     onLeaderHeard(append.getTerm());
     node.onLeadersCommit(append.getCommittedIndex());
+    if (wouldReplaceApplied(append)) {
+      return giveWay();
+    }
     Message response = node.handleAppendEntriesRequest(withCommitIfDue(append), answer);
     if (response instanceof ErrorResponse error && isBlockedByBacklog(append, error)) {
       context.fail(
@@ -123,11 +126,18 @@ final class InboundRaft {
               ErrorType.ERROR_TYPE_LOG,
               RaftError.EBUSY,
               "its memory is full of entries that are not yet known to be committed"));
-    } else if (response instanceof AppendEntriesResponse reply
-        && contradictsApplied(append, reply)) {
-      context.fail(HistoryChanged.diverged("the leader lacks an entry that it has applied"));
+    } else if (contradictsApplied(append, response)) {
+      return giveWay();
     }
     return response;
+  }
+
+  private Message giveWay() {
+    context.fail(HistoryChanged.diverged("the leader lacks an entry that it has applied"));
+    return ErrorResponse.newBuilder()
+        .setErrorCode(RaftError.EINVAL.getNumber())
+        .setErrorMsg("it is being set aside")
+        .build();
   }
 
   /**
@@ -140,15 +150,43 @@ final class InboundRaft {
         && append.getCommittedIndex() <= node.getLastAppliedLogIndex();
   }
 
-  /** Only a shard that has lost data can have such a leader. */
-  private boolean contradictsApplied(AppendEntriesRequest append, AppendEntriesResponse reply) {
+  /**
+   * JRaft would take such entries for the ones that it holds, or hang. So it is first asked whether
+   * it holds the last of them, as a heartbeat asks.
+   */
+  private boolean wouldReplaceApplied(AppendEntriesRequest append) {
+    if (!context.mayHaveRivals()) {
+      return false;
+    }
+    long overlap = Math.min(append.getEntriesCount(), applied() - append.getPrevLogIndex());
+    if (overlap <= 0) {
+      return false;
+    }
+    AppendEntriesRequest question =
+        append.toBuilder()
+            .clearEntries()
+            .clearData()
+            .setCommittedIndex(0)
+            .setPrevLogIndex(append.getPrevLogIndex() + overlap)
+            .setPrevLogTerm(append.getEntries((int) overlap - 1).getTerm())
+            .build();
+    return contradictsApplied(question, node.handleAppendEntriesRequest(question, null));
+  }
+
+  private boolean contradictsApplied(AppendEntriesRequest append, @Nullable Message response) {
     long index = append.getPrevLogIndex();
-    return !reply.getSuccess()
+    return response instanceof AppendEntriesResponse reply
+        && !reply.getSuccess()
         && reply.getTerm() == append.getTerm()
-        && context.isClosed()
+        && context.mayHaveRivals()
         && installing.isDone()
         && index >= context.store().snapshotIndex()
-        && index <= Math.min(context.applied(), reply.getLastLogIndex());
+        && index <= Math.min(applied(), reply.getLastLogIndex());
+  }
+
+  /** No machine sees the entry that begins a term, but JRaft will not replace that either. */
+  private long applied() {
+    return Math.max(context.applied(), node.getLastAppliedLogIndex());
   }
 
   /** Nobody waits for a follower to apply, so its machine's thread is woken only now and then. */

@@ -107,9 +107,7 @@ final class RaftNode extends NodeImpl {
    * elected. The map's voters are known to have been committed later.
    */
   void adoptMapsVoters() {
-    if (!readmission.serving()
-        || !(context.isClosed() || context.group() == Groups.META)
-        || getLeaderId() != null) {
+    if (!readmission.serving() || !context.mayHaveRivals() || getLeaderId() != null) {
       return;
     }
     List<LogRecord> configurations = context.store().configurationsAfter(0);

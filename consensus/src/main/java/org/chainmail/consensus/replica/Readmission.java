@@ -265,6 +265,7 @@ final class Readmission {
     // If a majority have restarted from old copies, no replica need hold what was last committed,
     // so only a record outside can expose them. That holds for a lower floor as for the first.
     if (!context.isClosed()
+        && context.group() != Groups.META
         && !Positions.reaches(found.position(), floor)
         && hasMajorityRestarted(placement, counted)) {
       awaitsWitnesses = committed.isEmpty();
@@ -289,7 +290,7 @@ final class Readmission {
       pledges.onConfirmed(replies, List.of());
     }
     closing.onJoined(replies.values());
-    boolean mayBeRival = context.isClosed() && hasMajorityRestarted(placement, counted);
+    boolean mayBeRival = context.mayHaveRivals() && hasMajorityRestarted(placement, counted);
     adopt(mayBeRival ? Closing.inTermsOfItsOwn(found, lastTermOf(committed)) : found);
     afterRound.run();
   }
@@ -310,9 +311,7 @@ final class Readmission {
                 .map(replies::get)
                 .filter(reply -> reply != null && !reply.getServing())
                 .count();
-    return context.group() != Groups.META
-        && voters.contains(context.self())
-        && restarted >= Groups.majority(voters.size());
+    return voters.contains(context.self()) && restarted >= Groups.majority(voters.size());
   }
 
   private boolean isExposed(Position best, Round round) {

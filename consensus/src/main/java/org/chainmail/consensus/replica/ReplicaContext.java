@@ -127,6 +127,14 @@ final class ReplicaContext {
     return store.state().getMayHaveLostData();
   }
 
+  /**
+   * Whether another replica may have committed a different history. The meta group can lose its
+   * disks without closing.
+   */
+  boolean mayHaveRivals() {
+    return isClosed() || group == Groups.META;
+  }
+
   PeerRequest.Builder newRequest() {
     return PeerRequest.newBuilder()
         .setGroup(group)

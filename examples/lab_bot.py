@@ -20,7 +20,7 @@ import sys
 import threading
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from stat import S_IWUSR
 from typing import NamedTuple, TypedDict
@@ -30,8 +30,10 @@ EXPIRY_SECONDS = 12 * 60 * 60
 POLL_SECONDS = 0.5
 # A last line with no newline may be half written, until the file has been still for this long.
 STILL_SECONDS = 2
-# A sample whose last lines have gone may be half rewritten, until it has stayed so for this long.
+# A sample whose last lines have gone may be half rewritten. After this long the ward is told of the doubt.
 REWRITE_SECONDS = 30
+# Marks a Doubt in the journal.
+DOUBT = "doubt"
 
 
 class Event(TypedDict, total=False):
@@ -57,6 +59,10 @@ class Result(NamedTuple):
     accession: str
     text: str
     critical: bool
+
+
+class Doubt(Result):
+    """Says that a sample's last result has left the file, and claims no other in its place."""
 
 
 class Pipe:
@@ -117,7 +123,7 @@ class ResultsFile:
         self.reported: set[str] = set()
         self.still_seconds = 0.0
 
-    def read_if_changed(self) -> list[Result] | None:
+    def read_if_changed(self, known: Callable[[str], list[Result]]) -> list[Result] | None:
         try:
             stat = self.file.stat()
             self.still_seconds = abs(time.time() - stat.st_mtime)
@@ -135,8 +141,11 @@ class ResultsFile:
                 case [""]:
                     pass
                 case [accession, patient, value, flag] if "\ufffd" not in line:
-                    text = f"{accession} {patient}: {value}"
-                    results.append(Result(accession.upper(), text, flag.lower() == "critical"))
+                    critical = Result(accession.upper(), f"{accession} {patient}: {value}", True)
+                    # A writer may have stalled within the flag of a result that was posted before.
+                    may_be_cut = number == len(lines) and "critical".startswith(flag.lower())
+                    is_critical = flag.lower() == "critical" or (may_be_cut and critical in known(critical.accession))
+                    results.append(critical._replace(critical=is_critical))
                 case _ if line not in self.reported:
                     self.reported.add(line)
                     report(f"line {number} of {self.file} is not accession|patient|result|flag in UTF-8")
@@ -202,7 +211,7 @@ class Posts:
             waiting = self.waiting[accession]
             if waiting and self.failures[waiting[-1].ref]:
                 waiting.pop()  # A result that failed is tried anew only while it is the latest.
-            post = self.take(Result(accession, text, critical))
+            post = self.take((Doubt if has_outcome == [DOUBT] else Result)(accession, text, critical))
             # Earlier releases wrote a line only once its result had settled.
             if has_outcome and post.ref not in done:
                 waiting.append(post)
@@ -215,14 +224,38 @@ class Posts:
         return Post(f"result {result.accession} {len(history) - 1}", result)
 
     def post_what_is_new(self, results: list[Result]) -> None:
-        old = {sample: overlap(self.known(sample), lines) for sample, lines in by_sample(results).items()}
+        old = {sample: self.count_told(sample, lines) for sample, lines in by_sample(results).items()}
         new = []
         for result in results:
             old[result.accession] -= 1
             if old[result.accession] < 0:
                 new.append(result)
+        self.post(new)
+
+    def count_told(self, accession: str, lines: list[Result]) -> int:
+        """The last line is posted again if that ends a doubt."""
+        told = overlap(self.known(accession), lines)
+        return min(told, len(lines) - 1) if self.is_in_doubt(accession) else told
+
+    def is_in_doubt(self, accession: str) -> bool:
+        return any(isinstance(last, Doubt) for last in self.history.get(accession, [])[-1:])
+
+    def post_doubts(self, last_listed: list[Result]) -> None:
+        doubts = []
+        for listed in last_listed:
+            sample, gone = listed.accession, self.known(listed.accession)[-1]
+            text = (
+                f"{sample} is uncertain: ask the laboratory. Its file has lost {quoted(gone)} and now ends"
+                f" with the earlier {quoted(listed)}, but may be half written."
+            )
+            doubt = Doubt(sample, text, listed.critical or gone.critical)
+            if doubt != self.history[sample][-1]:
+                doubts.append(doubt)
+        self.post(doubts)
+
+    def post(self, new: list[Result]) -> None:
         if new:
-            self.taken.add([*result, True] for result in new)
+            self.taken.add([*result, DOUBT if isinstance(result, Doubt) else True] for result in new)
         for result in new:
             self.waiting[result.accession].append(self.take(result))
             self.send_next(result.accession)
@@ -245,7 +278,7 @@ class Posts:
         self.send_next(accession)
 
     def known(self, accession: str) -> list[Result]:
-        return [result for result in self.history.get(accession, []) if result.text]
+        return [result for result in self.history.get(accession, []) if result.text and not isinstance(result, Doubt)]
 
     def latest(self, accession: str) -> str:
         history = self.history.get(accession.upper())
@@ -255,7 +288,8 @@ class Posts:
 class Rewrites:
     """Holds back a sample whose lines stop short of where they ended before.
 
-    A file that is being written anew looks just like one in which an amendment was withdrawn.
+    A file that is being written anew looks just like one in which an amendment was withdrawn, however
+    long it stays so. The earlier result is therefore never posted as if it stood.
     """
 
     def __init__(self, posts: Posts, file: ResultsFile) -> None:
@@ -277,7 +311,8 @@ class Rewrites:
             report(f"{sample} went back to an earlier result and then left the file, so that was not posted")
         return [result for result in results if result.accession not in self.held]
 
-    def release(self) -> list[Result]:
+    def overdue(self) -> list[Result]:
+        """The last line of each sample that has been held for too long to say nothing."""
         due = [sample for sample, (_, since) in self.held.items() if time.monotonic() - since > REWRITE_SECONDS]
         was_stalled, self.stalled = self.stalled, bool(due) and self.file.is_being_written()
         if self.stalled and not was_stalled:
@@ -285,8 +320,12 @@ class Rewrites:
         # A writer may have finished since the file was read.
         if self.stalled or self.file.has_changed():
             return []
-        self.whole.update((sample, self.held.pop(sample)[0]) for sample in due)
-        return [result for sample in due for result in self.whole[sample]]
+        return [self.held.pop(sample)[0][-1] for sample in due]
+
+
+def quoted(result: Result) -> str:
+    flag = "[critical] " if result.critical else ""
+    return f'"{flag}{result.text}"'
 
 
 def identity(stat: os.stat_result) -> tuple[int, int, int]:
@@ -357,9 +396,9 @@ def main(conversation: str, results_file: str, position_file: str, *command: str
     pipe.ask("follow", "follow", **{"from": positions[conversation].next})
 
     while True:
-        if (listed := results.read_if_changed()) is not None:
+        if (listed := results.read_if_changed(posts.known)) is not None:
             posts.post_what_is_new(rewrites.pass_on(listed, results.still_seconds))
-        posts.post_what_is_new(rewrites.release())
+        posts.post_doubts(rewrites.overdue())
         try:
             event = pipe.events.get(timeout=POLL_SECONDS)
         except queue.Empty:

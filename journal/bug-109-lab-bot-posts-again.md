@@ -13,7 +13,13 @@
 **A writer that stalls.** After 30 s the bot posted the first line again. It now also waits while a process has the file open for writing,
 and a rewritten file that ends in a new result repeats none before it (`PipeIT.thePythonBotWaitsForAWriterThatStallsBeforeAnAmendment`).
 
-**Still possible.** Linux shows only the open files of one's own user. A writer that is another user's or another machine's, or that closes the file between two lines,
-and then stalls for over 30 s, cannot be told from one that withdrew the second. Never going back was weighed, but a result that really returns would then be lost.
+**A writer that cannot be seen.** Linux shows only the open files of one's own user. A writer that is another user's or another machine's, or that closes the file between two lines,
+cannot be told from one that withdrew the second line, however long the bot waits. So the bot no longer chooses. It tells the ward that the sample is uncertain, with both results, urgently if either is critical,
+and posts the last line again once the file has it. The 30 s now only keep that message rare. Saying nothing was weighed, but a withdrawn result would then stand.
 
-**Cost.** A withdrawn amendment is posted 30 s late. The bot has a second file, `.outcomes`.
+A writer that stalled within the flag `critical` also made the old result look new. A last line with no newline now counts as the result that was posted before.
+
+`ExampleBotsTest.aWriterThatStallsUnseenBeforeAnAmendmentDoesNotBringBackTheResult` and `norDoesOneThatStallsWithinItsFlag` failed first.
+`BotsIT.thePythonBotPostsEveryAmendmentHoweverTheFileChanges` had expected the earlier result in just this case, and now expects the doubt.
+
+**Cost.** A laboratory that withdraws an amendment by deleting its line gets a doubt, 30 s late, and must append the result that stands. The bot has a second file, `.outcomes`.

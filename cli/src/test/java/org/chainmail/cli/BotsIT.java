@@ -215,7 +215,9 @@ class BotsIT {
             "C1 Bed 2: POSITIVE",
             "C1 Bed 2: negative",
             "[urgent] C1 Bed 2: negative",
-            "C1 Bed 2: negative");
+            "[urgent] C1 is uncertain: ask the laboratory. Its file has lost \"[critical] C1 Bed 2:"
+                + " negative\" and now ends with the earlier \"C1 Bed 2: negative\", but may be half"
+                + " written.");
   }
 
   private static List<JsonNode> ofBot(Typed reader, String kind) {

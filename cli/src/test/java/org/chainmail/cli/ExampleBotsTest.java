@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +23,8 @@ class ExampleBotsTest {
   private static final Path EXAMPLES = Path.of("../examples").toAbsolutePath();
   private static final String UNKNOWN = "'outcome':'pending','fate_unknown':true";
   private static final String SAVED = "'outcome':'saved'";
+  private static final String HIGH = "A1|Bed 9|K 6.4|critical\n";
+  private static final String NORMAL = "A1|Bed 9|K 4.1|\n";
 
   @TempDir Path folder;
   private Typed bot;
@@ -41,7 +45,7 @@ class ExampleBotsTest {
 
   @Test
   void aResultOfUnknownFateIsPostedAnewOnlyIfItIsStillUnknownAtTheNextStart() throws IOException {
-    Files.writeString(folder.resolve("results"), "A1|Bed 9|K 6.4|critical\n");
+    Files.writeString(folder.resolve("results"), HIGH);
     startLabBot();
     JsonNode first = next("send");
     answer(first, UNKNOWN);
@@ -52,6 +56,32 @@ class ExampleBotsTest {
     assertThat(next("send").get("id")).isEqualTo(first.get("id"));
     answer(first, UNKNOWN);
     assertThat(next("send").get("id")).isNotEqualTo(first.get("id"));
+  }
+
+  @Test
+  void aWriterThatStallsUnseenBeforeAnAmendmentDoesNotBringBackTheResult() throws IOException {
+    postAResultAndItsAmendment();
+
+    replaceWithWhatWasWrittenLongAgo(HIGH);
+    JsonNode doubt = next("send");
+    assertThat(doubt.get("text").asText()).startsWith("A1 is uncertain").contains("6.4", "4.1");
+    assertThat(doubt.get("urgent").asBoolean()).isTrue();
+
+    bot.kill();
+    startLabBot();
+    assertThat(next("send").get("id")).isEqualTo(doubt.get("id"));
+    answer(doubt, SAVED);
+    Files.writeString(folder.resolve("results"), NORMAL, StandardOpenOption.APPEND);
+    assertThat(saveNext()).isEqualTo("A1 Bed 9: K 4.1");
+  }
+
+  @Test
+  void norDoesOneThatStallsWithinItsFlag() throws IOException {
+    postAResultAndItsAmendment();
+
+    replaceWithWhatWasWrittenLongAgo("A1|Bed 9|K 6.4|cri");
+
+    assertThat(saveNext()).startsWith("A1 is uncertain");
   }
 
   @Test
@@ -89,6 +119,25 @@ class ExampleBotsTest {
 
     assertThat(bot.exitsWith(1).out()).contains("added cleo");
     assertThat(Files.readString(folder.resolve("state"))).contains("ben");
+  }
+
+  private void postAResultAndItsAmendment() throws IOException {
+    Files.writeString(folder.resolve("results"), HIGH + NORMAL);
+    startLabBot();
+    assertThat(List.of(saveNext(), saveNext()))
+        .containsExactly("A1 Bed 9: K 6.4", "A1 Bed 9: K 4.1");
+  }
+
+  private void replaceWithWhatWasWrittenLongAgo(String lines) throws IOException {
+    Path anew = Files.writeString(folder.resolve("results.new"), lines);
+    Files.setLastModifiedTime(anew, FileTime.fromMillis(0));
+    Files.move(anew, folder.resolve("results"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private String saveNext() throws IOException {
+    JsonNode send = next("send");
+    answer(send, SAVED);
+    return send.get("text").asText();
   }
 
   private void startLabBot() throws IOException {

@@ -15,3 +15,20 @@ last attempt to send, unless the device has by then said that the send was saved
 
 **Cost.** An urgent message waits for one exchange with the authority, a second at most. A waking can be needless. The authority
 also hears of urgent messages that never land. `Wake` has new fields.
+
+## A correction that only keeps its urgency
+
+**Found by.** The project's own review.
+
+**How it showed.** A phone corrected a message without knowing that the desk had made it urgent, and lost its signal before the receipt. Nobody was woken for the correction.
+
+**Cause.** Arming went by the payload's flag.
+
+**Fix.** Each time that such a correction is due to leave, the device first catches up, and arms it if any version is urgent. A refusal, or a save that calls nobody, disarms it.
+An urgent version that lands while the correction is on the wire is not seen, but its own waking comes in those same seconds.
+
+**What was weighed.** Arming every correction would hold each one for the authority, and call a role's backup for what was never urgent.
+
+**Tests.** In `UrgentSendTest`, `suchACorrectionIsArmedToo` and `aCorrectionThatWasSealedBeforeTheUrgentVersionIsArmedWhenItsDeviceReturns`. Both failed first.
+
+**Cost.** A correction that is not urgent waits for a sync that is under way, and reads the entries since it was written. Other messages are not affected.

@@ -20,3 +20,18 @@ The authority keeps a call until it is answered or a shift has passed, moves it 
 
 **Cost.** A new stage in the request to wake. A call whose answer never reached the authority wakes each later holder once, for up to a shift.
 A saved correction costs its sender one more reading of its versions.
+
+## A reader who began after the call
+
+**Found by.** An independent check by a model. The restore was found by reading.
+
+**How it showed.** A program that followed from after a call had gone on to the backup was told that its correction called only the holder. So was every reader, if a restore lay between the two.
+
+**Cause.** A reading took in remarks only from its first index on. It also looked up an earlier version's urgency by its index, in the wrong part.
+
+**Fix.** In a role's conversation, a reading goes back to the first version of each corrected call, through earlier parts, and keeps the remarks on its way.
+The page, `read`, `pipe`, the library and `Escalations` all use that reading. All else that is said of a message comes after it, or from versions that were already sought.
+
+**Tests.** In `CallsTest`, `aReaderWhoBeginsAtACorrectionKnowsWhetherItCallsTheBackup` and `aCorrectionAfterARestoreCallsTheBackupToWhomItsCallHadGoneOn`. Both failed first.
+
+**Cost.** One reading of the entries between a call and its correction. A device that lacks them fetches up to 10,000.

@@ -141,8 +141,26 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   }
 
   @Override
-  public void onRefused(SendId send) {
-    wakes().add(List.of(), List.of(), List.of(send));
+  public boolean keepsUrgency(Outgoing send) {
+    return Content.versionIn(((Outgoing.Post) send.intent()).payload())
+        .filter(new ConversationCore(send.conversation(), parts)::keepsUrgency)
+        .isPresent();
+  }
+
+  @Override
+  public void onRefused(Outgoing send) {
+    if (Wakes.isUrgent(send)) {
+      wakes().disarm(send.id());
+    } else {
+      // Once the step has shown what it verified.
+      parts.steps.task(() -> disarmIfUrgent(send)).soon();
+    }
+  }
+
+  private void disarmIfUrgent(Outgoing correction) {
+    if (keepsUrgency(correction)) {
+      wakes().disarm(correction.id());
+    }
   }
 
   private Called calledIn(View view) {

@@ -62,6 +62,9 @@ record Calling(Called called, MessageSource part, StoredEntry saved, SendId send
     boolean stands = annotations.successorOf(standing).isEmpty();
     if (!content.urgent() && !(stands && standing.content().filter(Content::urgent).isPresent())) {
       addWithoutWaking(wakes);
+      if (annotations.hasUrgentVersion(content, called.author())) {
+        wakes.disarm(send);
+      }
       return;
     }
     List<Hash> earlier =

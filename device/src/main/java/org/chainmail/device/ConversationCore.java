@@ -155,6 +155,11 @@ public final class ConversationCore {
     }
   }
 
+  /** See {@link Correcting#keepsUrgency}. */
+  boolean keepsUrgency(Content correction) {
+    return new Correcting(this, parts, this::reading).keepsUrgency(correction);
+  }
+
   private ConversationReading reading(ConversationId part) {
     return new ConversationReading(parts.user(), new ConversationHistory(part, parts));
   }

@@ -5,9 +5,11 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.chainmail.client.Item;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Summary;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
 import org.chainmail.client.content.Latest;
+import org.chainmail.client.content.Place;
 import org.chainmail.device.content.ConversationReading;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
@@ -22,6 +24,27 @@ record Correcting(
     return readings
         .apply(holderOf(draft.corrects().orElseThrow()))
         .written(draft, Stream.concat(queued().stream(), alsoUnsent.stream()).toList());
+  }
+
+  /**
+   * Whether a correction will be urgent though it does not say so, since its device has by now
+   * heard of an urgent version.
+   */
+  boolean keepsUrgency(Content correction) {
+    Place known = correction.version().orElseThrow().known();
+    List<ConversationId> held =
+        conversation.history().parts().stream()
+            .filter(part -> parts.conversations.get(part).state.exists())
+            .toList();
+    if (held.isEmpty()) {
+      return false;
+    }
+    boolean isHeld = held.contains(known.part());
+    Summary part = parts.conversations.get(isHeld ? known.part() : held.getFirst()).summary();
+    return readings
+        .apply(part.id())
+        .annotationsSince(Math.max(part.oldest(), isHeld ? known.index() : 0), part)
+        .hasUrgentVersion(correction, parts.user());
   }
 
   /**

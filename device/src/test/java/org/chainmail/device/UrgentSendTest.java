@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
@@ -75,14 +76,7 @@ class UrgentSendTest {
 
   @Test
   void aCorrectionThatKeepsAnUrgencyOfWhichItDidNotKnowWakesItsReaders() throws IOException {
-    TestDevice desk = ward.enrol("doctor");
-    doctor.send(id, "K 5.4");
-    ward.pass(Duration.ofSeconds(5));
-    Message first = doctor.call(it -> it.conversation(id).history().messageAt(1)).orElseThrow();
-    doctor.cutOff();
-    send(desk, Content.of("K 6.4").correcting(first).asUrgent());
-    ward.pass(Duration.ofSeconds(5));
-    SendId third = send(doctor, Content.of("K 7.4").correcting(first));
+    SendId third = correctWithoutKnowingOfAnUrgentVersion();
 
     doctor.reachable = true;
     ward.pass(Duration.ofSeconds(10));
@@ -91,6 +85,66 @@ class UrgentSendTest {
     doctor.open();
     ward.settle();
     assertThat(answerAuthority().getUsersList()).containsExactly("nurse");
+  }
+
+  @Test
+  void suchACorrectionIsArmedToo() throws IOException {
+    SendId third = correctWithoutKnowingOfAnUrgentVersion();
+    ward.relay.loses = DeviceFrame::hasAppend;
+    doctor.reachable = true;
+    doctor.open();
+    ward.settle();
+
+    assertThat(authorityDial()).isPresent();
+    Wake.Armed armed = answerAuthority().getArmed(0);
+    assertThat(armed.getUsersList()).containsExactly("nurse");
+
+    ward.relay.loses = _ -> false;
+    doctor.step(() -> doctor.core.conversation(id).cancel(third));
+    ward.settle();
+    assertThat(answerAuthority()).isEqualTo(Wake.newBuilder().addSettled(armed.getSend()).build());
+  }
+
+  @Test
+  void aCorrectionThatWasSealedBeforeTheUrgentVersionIsArmedWhenItsDeviceReturns()
+      throws IOException {
+    TestDevice desk = ward.enrol("doctor");
+    Message first = firstVersion();
+    ward.relay.loses = DeviceFrame::hasAppend;
+    send(doctor, Content.of("K 7.4").correcting(first));
+    doctor.cutOff();
+    ward.relay.loses = _ -> false;
+    send(desk, Content.of("K 6.4").correcting(first).asUrgent());
+    ward.pass(Duration.ofMinutes(1));
+
+    doctor.reachable = true;
+    while (!doctor.isConnected()) {
+      ward.pass(Duration.ofMillis(100));
+    }
+
+    assertThat(nurse.texts).hasSize(2);
+    assertThat(answerAuthority().getArmed(0).getUsersList()).containsExactly("nurse");
+  }
+
+  @Test
+  void aCorrectionOfWhatWasNeverUrgentDoesNotWaitForTheAuthority() {
+    SendId send = send(doctor, Content.of("K 4.5").correcting(firstVersion()));
+    assertThat(doctor.outcomes.get(send)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private SendId correctWithoutKnowingOfAnUrgentVersion() {
+    TestDevice desk = ward.enrol("doctor");
+    Message first = firstVersion();
+    doctor.cutOff();
+    send(desk, Content.of("K 6.4").correcting(first).asUrgent());
+    ward.pass(Duration.ofSeconds(5));
+    return send(doctor, Content.of("K 7.4").correcting(first));
+  }
+
+  private Message firstVersion() {
+    doctor.send(id, "K 5.4");
+    ward.pass(Duration.ofSeconds(5));
+    return doctor.call(it -> it.conversation(id).history().messageAt(1)).orElseThrow();
   }
 
   private SendId sendUrgent() {
@@ -106,12 +160,14 @@ class UrgentSendTest {
     return send;
   }
 
+  private Optional<TestHost.Dialled> authorityDial() {
+    return doctor.host.dialled.stream()
+        .filter(it -> it.server == ServerRole.AUTHORITY && !it.closed)
+        .findFirst();
+  }
+
   private Wake answerAuthority() throws IOException {
-    TestHost.Dialled dial =
-        doctor.host.dialled.stream()
-            .filter(it -> it.server == ServerRole.AUTHORITY && !it.closed)
-            .findFirst()
-            .orElseThrow();
+    TestHost.Dialled dial = authorityDial().orElseThrow();
     doctor.step(dial.events::onOpen);
     AuthorityRequest request = AuthorityRequest.parseFrom(dial.written.remove());
     AuthorityReply done =

@@ -78,8 +78,8 @@ public final class Annotations {
     }
   }
 
-  /** For each message of the conversations that continue this one after restores. */
-  public synchronized void addFromSuccessor(Message message) {
+  /** For a message that is not itself annotated: one from further back, or of another part. */
+  public synchronized void addFromElsewhere(Message message) {
     Citation cited =
         message.content().flatMap(Content::cites).filter(_ -> !message.disowned()).orElse(null);
     if (cited != null && cited.kind().isRemark()) {
@@ -88,7 +88,7 @@ public final class Annotations {
     corrections.add(message);
   }
 
-  /** For a message from before those that are annotated, in this part or an earlier one. */
+  /** For a message that may be a version of those that are annotated. */
   public synchronized void addIfVersion(Message message) {
     corrections.add(message);
   }
@@ -101,6 +101,20 @@ public final class Annotations {
   /** See {@link Corrections#needs}. */
   public synchronized boolean needs(Place entry, Place since) {
     return corrections.needs(entry, since);
+  }
+
+  /**
+   * Whether a call from an index on corrects one that is no later than an entry. That entry may
+   * then say that the call had gone on to the backup, or been answered.
+   */
+  public synchronized boolean hasCallBegunBy(Place entry, long since) {
+    return mayBeUrgent.tailMap(since).values().stream()
+        .anyMatch(message -> corrections.mayBeginBy(message, entry) && isUrgent(message));
+  }
+
+  /** See {@link Corrections#hasUrgentVersion}. */
+  public synchronized boolean hasUrgentVersion(Content correction, UserId author) {
+    return corrections.hasUrgentVersion(correction, author);
   }
 
   /** See {@link Corrections#latest}. */
@@ -222,12 +236,13 @@ public final class Annotations {
    * had.
    */
   public synchronized boolean isEscalated(Message message) {
-    for (Message version = message; version != null && callsRole(version); ) {
+    for (Message version = callsRole(message) ? message : null; version != null; ) {
       if (remarks.containsKey(Citation.of(Citation.Kind.ESCALATED, version))) {
         return true;
       }
       version =
           predecessorOf(version)
+              .filter(it -> it.content().filter(Content::urgent).isPresent())
               .filter(it -> !remarks.containsKey(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, it)))
               .orElse(null);
     }

@@ -75,9 +75,12 @@ public record Content(
 
   /** The correction in a payload, if it has yet to be given its place among its versions. */
   public static Optional<Content> draftIn(Payload payload) {
-    return payload.type().equals(TYPE_WITH_VERSION)
-        ? in(payload).filter(it -> it.version.orElseThrow().isDraft())
-        : Optional.empty();
+    return versionIn(payload).filter(it -> it.version.orElseThrow().isDraft());
+  }
+
+  /** The correction in a payload, if it has a {@link Version}. Costs nothing for all else. */
+  public static Optional<Content> versionIn(Payload payload) {
+    return payload.type().equals(TYPE_WITH_VERSION) ? in(payload) : Optional.empty();
   }
 
   /** The chunks of the file that a payload carries, if any. */

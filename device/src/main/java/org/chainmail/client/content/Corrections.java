@@ -150,6 +150,18 @@ public final class Corrections {
     return known.tailMap(since).values().stream().anyMatch(had -> isAfter(entry, had));
   }
 
+  /** Whether it corrects a message that is no later than an entry, or is not at hand. */
+  boolean mayBeginBy(Message correction, Place entry) {
+    return lineOf(correction)
+        .filter(line -> !line.holdsFirst() || !isAfter(Place.of(line.inOrder().getFirst()), entry))
+        .isPresent();
+  }
+
+  /** For a correction that may have yet to land. */
+  boolean hasUrgentVersion(Content correction, UserId author) {
+    return lineFor(correction, author).said().stream().anyMatch(it -> it.content().urgent());
+  }
+
   /** The version that stands in its place. Empty if none is known to. */
   public Optional<Message> successorOf(Message message) {
     return lineOf(message)

@@ -152,13 +152,13 @@ final class Annotator {
 
   /**
    * Reads a page further back, if a correction from an index on may have landed after a version
-   * that was written later. False if none is needed, or can be had.
+   * that was written later, or continues a call on a role. False if none is needed, or can be had.
    *
    * @param fetches whether to ask the source for what the device lacks
    */
   boolean seekEarlierVersions(long since, boolean fetches) {
     Place gap = parts.lastUnreadSoFar().orElse(null);
-    if (gap == null || !annotations.needs(gap, new Place(parts.own().summary.id(), since))) {
+    if (gap == null || !isNeeded(gap, since)) {
       return false;
     }
     Part part = parts.of(gap);
@@ -175,6 +175,12 @@ final class Annotator {
     annotations.setLastUnread(parts.lastUnread());
     revision++;
     return true;
+  }
+
+  private boolean isNeeded(Place entry, long since) {
+    Summary own = parts.own().summary;
+    return annotations.needs(entry, new Place(own.id(), since))
+        || (own.duty().isPresent() && annotations.hasCallBegunBy(entry, since));
   }
 
   private static void read(Part part, long from, long through, Consumer<Item> taker) {
@@ -200,14 +206,14 @@ final class Annotator {
 
   private void takeFromElsewhere(Item item) {
     if (item instanceof Message message) {
-      annotations.addFromSuccessor(message);
+      annotations.addFromElsewhere(message);
       isDeclaredRead |= RecentMessages.declaresEarlierParts(message, me);
     }
   }
 
   private void takeVersion(Item item) {
     if (item instanceof Message message) {
-      annotations.addIfVersion(message);
+      annotations.addFromElsewhere(message);
     }
   }
 

@@ -1,8 +1,10 @@
 package org.chainmail.device.sending;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.chainmail.client.store.Outgoing;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.Gap;
 import org.chainmail.device.step.Task;
 
 /**
@@ -12,13 +14,16 @@ import org.chainmail.device.step.Task;
 final class Arming {
   private static final long LONGEST_HOLD_MILLIS = 1000;
 
+  private static final long CATCHING_UP_MILLIS = 200;
+
   /** Well within the authority's delay, which starts again each time. */
   private static final long GOOD_FOR_MILLIS = 5000;
 
   private final ConversationState state;
   private final Task task;
   private final Wakes.Duties duties;
-  private final List<Outgoing> urgent;
+  private final List<Outgoing> urgent = new ArrayList<>();
+  private final List<Outgoing> mayKeepUrgency = new ArrayList<>();
   private long goodUntilMillis;
   private long heldUntilMillis;
 
@@ -26,12 +31,23 @@ final class Arming {
     this.state = state;
     this.task = task;
     this.duties = duties;
-    urgent = sends.stream().filter(Wakes::isUrgent).toList();
+    sends.stream().filter(Wakes::isUrgent).forEach(urgent::add);
+    sends.stream().filter(Wakes::mayKeepUrgency).forEach(mayKeepUrgency::add);
   }
 
   /** If not, the task is called when it may. */
-  boolean mayLeave() {
+  boolean mayLeave(Gap gap) {
+    // An urgent version may be among what a device missed while it was away.
+    if (!mayKeepUrgency.isEmpty() && !gap.isCurrent()) {
+      task.in(CATCHING_UP_MILLIS);
+      return false;
+    }
     long now = state.steps().nowMillis();
+    List<Outgoing> found = mayKeepUrgency.stream().filter(duties::keepsUrgency).toList();
+    if (mayKeepUrgency.removeAll(found)) {
+      urgent.addAll(found);
+      goodUntilMillis = now;
+    }
     if (!urgent.isEmpty() && now >= goodUntilMillis) {
       goodUntilMillis = now + GOOD_FOR_MILLIS;
       heldUntilMillis = now + LONGEST_HOLD_MILLIS;

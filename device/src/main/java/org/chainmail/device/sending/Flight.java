@@ -67,7 +67,7 @@ final class Flight {
     if (now >= dueMillis && unanswered) {
       awaitDraining();
     } else if (now >= dueMillis) {
-      if (!arming.mayLeave() || !window.admits(state.id(), now)) {
+      if (!arming.mayLeave(gap) || !window.admits(state.id(), now)) {
         return;
       }
       Head head = state.view().head();

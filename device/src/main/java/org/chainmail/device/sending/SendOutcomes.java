@@ -557,8 +557,8 @@ final class SendOutcomes {
       abandon(send);
       return;
     }
-    if (outcome instanceof Outcome.Refused && send.exposed() && Wakes.isUrgent(send)) {
-      duties.onRefused(send.id());
+    if (outcome instanceof Outcome.Refused && send.exposed() && (Wakes.isUrgent(send) || Wakes.mayKeepUrgency(send))) {
+      duties.onRefused(send);
     }
     Outgoing settled = send.settled(outcome);
     store.put(settled);

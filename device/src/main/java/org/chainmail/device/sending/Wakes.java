@@ -48,8 +48,11 @@ public final class Wakes {
 
     void onPosted(View view, StoredEntry saved, SendId send, Outgoing.Post post);
 
-    /** For an urgent message that had left. */
-    void onRefused(SendId send);
+    /** For a send that {@linkplain Wakes#mayKeepUrgency may}, by what the device now holds. */
+    boolean keepsUrgency(Outgoing send);
+
+    /** For a message that had left, and is urgent or may keep an urgency. */
+    void onRefused(Outgoing send);
   }
 
   private record Due(long sinceMillis, Set<UserId> users, Set<Wake.Call> calls, Set<Hash> settled) {
@@ -93,6 +96,11 @@ public final class Wakes {
     save(new Due(steps.wallMillis(), due.users, due.calls, due.settled));
     retries.reset();
     task.soon();
+  }
+
+  /** For a send that may have been armed, and is to wake nobody. */
+  public void disarm(SendId send) {
+    add(List.of(), List.of(), List.of(send));
   }
 
   /** {@code then} runs whatever the authority answers. */
@@ -200,8 +208,14 @@ public final class Wakes {
     }
   }
 
-  static boolean isUrgent(Outgoing send) {
+  public static boolean isUrgent(Outgoing send) {
     return send.intent() instanceof Outgoing.Post post && Content.isUrgent(post.payload());
+  }
+
+  /** A correction is also urgent if a version was which its device did not know of. */
+  static boolean mayKeepUrgency(Outgoing send) {
+    return send.intent() instanceof Outgoing.Post post
+        && Content.versionIn(post.payload()).filter(it -> !it.urgent()).isPresent();
   }
 
   /** What the authority knows a send by. */

@@ -76,6 +76,31 @@ class CallsTest extends DisasterWard {
   }
 
   @Test
+  void aReaderWhoBeginsAtACorrectionKnowsWhetherItCallsTheBackup() {
+    write(sister, Content.of("Bed 1").asUrgent());
+    write(sister, Content.of("Bed 2").asUrgent());
+    world.runFor(PATIENCE.plusMinutes(1));
+    write(doctor, Content.acknowledging(saying("Bed 2")));
+    write(sister, Content.of("Bed 11").correcting(saying("Bed 1")));
+    write(sister, Content.of("Bed 12").correcting(saying("Bed 2")));
+    write(sister, Content.of("Bed 21").correcting(saying("Bed 11")));
+
+    assertThat(calledForAReaderFrom("Bed 21")).containsOnly(doctor.user(), nurse.user());
+    assertThat(calledForAReaderFrom("Bed 12")).containsOnly(doctor.user());
+  }
+
+  @Test
+  void aCorrectionAfterARestoreCallsTheBackupToWhomItsCallHadGoneOn() {
+    write(sister, Content.of("obs"));
+    write(sister, Content.of("Bed 1").asUrgent());
+    world.runFor(PATIENCE.plusMinutes(1));
+    restore(relay.backUp());
+    write(sister, Content.of("Bed 11").correcting(saying("Bed 1")));
+
+    assertThat(calledBy("Bed 11")).containsOnly(doctor.user(), nurse.user());
+  }
+
+  @Test
   void afterARestoreOnlyTheCallsThatNobodyAnsweredGoOn() {
     for (String bed : List.of("answered", "unanswered", "corrected")) {
       write(sister, Content.of(bed).asUrgent());
@@ -159,6 +184,11 @@ class CallsTest extends DisasterWard {
                 .annotationsSince(0, it.conversation(call.conversation()).history().summary())
                 .acknowledgementsOf(call)
                 .outstanding());
+  }
+
+  private List<UserId> calledForAReaderFrom(String words) {
+    Message call = saying(words);
+    return from(call, nurse).acknowledgementsOf(call).outstanding();
   }
 
   private Message saying(String words) {

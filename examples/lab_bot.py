@@ -241,7 +241,7 @@ class Posts:
         return any(isinstance(last, Doubt) for last in self.history.get(accession, [])[-1:])
 
     def post_doubts(self, last_listed: list[Result]) -> None:
-        doubts = []
+        doubts: list[Result] = []
         for listed in last_listed:
             sample, gone = listed.accession, self.known(listed.accession)[-1]
             text = (

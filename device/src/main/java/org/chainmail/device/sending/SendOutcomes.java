@@ -557,7 +557,9 @@ final class SendOutcomes {
       abandon(send);
       return;
     }
-    if (outcome instanceof Outcome.Refused && send.exposed() && (Wakes.isUrgent(send) || Wakes.mayKeepUrgency(send))) {
+    if (outcome instanceof Outcome.Refused
+        && send.exposed()
+        && (Wakes.isUrgent(send) || Wakes.mayKeepUrgency(send))) {
       duties.onRefused(send);
     }
     Outgoing settled = send.settled(outcome);

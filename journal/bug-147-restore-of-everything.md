@@ -15,5 +15,5 @@ it knows.
 **Test.** `RestoredAuthorityTest`, and `RevocationsTest.whatARestoredAuthorityLostIsHandedBackAndNothingIsForgotten`.
 
 **Cost.** A new request to the authority. If the lists have branched, each device reads the whole list once. A revoked device is
-let in until one that knows of its revocation connects. A spare key comes back retired, even if its wraps were to go. Someone who
-left and returned after the backup must be invited again.
+let in until one that knows of its revocation connects. A spare key comes back retired, even if its wraps were to go. [Another entry](bug-new-serials-start-again.md) has the case of
+someone who left and returned after the backup.

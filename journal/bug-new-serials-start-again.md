@@ -17,11 +17,17 @@ the last one did. A new keeper was never seated. A phone that had been off hande
 **A second find.** An independent check of this fix ordered, after the restore, just what the backup held. That changed nothing, so the lost order came back over it.
 The directory now dates such an order, and signs it again only if a lost one turns up. Signing it at once would put an entry into every conversation.
 
+**A third find,** from reading the code. The manual says to repeat lost revocations. Repeating a leaver took them off the backup's rota under a new date, which outranked a later rota that was lost, so calls went to the old people. The keeper went the same way.
+Such a list now has the old serial plus the number of leavers (`SalvageTest`, seen to fail first).
+
+**Returners.** Someone who left and came back after the backup was a leaver again, and lost even a phone that was enrolled after the restore. Devices held the departure, and nothing signed of the return.
+A return is now in the revocation list too, under a name that no device acts on (`SalvageTest` and `RestoredAuthorityTest`, both seen to fail first).
+
 **Wrong guess.** Ranking handovers by their dates needed no new field, but one wrong clock would have misdated every later one.
 
 **Tests.** `RestoredAuthorityTest` and `SalvageTest`.
 
 **Cost.** A new form of handover, and one more entry in the revocation list for each rota and policy. Only the newest lost handover comes back, so a role's record can have a gap.
 
-**Left.** A restored authority whose clock is earlier than a lost order ranks that order above its own. Someone who left *and* returned after the backup is a leaver again, until invited with `--returning`, if
-only devices remember it: they hold the departure, and nothing signed of the return. The simulation's authority still counts from 1.
+**Left.** A restored authority whose clock is earlier than a lost order ranks that order above its own. A returner is still a leaver again, until invited with `--returning`, if the first device to hand the departure back was off at the return.
+Undoing that when the return arrives would let in someone who has left again since, because a `sync` orders nothing about a leaver. Ties to accounts, staff numbers and the listing of later spare keys are in the directory alone, so no copy is left to hand back. The simulation's authority still counts from 1.

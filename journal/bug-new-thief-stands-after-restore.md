@@ -15,3 +15,5 @@
 **Cost.** That device's honest last messages are disowned if the witness has lost their dating and no member saw them arrive.
 
 **Left.** A revocation that an operator repeats before any device hands it back counts from the repeat, since nothing at the servers says that there was an earlier one.
+A witness that kept its disk goes by its first dating. Otherwise the two revocations are the same bytes, and the member who knew of the first has no signed word of when it was made, so others could not tell her from a member who lies.
+A fix needs a date in each revocation, which is a new form of entry on every chain. Repeating it before the nodes start leaves the thief no time. `RestoredAuthorityTest` has the case, expected to fail.

@@ -3,6 +3,7 @@ package org.chainmail.authority;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,9 @@ final class Decreer {
   /** So that all the rotas fit in one frame. */
   private static final int MOST_ROTA_BYTES = 4 << 20;
 
+  /** Above every count, which is what a serial was up to release 0.3.0, and below every date. */
+  private static final long FIRST_DATED_SERIAL = 1L << 32;
+
   private final DirectoryState directory;
   private final Seals seals;
   private final Serials serials;
@@ -67,17 +71,12 @@ final class Decreer {
         .filter(directory::stands)
         .filter(it -> it.keeper().equals(keeper) && it.coversChats() == order.getCoversChats())
         .isEmpty()) {
-      replacePolicy(keeper, order.getCoversChats(), change);
+      long serial = nextSerial(RecordsPolicy.SUBJECT, directory.decrees().policy());
+      enact(RecordsPolicy.issue(serial, keeper, order.getCoversChats(), key), change);
     } else {
       affirm(directory.decrees().policy().orElseThrow(), change);
     }
     return change;
-  }
-
-  private void replacePolicy(
-      Optional<UserId> keeper, boolean coversChats, DirectoryChange.Builder change) {
-    long serial = nextSerial(RecordsPolicy.SUBJECT, directory.decrees().policy());
-    enact(RecordsPolicy.issue(serial, keeper, coversChats, key), change);
   }
 
   /**
@@ -182,7 +181,7 @@ final class Decreer {
                       && it.people().equals(people)
                       && it.patienceSeconds() == patience)
           .isEmpty()) {
-        replaceRota(role, order.getName(), people, patience, change);
+        replaceRota(role, order.getName(), people, patience, nextSerial(role, old), change);
         replacedBytes += old.map(it -> it.encode().length).orElse(0);
       } else {
         affirm(old.get(), change);
@@ -254,10 +253,9 @@ final class Decreer {
   }
 
   private void replaceRota(
-      UserId role, String name, List<UserId> people, int patience, DirectoryChange.Builder change) {
-    Optional<Rota> old = directory.decrees().rota(role);
-    Optional<Rota.Lapse> lapse = old.flatMap(it -> lapseOf(it, people));
-    enact(Rota.issue(role, name, people, patience, nextSerial(role, old), lapse, key), change);
+      UserId role, String name, List<UserId> people, int patience, long serial, DirectoryChange.Builder change) {
+    Optional<Rota.Lapse> lapse = directory.decrees().rota(role).flatMap(it -> lapseOf(it, people));
+    enact(Rota.issue(role, name, people, patience, serial, lapse, key), change);
   }
 
   /** Those whom the newest handover names, and who are listed again after coming off the rota. */
@@ -282,7 +280,7 @@ final class Decreer {
         .policy()
         .filter(directory::stands)
         .filter(policy -> policy.keeper().filter(leavers::contains).isPresent())
-        .ifPresent(policy -> replacePolicy(Optional.empty(), policy.coversChats(), change));
+        .ifPresent(old -> enact(RecordsPolicy.issue(serialWithout(old, 1), Optional.empty(), old.coversChats(), key), change));
     for (Rota rota :
         leavers.stream()
             .flatMap(user -> directory.decrees().rotasListing(user).stream())
@@ -290,9 +288,18 @@ final class Decreer {
             .distinct()
             .toList()) {
       List<UserId> rest = rota.people().stream().filter(user -> !leavers.contains(user)).toList();
-      replaceRota(rota.role(), rota.name(), rest, rota.patienceSeconds(), change);
+      long serial = serialWithout(rota, rota.people().size() - rest.size());
+      replaceRota(rota.role(), rota.name(), rest, rota.patienceSeconds(), serial, change);
     }
     return change;
+  }
+
+  /**
+   * Taking leavers off is no new order, so it must not outrank one that a restore has lost. It
+   * counts them, so that of two lists made from one order the shorter wins.
+   */
+  private long serialWithout(Decree old, int leavers) {
+    return Longs.max(old.serial(), affirmedAt(old.subject()), FIRST_DATED_SERIAL) + leavers;
   }
 
   /**

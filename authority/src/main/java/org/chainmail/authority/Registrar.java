@@ -183,6 +183,8 @@ final class Registrar {
     }
     if (!order.getLeaves() && directory.hasLeft(user)) {
       change.addReturned(user.name());
+      Revocation back = Revocation.returnAfter(user, directory.lastDeparture(user), key);
+      change.addRevocations(Protos.bytes(back.encode()));
     }
     // Only beside a listing, because alone it would also untie the login from its account.
     if (!listedSo

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -142,7 +143,11 @@ final class Salvage {
                   Collectors.toMap(
                       Revocation::subject,
                       it -> it,
-                      BinaryOperator.maxBy(Comparator.comparingLong(Revocation::serial))));
+                      BinaryOperator.maxBy(Comparator.comparingLong(Revocation::serial)),
+                      HashMap::new));
+      leavers
+          .values()
+          .removeIf(it -> found.containsKey(Revocation.idOfReturnAfter(it.subject(), it.serial())));
       List<DirectoryChange.Builder> step = new ArrayList<>();
       // In their own order, so that the list is most often the one that devices hold.
       for (List<Revocation> part :

@@ -205,6 +205,62 @@ class SalvageTest {
   }
 
   @Test
+  void repeatingALeaverDoesNotPutTheBackupsRotaAndKeeperOverLaterOnes() throws IOException {
+    order(BEN);
+    backup = Files.readAllBytes(file());
+    order(CY);
+    hospital.operator().revokeLeaver(BEN);
+    DirectoryChange.Builder held = restore();
+    hospital.operator().revokeLeaver(BEN);
+
+    handBack(held);
+
+    assertInForce(CY);
+  }
+
+  @Test
+  void leaversFromBeforeAndAfterARestoreAllComeOffARota() throws Exception {
+    UserId dan = hospital.enrol("dan").subject();
+    UserId stays = ann.certificate().subject();
+    list("ICU", stays, BEN, CY, dan);
+    backup = Files.readAllBytes(file());
+    hospital.operator().revokeLeaver(BEN);
+    hospital.operator().revokeLeaver(CY);
+    Rota lost = directory().decrees().rota(role).orElseThrow();
+    DirectoryChange.Builder held = restore();
+    hospital.operator().revokeLeaver(dan);
+
+    handBack(held);
+
+    assertInForce(stays);
+    assertThat(directory().stands(lost)).isFalse();
+  }
+
+  @Test
+  void aReturnerKeepsThePhoneThatTheyEnrolledAfterTheRestore() throws Exception {
+    hospital.operator().revokeLeaver(CY);
+    order(Order.newBuilder().setUser("cy").setReturning(true));
+    DirectoryChange.Builder held = restore();
+    Certificate phone = hospital.enrol("cy");
+
+    handBack(held);
+
+    assertThat(directory().hasLeft(CY)).isFalse();
+    assertThat(directory().devices(CY)).containsExactly(phone);
+  }
+
+  @Test
+  void aReturnerWhoLeftAgainIsALeaver() throws IOException {
+    hospital.operator().revokeLeaver(CY);
+    order(Order.newBuilder().setUser("cy").setReturning(true));
+    hospital.operator().revokeLeaver(CY);
+
+    handBack(restore());
+
+    assertThat(directory().hasLeft(CY)).isTrue();
+  }
+
+  @Test
   void theNewestLostHandoverComesBackAndTheRecordGoesOnFromIt() throws IOException {
     Handover lost = take(take(Head.ZERO).head());
     handBack(restore());

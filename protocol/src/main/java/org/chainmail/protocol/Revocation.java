@@ -9,6 +9,9 @@ import java.util.List;
  * policies, even those that a restored authority does not know of.
  */
 public record Revocation(Hash certificate, UserId subject, byte[] signature) {
+  /** No person or role has this name, so no device acts on a return. */
+  private static final UserId RETURNS = new UserId("@.returns");
+
   public static Revocation issue(Hash certificate, UserId subject, SigningKey authority) {
     byte[] signature = authority.sign(Purpose.REVOCATION, digest(certificate, subject));
     return new Revocation(certificate, subject, signature);
@@ -17,6 +20,18 @@ public record Revocation(Hash certificate, UserId subject, byte[] signature) {
   /** {@code serial} is larger in each later departure of someone who came back. */
   public static Revocation departure(UserId leaver, long serial, SigningKey authority) {
     return issue(id(Purpose.DEPARTURE, leaver, serial), leaver, authority);
+  }
+
+  /**
+   * Says that a departure was followed by a return. It is in the list so that devices, which hand a
+   * restored authority the departure, hand it this too.
+   */
+  public static Revocation returnAfter(UserId leaver, long departure, SigningKey authority) {
+    return issue(idOfReturnAfter(leaver, departure), RETURNS, authority);
+  }
+
+  public static Hash idOfReturnAfter(UserId leaver, long departure) {
+    return id(Purpose.RETURN, leaver, departure);
   }
 
   /** Of everything about the subject that has a lower serial. */

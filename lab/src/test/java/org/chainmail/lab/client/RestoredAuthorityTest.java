@@ -152,6 +152,16 @@ class RestoredAuthorityTest {
 
   @Test
   void whatAThiefWritesWhileTheRevocationIsLostIsDisownedByAMemberWhoKnewOfIt() throws IOException {
+    assertAThiefIsDisowned(false);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "what is disowned")
+  void soItIsIfTheOperatorRepeatsTheRevocationAndTheWitnessWasLostToo() throws IOException {
+    assertAThiefIsDisowned(true);
+  }
+
+  private void assertAThiefIsDisowned(boolean repeated) throws IOException {
     Device stolen = hospital.device("ada");
     Device ben = hospital.device("ben");
     Device porter = hospital.device("porter");
@@ -162,20 +172,25 @@ class RestoredAuthorityTest {
     stolen.suspend();
     Hash phone = stolen.certificate().id();
     hospital.order(authority -> authority.revoke(stolen.user(), phone));
-    for (Device told : List.of(ben, porter)) {
-      eventually(() -> get(told.audit()).revoked().test(phone));
-      told.suspend();
-    }
+    suspendOnceTold(phone, ben, porter);
 
+    if (repeated) {
+      hospital.cluster().kill();
+      hospital.cluster().witnesses().forEach(Server::wipe);
+    }
     restore(backup);
     stolen.resume();
     saved(ward.send("give 500 mg"));
     get(ward.catchUp());
-    porter.resume();
+    if (repeated) {
+      hospital.order(authority -> authority.revoke(stolen.user(), phone));
+    } else {
+      porter.resume();
+    }
     eventually(() -> stolen.trouble().equals(Optional.of(Trouble.REVOKED)));
     ben.resume();
 
-    assertThat(Hospital.messages(ben, ward)).map(Message::disowned).containsExactly(false, true);
+    assertThat(Hospital.messages(ben, ward)).map(Message::disowned).as("what is disowned").containsExactly(false, true);
   }
 
   @Test
@@ -198,23 +213,46 @@ class RestoredAuthorityTest {
   }
 
   @Test
-  @KnownIssue(failsAt = "is a leaver")
   void someoneWhoLeftAndReturnedAfterTheBackupStaysOnTheStaff() throws IOException {
-    Device ben = hospital.device("ben");
+    assertAReturnerStays(false);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "is a leaver")
+  void soDoTheyIfTheFirstDeviceToConnectWasOffAtTheReturn() throws IOException {
+    assertAReturnerStays(true);
+  }
+
+  private void assertAReturnerStays(boolean staleDeviceFirst) throws IOException {
+    Device stale = hospital.device("ann");
+    Device current = hospital.device("ben");
     Certificate old = hospital.enrol("back").signer().certificate();
+    Certificate last = hospital.enrol("last").signer().certificate();
     byte[] backup = Files.readAllBytes(file());
     hospital.order(authority -> authority.revokeLeaver(old.subject()));
+    suspendOnceTold(old.id(), stale);
     Order returns = Order.newBuilder().setUser(old.subject().name()).setReturning(true).build();
     hospital.order(authority -> authority.draft(List.of(returns)).apply());
-    eventually(() -> get(ben.audit()).revoked().test(old.id()));
+    hospital.order(authority -> authority.revoke(last.subject(), last.id()));
+    suspendOnceTold(last.id(), current);
 
     restore(backup);
 
     try (AuthorityClient authority = hospital.cluster().connectToAuthority()) {
+      (staleDeviceFirst ? stale : current).resume();
       eventually(() -> authority.certificates(old.subject()).isEmpty());
+      List.of(stale, current).forEach(Device::resume);
+      eventually(() -> authority.certificates(last.subject()).isEmpty());
       assertThat(authority.person(old.subject()).orElseThrow().getLeft())
           .as("is a leaver")
           .isFalse();
+    }
+  }
+
+  private static void suspendOnceTold(Hash revoked, Device... devices) {
+    for (Device device : devices) {
+      eventually(() -> get(device.audit()).revoked().test(revoked));
+      device.suspend();
     }
   }
 
@@ -246,9 +284,9 @@ class RestoredAuthorityTest {
     cluster.kill();
     Files.write(file(), backup);
     for (Server server : cluster.servers()) {
-      if (!server.equals(cluster.authorityServer())) {
-        MoreFiles.deleteRecursively(
-            server.dataDir().resolve("directory"), RecursiveDeleteOption.ALLOW_INSECURE);
+      Path copy = server.dataDir().resolve("directory");
+      if (Files.isDirectory(copy)) {
+        MoreFiles.deleteRecursively(copy, RecursiveDeleteOption.ALLOW_INSECURE);
       }
     }
     cluster.start();

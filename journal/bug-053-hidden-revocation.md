@@ -6,9 +6,9 @@
 
 **Fix.** When its list is 20 minutes old and the relay does not renew it, a device fetches it from the authority (`ListFromAuthority`). A send under a list that is over an hour old first waits for that answer, for a few seconds.
 
-**Test.** `HiddenRevocationTest`.
+**Test.** `HiddenRevocationTest`, whose case of what is left is expected to fail.
 
 **Cost.** A new request to the authority, made once a minute by each device whose list stays old. While the authority is down, one send in each process waits up to about 4 s.
 
-**Left.** If the device reaches neither the witness nor the authority, the 24 hours stand. Stopping sooner would stop all chat whenever the authority is down. A device whose clock is slow
+**Left.** If the device reaches neither the witness nor the authority, the 24 hours stand. It sees just what it would if the authority were down, and sending is promised for 24 hours then. A device whose clock is slow
 by as much as the relay's list is old sees no reason to ask.

@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.chainmail.client.Outcome;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.liar.Lies;
 import org.chainmail.wire.relay.RelayFrame;
@@ -21,6 +22,19 @@ class HiddenRevocationTest extends SimulatedWard {
 
   @Test
   void anHourLaterSheSendsNothingThatTheThiefCanRead() {
+    assertNothingIsSentToTheThief();
+  }
+
+  @Test
+  @KnownIssue(failsAt = "sent under the stolen device's key")
+  void norDoesSheIfTheAuthorityIsOutOfHerReachToo() {
+    var _ = site.authority().machine().cutWayTo(nurse.machine());
+    var _ = nurse.machine().cutWayTo(site.authority().machine());
+
+    assertNothingIsSentToTheThief();
+  }
+
+  private void assertNothingIsSentToTheThief() {
     send(doctor, "good morning");
     Stream.of(sister, doctor).forEach(device -> device.machine().kill());
     site.witnesses().forEach(witness -> witness.machine().kill());

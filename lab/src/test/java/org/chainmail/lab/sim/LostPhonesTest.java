@@ -16,6 +16,7 @@ import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.View;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.spare.SpareKeys;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedRelay;
@@ -294,6 +295,18 @@ class LostPhonesTest extends SimulatedWard {
     world.runFor(Duration.ofMinutes(3));
 
     assertThat(textsOn(next)).containsExactly(HISTORY);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the next keeper's wards")
+  void theNextKeeperIsSeatedThoughTheLastMemberHasNoDevice() {
+    leaveTheWardToItsKeeper();
+    lose(records);
+    SimulatedDevice next = enrol("archive");
+
+    nameKeeper(Optional.of(next));
+
+    assertThat(next.recorder().heardOf()).as("the next keeper's wards").contains(ward);
   }
 
   @Test

@@ -81,16 +81,10 @@ final class Turnover extends SimulatedWard {
     Person person = dice.pick(staff);
     for (int i = 0; i < DEEDS; i++) {
       person = dice.oneIn(3) ? dice.pick(staff) : person;
-      Deed deed = dice.pick(List.of(Deed.values()));
-      story.add(person.phone.user() + " " + deed);
-      wake(person);
-      if (dice.nextBoolean()) {
-        actAmidFaults(person, deed, "order " + i);
-      } else {
-        act(person, deed, "order " + i);
-      }
-      settle();
-      staff.stream().filter(each -> each.online).forEach(this::read);
+      perform(person, dice.pick(List.of(Deed.values())));
+    }
+    if (dice.nextBoolean()) {
+      startAgainAlone(person);
     }
     staff.forEach(each -> switchOff(each.phone));
     staff.forEach(this::checkPhrase); // Before any colleague's phone can make good what it lacks.
@@ -109,6 +103,37 @@ final class Turnover extends SimulatedWard {
       nameKeeper();
     }
     return breaches.isEmpty() ? breaches : List.of(breaches + " after " + story);
+  }
+
+  private void perform(Person person, Deed deed) {
+    String text = "order " + story.size();
+    story.add(person.phone.user() + " " + deed);
+    wake(person);
+    if (dice.nextBoolean()) {
+      actAmidFaults(person, deed, text);
+    } else {
+      act(person, deed, text);
+    }
+    settle();
+    staff.stream().filter(each -> each.online).forEach(this::read);
+  }
+
+  /**
+   * Her phrases then hold the only keys within reach. Single draws seldom get here, and a colleague
+   * who comes back later mends what was lost, so it ends the story.
+   */
+  private void startAgainAlone(Person person) {
+    List.of(Deed.NEW_PHRASE, Deed.WRITE, Deed.BE_LEFT_ALONE, Deed.LOSE_THE_PHONE)
+        .forEach(deed -> perform(person, deed));
+    List<Deed> rest = new ArrayList<>(List.of(Deed.WRITE, Deed.NEW_PHRASE));
+    if (dice.nextBoolean()) {
+      rest.add(Deed.RECOVER);
+    }
+    while (!rest.isEmpty()) {
+      Deed deed = dice.pick(rest);
+      rest.remove(deed);
+      perform(person, deed);
+    }
   }
 
   private void wake(Person person) {

@@ -23,11 +23,17 @@ At first every node answered the witness. The simulation then showed a relay tha
 by playing dead. Reporting on the receipt would race with the phone's end. So a device pledges each head that it signs to the witness as the append leaves (`Pledges`).
 A witness that lost its disk lost its datings. It now signs them and leaves them with the nodes (`DatingCopies`), which can withhold one but not move it. They were also not synced, so a power cut had a revocation dated again, later. At first a pledge still counted in the 8 s after the revocation, and a dating that a crash had cut short was begun again. The simulation showed a thief's message standing, and both went.
 
+**A third round.** A witness that was without its disk at the revocation still had nothing, and one that was only down found heads that already held a member's doubt. Asking the nodes later was rejected:
+a lying relay could then have passed off a thief's orders after any loss of that disk. Only the authority is sure to be there at a revocation. So for 8 s it countersigns the heads that nodes bring it (`Countersigner`, `CountersignedHeads`).
+The nodes keep them with the witness's copies. `UnwitnessedLastEntriesTest` failed before this, as an expected failure. Its case of a recorded doubt, and `ReplacedWitnessTest` on real processes, were written with the fix.
+
 **Test.** `RevocationDatingTest`, `UnwitnessedLastEntriesTest` and `TurnoverTest`.
 
 **Cost.** New fields between devices, witnesses and nodes, and a second connection from each node to each witness. The witness stores a few heads for each revocation and conversation.
 A device that meets such entries waits for one answer, or up to 5 s for a silent witness. A lying relay can put a revocation off by 8 s, and by the length of a witness's outage, up to an hour.
 Each signing of a run sends the witness a small frame, at most four a second after a burst of eight, and the witness keeps one record for each device and conversation in which it writes.
+At a revocation each node makes up to three requests to the authority, and keeps up to two more files for each 64 conversations of the device.
 
-**Left.** Without the witness's record the old rule applies: for revocations from before this release, where the witness was without its disk at the revocation, and where a member's doubt was on the chain before a witness
-that had been down heard of the revocation.
+**Left.** Without any record the old rule applies: for revocations from before this release, and where the witness missed a revocation and no node reached the authority within 8 s of it.
+A lying relay can choose the latter, and a device that is new to the ward then gives keys to whomever the thief added (`RevocationDatingTest`, expected to fail). That device sees just what it would if an honest founder had added her colleagues and lost her phone
+under 0.3.0. None of them can vouch for their own admission, so refusing keys there would cut her new phone off from the whole ward.

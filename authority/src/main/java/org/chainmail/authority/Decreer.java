@@ -253,7 +253,12 @@ final class Decreer {
   }
 
   private void replaceRota(
-      UserId role, String name, List<UserId> people, int patience, long serial, DirectoryChange.Builder change) {
+      UserId role,
+      String name,
+      List<UserId> people,
+      int patience,
+      long serial,
+      DirectoryChange.Builder change) {
     Optional<Rota.Lapse> lapse = directory.decrees().rota(role).flatMap(it -> lapseOf(it, people));
     enact(Rota.issue(role, name, people, patience, serial, lapse, key), change);
   }
@@ -280,7 +285,12 @@ final class Decreer {
         .policy()
         .filter(directory::stands)
         .filter(policy -> policy.keeper().filter(leavers::contains).isPresent())
-        .ifPresent(old -> enact(RecordsPolicy.issue(serialWithout(old, 1), Optional.empty(), old.coversChats(), key), change));
+        .ifPresent(
+            old ->
+                enact(
+                    RecordsPolicy.issue(
+                        serialWithout(old, 1), Optional.empty(), old.coversChats(), key),
+                    change));
     for (Rota rota :
         leavers.stream()
             .flatMap(user -> directory.decrees().rotasListing(user).stream())

@@ -134,6 +134,10 @@ final class Desk {
         copies.awaitSettled();
         yield change(request, peer, () -> takeBack(request.getHandBack(), peer));
       }
+      case RECENT_REVOCATIONS ->
+          reply.setSigned(authority.ledger().countersigner.recentRevocations());
+      case COUNTERSIGN ->
+          reply.setSigned(authority.ledger().countersigner.countersign(request.getCountersign()));
       case DIRECTIONS -> reply.setEnrolled(devices.directions());
       case OPEN_WAKINGS -> reply.setOpenWakings(WakingFiles.in(authority.folder()));
       case SITE -> reply.setSite(devices.site());
@@ -162,7 +166,12 @@ final class Desk {
     String own = peer.subject().name();
     return switch (peer.role()) {
       case OPERATOR -> true;
-      case RELAY, WITNESS -> request.hasFollow() || request.hasRenewTls() || request.hasHandBack();
+      case RELAY, WITNESS ->
+          request.hasFollow()
+              || request.hasRenewTls()
+              || request.hasHandBack()
+              || request.hasRecentRevocations()
+              || request.hasCountersign();
       case DEVICE ->
           request.getPerson().equals(own)
               || request.hasHandOver()

@@ -30,6 +30,7 @@ final class Ledger implements AutoCloseable {
   final DeviceRecords devices;
   final KeptSubscriptions subscriptions;
   final Seals seals;
+  final Countersigner countersigner;
 
   private final Issuer issuer;
   private final InstantSource clock;
@@ -45,6 +46,7 @@ final class Ledger implements AutoCloseable {
     devices = new DeviceRecords(folder);
     subscriptions = new KeptSubscriptions(issuer);
     seals = new Seals(issuer, new Serials(clock));
+    countersigner = new Countersigner(directory, issuer.signingKey(), clock);
     log =
         DirectoryLog.open(
             folder,
@@ -58,6 +60,7 @@ final class Ledger implements AutoCloseable {
   synchronized void commit(List<DirectoryChange.Builder> step) throws IOException {
     List<DirectoryChange> records = ChangeParts.number(step).stream().map(seals::seal).toList();
     log.append(records.stream().map(DirectoryChange::toByteArray).toList());
+    records.forEach(countersigner::beforeApplying);
     records.forEach(record -> apply(record, log.end()));
     if (records.stream().anyMatch(record -> record.getRevocationsCount() > 0)) {
       signHead();

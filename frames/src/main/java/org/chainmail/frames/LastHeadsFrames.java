@@ -2,6 +2,7 @@ package org.chainmail.frames;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
 import java.util.Optional;
 import org.chainmail.wire.witness.LastHeads;
 
@@ -9,6 +10,11 @@ import org.chainmail.wire.witness.LastHeads;
 public final class LastHeadsFrames {
   /** So that a frame stays under a lodgement's limit. */
   public static final int MOST_ITEMS = 512;
+
+  public static final int CONVERSATIONS_PER_COPY = 64;
+
+  /** For the nodes to give their heads. It is also how far a lying one can put a revocation off. */
+  public static final Duration OPEN_FOR = Duration.ofSeconds(8);
 
   private static final byte MARKER = (byte) 255;
 

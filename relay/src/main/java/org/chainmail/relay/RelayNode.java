@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,6 +18,7 @@ import org.chainmail.consensus.replica.OutsideRecord;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Role;
 import org.chainmail.relay.gateway.Gateway;
+import org.chainmail.relay.lodging.CountersignedHeads;
 import org.chainmail.relay.lodging.LastHeadsTeller;
 import org.chainmail.relay.lodging.WitnessedPositions;
 import org.chainmail.relay.shard.ShardServices;
@@ -119,7 +121,13 @@ public final class RelayNode implements AutoCloseable {
     parts.register(cluster::close);
     cluster.start(shards, new Switchboard(gate, shards, failure::complete));
 
-    tellWitnesses(identity, mirror, shards, config.data().resolve("datings"));
+    CountersignedHeads heads =
+        dateRevocations(identity, mirror, shards, config.data().resolve("datings"));
+    onRevocation =
+        () -> {
+          gate.onRevocation();
+          heads.onRevocation();
+        };
 
     InetSocketAddress address = Transport.address(config.listen(), config.devicePort());
     parts.register(
@@ -132,18 +140,21 @@ public final class RelayNode implements AutoCloseable {
     LOG.info("Node {} listens for devices at {}", identity.name(), address);
   }
 
-  private void tellWitnesses(Identity identity, DirectoryMirror mirror, Shards shards, Path datings)
-      throws IOException {
-    EventLoopGroup loop = Transport.newGroup("last-heads", 1);
+  private CountersignedHeads dateRevocations(
+      Identity identity, DirectoryMirror mirror, Shards shards, Path datings) throws IOException {
+    EventLoopGroup loop = Transport.newGroup("last-heads", 2);
     parts.register(() -> Transport.shutDown(loop));
-    WebSocketClient client = new WebSocketClient(loop, identity.anchor(), ServerRole.WITNESS);
-    new LastHeadsTeller(
-            loop.next(),
+    EventLoop telling = loop.next();
+    WebSocketClient client = new WebSocketClient(telling, identity.anchor(), ServerRole.WITNESS);
+    LastHeadsTeller teller =
+        new LastHeadsTeller(
+            telling,
             (address, open) -> client.connect(address, identity.signer(), Route.DIRECT, open),
             mirror.directory(),
             shards::headsFor,
-            new DiskFolder(Files.createDirectories(datings)))
-        .start(mirror::witnesses);
+            new DiskFolder(Files.createDirectories(datings)));
+    teller.start(mirror::witnesses);
+    return new CountersignedHeads(loop.next(), mirror::ask, teller);
   }
 
   private static RaftCluster.Options clusterOptions(

@@ -3,6 +3,7 @@ package org.chainmail.witness;
 import static org.chainmail.witness.WitnessTuning.RECORDS;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,10 +36,20 @@ record DatedHeads(ConversationStore store) {
     putSynced(keyOf(HEAD, id, device).hash(head.hash()), encode(head));
   }
 
-  /** It keeps each node's first word and its last. */
   void putWordOf(UserId node, ConversationId id, Hash device, Head head) {
-    Encoder key = keyOf(HEAD, id, device).name(node.name());
-    putSynced(store.facts().get(RECORDS, key.toBytes()) == null ? key : key.u8(1), encode(head));
+    putFirstOrLast(keyOf(HEAD, id, device).name(node.name()), head);
+  }
+
+  void putCountersigned(UserId node, ConversationId id, Hash device, Head head) {
+    putFirstOrLast(keyOf(HEAD, id, device).name(node.name()).u8(2), head);
+  }
+
+  /** An honest node gives two, and a lying one must not fill the answer. */
+  private void putFirstOrLast(Encoder key, Head head) {
+    byte[] first = store.facts().get(RECORDS, key.toBytes());
+    if (!Arrays.equals(first, encode(head))) {
+      putSynced(first == null ? key : key.u8(1), encode(head));
+    }
   }
 
   void putPledged(ConversationId id, Hash device, List<Head> heads) {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.chainmail.frames.LastHeadsFrames;
 import org.chainmail.frames.Protos;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
@@ -21,6 +23,7 @@ import org.chainmail.protocol.Purpose;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.Trust;
+import org.chainmail.protocol.UserId;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.witness.KeptDating;
@@ -29,11 +32,10 @@ import org.chainmail.wire.witness.Lodgements;
 
 /**
  * Leaves each finished dating with the relay's nodes, and takes it back once the disk has been
- * lost. It is signed, so a node can withhold it but not move it. For the owner's thread.
+ * lost. It is signed, so a node can withhold it but not move it. The same holds for the heads that
+ * the authority countersigned for a node. For the owner's thread.
  */
 final class DatingCopies {
-  private static final int CONVERSATIONS_PER_COPY = 64;
-
   /** For the other nodes to connect after the first, and for one to answer. */
   private static final Duration PATIENCE = Duration.ofSeconds(4);
 
@@ -80,7 +82,8 @@ final class DatingCopies {
   }
 
   void leave(Hash device, Collection<ConversationId> conversations) {
-    for (List<ConversationId> some : Iterables.partition(conversations, CONVERSATIONS_PER_COPY)) {
+    for (List<ConversationId> some :
+        Iterables.partition(conversations, LastHeadsFrames.CONVERSATIONS_PER_COPY)) {
       KeptDating.Claims.Builder claims =
           KeptDating.Claims.newBuilder().setDevice(Protos.bytes(device));
       for (ConversationId id : some) {
@@ -132,12 +135,19 @@ final class DatingCopies {
   }
 
   /** True if it wrote anything. */
-  boolean onAnswer(Connection node, LastHeads answer) throws InvalidProtocolBufferException {
+  boolean onAnswer(Connection node, UserId name, LastHeads answer, Predicate<Hash> isOpen)
+      throws InvalidProtocolBufferException {
     boolean wrote = false;
     for (KeptDating copy : answer.getKeptList()) {
       KeptDating.Claims claims = KeptDating.Claims.parseFrom(copy.getClaims());
       Hash device = Protos.hash(claims.getDevice());
-      if (recalledAtNanos.containsKey(device) && isAuthentic(copy)) {
+      boolean recalled = recalledAtNanos.containsKey(device);
+      if (copy.getWitness().isEmpty()) {
+        if ((recalled || isOpen.test(device)) && isCountersigned(copy)) {
+          takeCountersigned(name, device, claims);
+          wrote = true;
+        }
+      } else if (recalled && isAuthentic(copy)) {
         take(device, claims);
         wrote = true;
       }
@@ -157,6 +167,20 @@ final class DatingCopies {
       heads.fixPledge(id, device);
     }
     heads.putDated(device);
+  }
+
+  /** They are of that node's shards alone, so the revocation does not count as dated. */
+  private void takeCountersigned(UserId node, Hash device, KeptDating.Claims claims) {
+    for (KeptDating.Claims.Part part : claims.getPartsList()) {
+      ConversationId id = Protos.conversation(part.getConversation());
+      DatedHeads.decode(part.getDating().getHeadsList())
+          .forEach(head -> heads.putCountersigned(node, id, device, head));
+    }
+  }
+
+  private boolean isCountersigned(KeptDating copy) {
+    return trust.authoritySigned(
+        Purpose.DATING, digestOf(copy.getClaims()), copy.getSignature().toByteArray());
   }
 
   private boolean isAuthentic(KeptDating copy) {

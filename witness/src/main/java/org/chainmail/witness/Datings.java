@@ -2,7 +2,6 @@ package org.chainmail.witness;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.chainmail.frames.LastHeadsFrames;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.protocol.ConversationId;
@@ -39,9 +39,6 @@ import org.chainmail.wire.witness.Pledge;
  * For the owner's thread.
  */
 final class Datings {
-  /** For the nodes to answer. It is also how far a lying one can put a revocation off. */
-  private static final Duration OPEN_FOR = Duration.ofSeconds(8);
-
   /** Its value is the size and the date of the last list whose datings are all finished. */
   private static final byte[] PROGRESS = {'V'};
 
@@ -153,7 +150,11 @@ final class Datings {
     }
     open.put(
         device,
-        new Open(revocation, before, nanoTime.getAsLong() + OPEN_FOR.toNanos(), conversations));
+        new Open(
+            revocation,
+            before,
+            nanoTime.getAsLong() + LastHeadsFrames.OPEN_FOR.toNanos(),
+            conversations));
     heads.putDated(device);
     for (ConversationId id : conversations) {
       store.get(id).heads().forEach(head -> heads.put(id, device, head));
@@ -188,7 +189,7 @@ final class Datings {
         wrote = true;
       }
     }
-    boolean recalled = copies.onAnswer(link, told);
+    boolean recalled = copies.onAnswer(link, node, told, open::containsKey);
     return wrote || recalled;
   }
 

@@ -19,6 +19,7 @@ import org.chainmail.client.Status;
 import org.chainmail.client.store.MemoryStore;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Server;
+import org.chainmail.protocol.Hash;
 import org.chainmail.wire.Ports;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -61,6 +62,32 @@ class ReplacedWitnessTest {
           ann.resume();
           return hearsAWitness(ann, ward);
         });
+  }
+
+  @Test
+  void aWitnessWithANewDiskDatesARevocationThatItMissed() {
+    LocalCluster cluster = hospital.cluster();
+    Device lost = hospital.device("ann");
+    Device bob = hospital.device("bob");
+    Conversation ward = found(lost, bob);
+    bob.suspend();
+    cluster.witnesses().forEach(Server::kill);
+    cluster.witnesses().forEach(Server::wipe);
+    saved(ward.send("stop dose"));
+    lost.suspend();
+    Hash phone = lost.certificate().id();
+    hospital.order(authority -> authority.revoke(lost.user(), phone));
+    eventually(() -> cluster.nodes().stream().allMatch(node -> datingsOn(node).length > 0));
+    cluster.start(cluster.witnesses());
+
+    bob.resume();
+
+    eventually(() -> get(bob.audit()).revoked().test(phone));
+    eventually(() -> Hospital.messages(bob, ward).stream().anyMatch(it -> !it.disowned()));
+  }
+
+  private static String[] datingsOn(Server node) {
+    return node.dataDir().resolve("datings").toFile().list();
   }
 
   private static boolean hearsAWitness(Device device, Conversation ward) {

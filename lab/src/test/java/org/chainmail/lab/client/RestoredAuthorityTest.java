@@ -190,7 +190,10 @@ class RestoredAuthorityTest {
     eventually(() -> stolen.trouble().equals(Optional.of(Trouble.REVOKED)));
     ben.resume();
 
-    assertThat(Hospital.messages(ben, ward)).map(Message::disowned).as("what is disowned").containsExactly(false, true);
+    assertThat(Hospital.messages(ben, ward))
+        .map(Message::disowned)
+        .as("what is disowned")
+        .containsExactly(false, true);
   }
 
   @Test

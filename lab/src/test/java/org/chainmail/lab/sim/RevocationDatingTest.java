@@ -308,12 +308,6 @@ class RevocationDatingTest extends SimulatedWard {
     return modified;
   }
 
-  private List<Runnable> cutTheRelayFromTheAuthority() {
-    return site.relay().nodes().stream()
-        .map(node -> site.authority().machine().cutWayTo(node.machine()))
-        .toList();
-  }
-
   private static Control seating(UserId user) {
     return new Control.Members(List.of(), List.of(new Control.Seat(user, false)));
   }

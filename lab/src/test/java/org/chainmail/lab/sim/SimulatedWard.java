@@ -94,8 +94,21 @@ class SimulatedWard {
     return Item.messagesIn(items);
   }
 
-  /** No witness hears of it with its old disk, so each member goes by what it saw. */
+  /** Neither a witness nor a node hears of it in time, so each member goes by what it saw. */
   void revokeUndated(SimulatedDevice device) {
+    List<Runnable> undoings = cutTheRelayFromTheAuthority();
+    revokeWhileTheWitnessHasNoDisk(device);
+    undoings.forEach(Runnable::run);
+    settle();
+  }
+
+  List<Runnable> cutTheRelayFromTheAuthority() {
+    return site.relay().nodes().stream()
+        .map(node -> site.authority().machine().cutWayTo(node.machine()))
+        .toList();
+  }
+
+  void revokeWhileTheWitnessHasNoDisk(SimulatedDevice device) {
     site.witnesses().forEach(witness -> witness.machine().kill());
     device.revoke();
     settle();

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
 import org.junit.jupiter.api.Test;
 
@@ -30,12 +30,11 @@ class UnwitnessedLastEntriesTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "whether an honest message is disowned")
   void anHonestLastMessageStandsThoughTheWitnessHadNoDiskAtTheRevocation() {
     suspend(sister, nurse);
     send(doctor, "stop dose");
     doctor.machine().kill();
-    revokeUndated(doctor);
+    revokeWhileTheWitnessHasNoDisk(doctor);
     settle();
 
     wake(sister, nurse);
@@ -43,6 +42,43 @@ class UnwitnessedLastEntriesTest extends DisasterWard {
     assertThat(held(nurse, "stop dose").disowned())
         .as("whether an honest message is disowned")
         .isFalse();
+  }
+
+  @Test
+  void itStandsThoughAColleagueRecordedTheRevocationWhileTheWitnessWasDown() {
+    suspend(sister, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    send(doctor, "stop dose");
+    doctor.machine().kill();
+    doctor.revoke();
+    settle();
+    wake(nurse);
+    send(nurse, "who wrote that?");
+
+    site.witnesses().forEach(SimulatedWitness::start);
+    world.runFor(Duration.ofMinutes(1));
+    wake(sister);
+
+    assertThat(held(nurse, "stop dose").disowned()).isFalse();
+    assertThat(held(sister, "stop dose").disowned()).isFalse();
+  }
+
+  @Test
+  void aThiefsMessageIsDisownedIfTheRelayHeardTooLateForTheAuthority() {
+    suspend(sister, nurse);
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    List<Runnable> undoings = cutTheRelayFromTheAuthority();
+    doctor.revoke();
+    settle();
+    send(doctor, "give 50 mg");
+    undoings.forEach(Runnable::run);
+    settle();
+    forgetUnfinishedDatings();
+    settle();
+
+    wake(nurse);
+
+    assertThat(held(nurse, "give 50 mg").disowned()).isTrue();
   }
 
   @Test

@@ -12,7 +12,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.storage.Folder;
 import org.chainmail.wire.witness.KeptDating;
 
-/** The witnesses' signed datings of revocations, a file each, in case one loses its disk. */
+/** Signed datings of revocations, a file each, for a witness that lacks its own. Thread-safe. */
 final class KeptDatings {
   private final Folder folder;
   private final NavigableSet<String> names;
@@ -22,7 +22,7 @@ final class KeptDatings {
     names = new TreeSet<>(folder.names());
   }
 
-  void keep(KeptDating copy) throws InvalidProtocolBufferException {
+  synchronized void keep(KeptDating copy) throws InvalidProtocolBufferException {
     byte[] bytes = copy.toByteArray();
     Hash device = Protos.hash(KeptDating.Claims.parseFrom(copy.getClaims()).getDevice());
     String name = nameOf(device, bytes);
@@ -36,7 +36,7 @@ final class KeptDatings {
   }
 
   /** A damaged file is passed over, since the other nodes keep the same. */
-  List<KeptDating> of(Hash device) throws InvalidProtocolBufferException {
+  synchronized List<KeptDating> of(Hash device) throws InvalidProtocolBufferException {
     List<KeptDating> copies = new ArrayList<>();
     for (String name : names.subSet(hex(device) + "-", hex(device) + ".")) {
       try (Folder.File file = folder.open(name)) {

@@ -3,10 +3,13 @@ package org.chainmail.relay.lodging;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +37,7 @@ public final class LastHeadsTeller {
   private static final long DIAL_MILLIS = 1000;
 
   /** By then, what was on its way at the revocation has been saved. */
-  private static final long SETTLED_MILLIS = 1000;
+  static final long SETTLED_MILLIS = 1000;
 
   /** Connects to a witness, as {@code WebSocketClient.connect} does. */
   public interface Dialler {
@@ -48,6 +51,7 @@ public final class LastHeadsTeller {
   private final Function<Revocation, List<LastHeads.Item>> headsFor;
   private final KeptDatings kept;
   private final Set<HostAndPort> linked = new HashSet<>();
+  private final Set<Connection> witnesses = new LinkedHashSet<>();
 
   /** {@code headsFor} reads the disk, so the loop must serve nothing else. */
   public LastHeadsTeller(
@@ -64,13 +68,13 @@ public final class LastHeadsTeller {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop.
-  public void start(Supplier<List<HostAndPort>> witnesses) {
-    loop.scheduleAtFixedRate(() -> dialNew(witnesses), 0, DIAL_MILLIS, TimeUnit.MILLISECONDS);
+  public void start(Supplier<List<HostAndPort>> listed) {
+    loop.scheduleAtFixedRate(() -> dialNew(listed), 0, DIAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private void dialNew(Supplier<List<HostAndPort>> witnesses) {
+  private void dialNew(Supplier<List<HostAndPort>> listed) {
     try {
-      witnesses.get().stream().filter(linked::add).forEach(this::dial);
+      listed.get().stream().filter(linked::add).forEach(this::dial);
     } catch (IllegalArgumentException _) {
       // The stored list is damaged, until the authority sends it again.
     }
@@ -92,6 +96,7 @@ public final class LastHeadsTeller {
   }
 
   private FrameHandler serve(HostAndPort witness, Connection connection) {
+    witnesses.add(connection);
     return new FrameHandler() {
       @Override
       public void onFrame(ByteBuf frame) throws IOException {
@@ -103,9 +108,7 @@ public final class LastHeadsTeller {
           kept.keep(copy);
         }
         for (ByteString device : told.getRecalledList()) {
-          for (KeptDating copy : kept.of(Protos.hash(device))) {
-            connection.send(LastHeadsFrames.encode(LastHeads.newBuilder().addKept(copy).build()));
-          }
+          kept.of(Protos.hash(device)).forEach(copy -> send(connection, copy));
           connection.send(
               LastHeadsFrames.encode(LastHeads.newBuilder().addRecalled(device).build()));
         }
@@ -114,23 +117,47 @@ public final class LastHeadsTeller {
       @Override
       public void onClose(Disconnect why) {
         linked.remove(witness);
+        witnesses.remove(connection);
       }
     };
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void answer(Connection witness, Revocation revocation) {
+  private void answer(Connection witness, Revocation revocation)
+      throws InvalidProtocolBufferException {
     tell(witness, revocation);
+    // A witness that asks late may find that the heads already hold the revocation's record.
+    kept.of(revocation.certificate()).forEach(copy -> send(witness, copy));
     loop.schedule(() -> tell(witness, revocation), SETTLED_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** A node that has not heard of the revocation may have gone on serving the device. */
-  private void tell(Connection witness, Revocation revocation) {
-    if (!directory.isRevoked(revocation.certificate())) {
-      return;
+  boolean knowsOf(Revocation revocation) {
+    return directory.isRevoked(revocation.certificate());
+  }
+
+  /** On any thread. */
+  List<LastHeads.Item> headsFor(Revocation revocation) {
+    return knowsOf(revocation) ? headsFor.apply(revocation) : List.of();
+  }
+
+  /** On any thread. A witness may have asked for it a moment too soon. */
+  void keepAndTell(KeptDating copy) {
+    try {
+      kept.keep(copy);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
     }
+    loop.execute(() -> List.copyOf(witnesses).forEach(witness -> send(witness, copy)));
+  }
+
+  private static void send(Connection witness, KeptDating copy) {
+    witness.send(LastHeadsFrames.encode(LastHeads.newBuilder().addKept(copy).build()));
+  }
+
+  private void tell(Connection witness, Revocation revocation) {
     for (List<LastHeads.Item> some :
-        Lists.partition(headsFor.apply(revocation), LastHeadsFrames.MOST_ITEMS)) {
+        Lists.partition(headsFor(revocation), LastHeadsFrames.MOST_ITEMS)) {
       witness.send(LastHeadsFrames.encode(LastHeads.newBuilder().addAllItems(some).build()));
     }
   }

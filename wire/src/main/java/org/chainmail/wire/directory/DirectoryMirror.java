@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
@@ -78,6 +79,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   private final Thread follower =
       Thread.ofPlatform().name("directory").daemon().unstarted(this::run);
   private final EventLoopGroup group;
+  private final WebSocketClient client;
   private final DirectoryLog log;
 
   /** Another than the one that is served, while that is a branch that has been given up. */
@@ -98,6 +100,7 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
     this.onRevoked = onRevoked;
     this.log = openLog();
     this.group = Transport.newGroup("directory-link", 1);
+    this.client = new WebSocketClient(group, identity.anchor(), ServerRole.AUTHORITY);
   }
 
   private DirectoryLog openLog() throws IOException {
@@ -161,6 +164,11 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
                 + Objects.requireNonNullElse(trouble, "it is on its way"));
   }
 
+  /** Asks the authority, on a connection of its own. */
+  public CompletableFuture<AuthorityReply> ask(AuthorityRequest.Builder request) {
+    return AuthorityLink.askOnce(client, authority, identity.signer(), Route.DIRECT, request);
+  }
+
   /** As the authority last listed them. */
   public List<HostAndPort> witnesses() {
     return witnesses.stream().map(Addresses::parse).toList();
@@ -203,7 +211,6 @@ public final class DirectoryMirror implements DirectoryCopy, AutoCloseable {
   }
 
   private void run() {
-    WebSocketClient client = new WebSocketClient(group, identity.anchor(), ServerRole.AUTHORITY);
     do {
       try (AuthorityLink link =
           AuthorityLink.await(

@@ -2,7 +2,9 @@ package org.chainmail.lab.sim.servers;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,7 +12,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.chainmail.authority.Countersigner;
 import org.chainmail.frames.Protos;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.Machine;
@@ -34,8 +38,11 @@ import org.chainmail.protocol.Signer;
 import org.chainmail.protocol.SigningKey;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.AuthorityReply;
+import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Decreed;
 import org.chainmail.wire.authority.DirectoryChange;
+import org.chainmail.wire.authority.Signed;
 import org.chainmail.wire.directory.DirectoryCopy;
 import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.relay.Directory;
@@ -54,6 +61,7 @@ public final class SimulatedAuthority {
   private final Dice dice;
   private final SigningKey key;
   private final Trust trust;
+  private final Countersigner countersigner;
   private final List<Change> changes = new ArrayList<>();
   private final DirectoryState directory = new DirectoryState();
   private final NavigableMap<Long, Optional<UserId>> keeperSince =
@@ -69,6 +77,8 @@ public final class SimulatedAuthority {
     dice = world.dice().split();
     key = newKey();
     trust = new Trust(key.publicKey(), signatures());
+    countersigner =
+        new Countersigner(directory, key, () -> Instant.ofEpochMilli(machine.wallMillis()));
   }
 
   public Machine machine() {
@@ -226,6 +236,7 @@ public final class SimulatedAuthority {
 
   private void publish(DirectoryChange.Builder change) {
     changes.add(new Change(change.build(), machine.wallMillis()));
+    countersigner.beforeApplying(change.build());
     directory.apply(change.build());
   }
 
@@ -270,6 +281,19 @@ public final class SimulatedAuthority {
       }
       thread.after(
           machine.world().dice().nextLong(MOST_LAG_NANOS), () -> poll(thread, onRevocation));
+    }
+
+    /** What a node asks at a revocation. */
+    CompletableFuture<AuthorityReply> ask(AuthorityRequest.Builder request) {
+      if (!machine.reaches(server) || !server.reaches(machine)) {
+        return CompletableFuture.failedFuture(new IOException("the authority is out of reach"));
+      }
+      Signed answer =
+          request.hasCountersign()
+              ? countersigner.countersign(request.getCountersign())
+              : countersigner.recentRevocations();
+      return CompletableFuture.completedFuture(
+          AuthorityReply.newBuilder().setSigned(answer).build());
     }
 
     /** Of the last revocation, so that every server has the same head for the same list. */

@@ -15,6 +15,7 @@ import org.chainmail.protocol.Signer;
 import org.chainmail.relay.Switchboard;
 import org.chainmail.relay.contention.Contention;
 import org.chainmail.relay.gateway.Gateway;
+import org.chainmail.relay.lodging.CountersignedHeads;
 import org.chainmail.relay.lodging.LastHeadsTeller;
 import org.chainmail.relay.shard.Scheduler;
 import org.chainmail.relay.shard.ShardServices;
@@ -84,16 +85,23 @@ public final class SimulatedNode implements Program {
             MOST_CONNECTIONS,
             MOST_UNSENT_BYTES,
             meters);
-    mirror.follow(process, gateway::onRevocation);
     cluster.start(shards, new Switchboard(gateway, shards, cluster::fail));
-    SimulatedThread teller = process.newThread();
-    new LastHeadsTeller(
-            teller,
-            (witness, open) -> relay.network().dial(teller, witness, signer.certificate(), open),
+    SimulatedThread telling = process.newThread();
+    LastHeadsTeller teller =
+        new LastHeadsTeller(
+            telling,
+            (witness, open) -> relay.network().dial(telling, witness, signer.certificate(), open),
             mirror.directory(),
             shards::headsFor,
-            machine.disk().folder(Path.of("datings")))
-        .start(relay::witnesses);
+            machine.disk().folder(Path.of("datings")));
+    teller.start(relay::witnesses);
+    CountersignedHeads heads = new CountersignedHeads(process.newThread(), mirror::ask, teller);
+    mirror.follow(
+        process,
+        () -> {
+          gateway.onRevocation();
+          heads.onRevocation();
+        });
     relay.network().listen(process, _ -> loops.next(), gateway);
   }
 

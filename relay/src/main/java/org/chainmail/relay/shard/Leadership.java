@@ -117,6 +117,10 @@ final class Leadership {
   /** Never blocks. */
   void serve(Caller caller, DeviceFrame frame) {
     try {
+      if (services.directory().isRevoked(caller.device().id())) {
+        // Its gateway has yet to hear, and alone can tell the device so.
+        throw new RequestRefused(Failures.forNow(Failure.Reason.UNAVAILABLE, "this device has been revoked"));
+      }
       if (frame.hasAppend()) {
         sequencer.append(
             frame.getAppend(),

@@ -70,6 +70,8 @@ public final class Intake {
   /** Pushes from further ahead, by first index, so that a busy conversation can be caught. */
   private final NavigableMap<Long, Delivery> early = new TreeMap<>();
 
+  private int earlyConnection;
+
   public Intake(
       ConversationState state,
       Task task,
@@ -95,11 +97,20 @@ public final class Intake {
 
   /** Takes the pushes that the view has now reached, and drops all if nothing is being fetched. */
   public void takeEarlyPushes() {
+    dropEarlyPushesOfOtherNodes();
     while (!early.isEmpty() && early.firstKey() <= state.view().head().index() + 1) {
       onPush(early.pollFirstEntry().getValue());
     }
     reviewDebt();
     if (!gap.isOpen()) {
+      early.clear();
+    }
+  }
+
+  /** They are not yet verified, and a broken link names the node that the device is with. */
+  private void dropEarlyPushesOfOtherNodes() {
+    if (earlyConnection != state.relay().number()) {
+      earlyConnection = state.relay().number();
       early.clear();
     }
   }
@@ -249,6 +260,7 @@ public final class Intake {
     } else if (answersRead && delivery.getEntriesCount() > 0) {
       throw BrokenChain.holeAt(head + 1);
     } else {
+      dropEarlyPushesOfOtherNodes();
       if (!answersRead && early.size() < MOST_EARLY_PUSHES) {
         early.put(delivery.getIndex(), delivery);
       }

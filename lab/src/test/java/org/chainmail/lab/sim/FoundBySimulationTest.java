@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.client.Alarm;
+import com.google.common.net.HostAndPort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -52,6 +54,38 @@ class FoundBySimulationTest extends SimulatedWard {
 
     assertThat(outcomes).singleElement().extracting("index").isEqualTo(1L);
     assertThat(messagesOn(nurse)).hasSize(1);
+  }
+
+  @Test
+  void anHonestNodeIsNotBlamedForWhatAnotherPushedAhead() {
+    nurse.setLie(ServerRole.RELAY, it -> Lie.ALTER_ENTRY.inPlaceOf(it, List.of(), world.dice()));
+    send(doctor, "give dose");
+    send(doctor, "stop dose");
+    List<Alarm> earned = nurse.view(ward).orElseThrow().standing().alarms();
+    nurse.setLie(ServerRole.RELAY, List::of);
+    nurse.cutFrom(ServerRole.RELAY);
+    settle();
+
+    assertThat(messagesOn(nurse)).hasSize(2);
+    assertThat(nurse.view(ward).orElseThrow().standing().alarms()).isEqualTo(earned);
+  }
+
+  @Test
+  void aLeaderTakesNothingFromARevokedDeviceThroughAGatewayThatHasNotHeard() {
+    // Only the node that leads the ward's shard hears.
+    String leader = doctor.view(ward).orElseThrow().receipt().node().subject().name();
+    site.relay().nodes().stream()
+        .filter(node -> !node.name().equals(leader))
+        .forEach(node -> site.authority().machine().cutWayTo(node.machine()));
+    HostAndPort gateway =
+        site.relay().addresses().stream().filter(it -> !it.getHost().equals(leader)).findFirst().orElseThrow();
+    doctor.reroute(_ -> gateway);
+    site.witnesses().forEach(witness -> witness.machine().cutWayTo(doctor.machine()));
+    doctor.revoke();
+    settle();
+    send(doctor, "give dose");
+
+    assertThat(messagesOn(nurse)).isEmpty();
   }
 
   @Test

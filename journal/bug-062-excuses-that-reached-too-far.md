@@ -18,6 +18,21 @@
 
 `AdversaryTest`'s `Secrets` excused any thief's addition that only new devices saw. It now does so only where the witness answered that it could not date the revocation, as it does in half of the seeds.
 
+**A second reading**, by another model, found that some still reached too far, and that two new ones did.
+
+| Excuse | Was for | Is now for |
+|---|---|---|
+| `NOT_A_MEMBER` after a restore | Anyone, if any entry was lost | Someone whom a lost entry removed. The record now has the changes that a restore cut from the log |
+| Reading what was written without one | Anyone who was ever added, there or in a later part | What follows the saving of that addition, unless the witness had shown that its author had lost the right |
+| A spare key holds an old part's key | Any user with a seat in a later founding | Nobody |
+| A broken link | Any alarm after the first lie | One in the conversation of a false frame, while that lie lasts |
+| An abandoned founding, or history that a joiner never announces | Anyone ever lied to | A device that got a false frame about that conversation |
+| A device never falls idle | Every device, if any lacked a lost key | Asking for keys where they are lacked, and colleagues' lookups |
+
+Of 600 seeds, 21 then failed, all for [one bug](bug-new-honest-node-blamed-for-early-pushes.md). `PromiseTest` and `SilenceTest` have the doctored cases.
+
+The simulation was itself wrong in seed 435. It reads the relay again while devices go on writing, but counted a founding as no entry, so one that landed after the last reading passed for a loss.
+
 **Left.** `Secrets` still excuses what a former member or admin can do on a branch from before her removal, where the relay and the witness both lie and no device can know better.
 
 **Cost.** None to the product.

@@ -11,9 +11,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.chainmail.lab.checker.Observation.Held;
 import org.chainmail.lab.checker.Observation.Opened;
@@ -29,6 +31,8 @@ public final class EventIndex {
   public record DeviceView(String device, String conversation) {}
 
   private final List<Observation> events;
+  private final Map<Class<?>, List<Observation>> byType = new HashMap<>();
+  private final Map<String, NavigableMap<Long, Long>> newestSince = new HashMap<>();
   private final Map<String, String> userOfDevice = new HashMap<>();
   private final Map<String, FinalChain> chains = new HashMap<>();
   private final Map<String, Sending> sends = new LinkedHashMap<>();
@@ -37,7 +41,6 @@ public final class EventIndex {
   private final Map<String, Observation.Undecided> lastAnswers = new HashMap<>();
   private final List<Restored> restores = new ArrayList<>();
   private final Set<String> revoked = new HashSet<>();
-  private final Set<String> liedTo = new HashSet<>();
   private final Map<String, String> predecessors = new HashMap<>();
   private final Map<String, Long> lastAgreed = new HashMap<>();
   private final Map<String, Long> shardsRestoredAt = new HashMap<>();
@@ -59,7 +62,6 @@ public final class EventIndex {
       case Observation.Revoked revocation -> revoked.add(revocation.device());
       case Observation.Changed changed -> decidedAt.putIfAbsent(changed.id(), changed.at());
       case Observation.Abandoned given -> decidedAt.putIfAbsent(given.id(), given.at());
-      case Observation.LiedTo lie -> liedTo.add(lie.device());
       case Observation.Continues next -> {
         predecessors.put(next.conversation(), next.predecessor());
         lastAgreed.merge(next.predecessor(), next.cited(), Math::min);
@@ -90,7 +92,10 @@ public final class EventIndex {
   }
 
   public <T extends Observation> Stream<T> all(Class<T> type) {
-    return events.stream().filter(type::isInstance).map(type::cast);
+    return byType
+        .computeIfAbsent(type, _ -> events.stream().filter(type::isInstance).toList())
+        .stream()
+        .map(type::cast);
   }
 
   /** Empty, rather than absent, for a conversation that the relay did not supply. */
@@ -115,11 +120,19 @@ public final class EventIndex {
         .toList();
   }
 
-  /** Whether an entry of a later part added the user. A seat in its founding is not enough. */
-  public boolean wasAddedLater(String user, String part) {
-    return partsOfWard(part).stream()
-        .filter(later -> !later.equals(part) && partsThrough(later).contains(part))
-        .anyMatch(later -> chain(later).isAddedAfter(user, 0));
+  /** This part, and all that continue it. */
+  Stream<String> partsFrom(String first) {
+    return partsOfWard(first).stream().filter(part -> partsThrough(part).contains(first));
+  }
+
+  Optional<String> predecessorOf(String part) {
+    return Optional.ofNullable(predecessors.get(part));
+  }
+
+  /** The changes of members that a restore cut, and that nobody handed back. */
+  Stream<Observation.Cut> lostChanges(String part) {
+    return all(Observation.Cut.class)
+        .filter(it -> it.conversation().equals(part) && it.index() > chain(part).headIndex());
   }
 
   /** Whether some part of its ward has been continued twice. */
@@ -249,8 +262,27 @@ public final class EventIndex {
     return revoked.contains(device);
   }
 
-  boolean wasLiedTo(String device) {
-    return liedTo.contains(device);
+  /** At any moment until some time. */
+  boolean wasMisled(DeviceView view, long by) {
+    return lastMisled(view, by).isPresent();
+  }
+
+  /** By a lie that has not ended. */
+  boolean isMisled(DeviceView view, long at) {
+    return lastMisled(view, at)
+        .filter(
+            since ->
+                all(Observation.LieEnded.class)
+                    .filter(it -> it.device().equals(view.device))
+                    .noneMatch(it -> since < it.at() && it.at() < at))
+        .isPresent();
+  }
+
+  private Optional<Long> lastMisled(DeviceView view, long by) {
+    return all(Observation.Misled.class)
+        .filter(it -> it.at() <= by && view.equals(new DeviceView(it.device(), it.conversation())))
+        .map(Observation::at)
+        .max(Long::compare);
   }
 
   /** At any moment between two times. */
@@ -267,11 +299,33 @@ public final class EventIndex {
 
   /** The newest index of which anybody had heard by some time, or -1. */
   long newestBy(String conversation, long at) {
-    return all(Observation.Claim.class)
-        .filter(it -> it.at() <= at && it.conversation().equals(conversation))
-        .mapToLong(Observation.Claim::index)
-        .max()
-        .orElse(-1);
+    Map.Entry<Long, Long> newest = newestSince(conversation).floorEntry(at);
+    return newest == null ? -1 : newest.getValue();
+  }
+
+  /** When anybody first heard of this index or a later one. */
+  Optional<Long> firstHeardOf(String conversation, long index) {
+    return newestSince(conversation).entrySet().stream()
+        .filter(it -> it.getValue() >= index)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private NavigableMap<Long, Long> newestSince(String conversation) {
+    return newestSince.computeIfAbsent(
+        conversation,
+        _ -> {
+          NavigableMap<Long, Long> newest = new TreeMap<>();
+          all(Observation.Claim.class)
+              .filter(it -> it.conversation().equals(conversation))
+              .forEach(it -> newest.merge(it.at(), it.index(), Math::max));
+          long soFar = -1;
+          for (Map.Entry<Long, Long> each : newest.entrySet()) {
+            soFar = Math.max(soFar, each.getValue());
+            each.setValue(soFar);
+          }
+          return newest;
+        });
   }
 
   boolean wasRestored(String device) {

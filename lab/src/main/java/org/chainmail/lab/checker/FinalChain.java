@@ -23,6 +23,10 @@ public final class FinalChain {
     }
   }
 
+  List<Held> membershipChanges() {
+    return membershipChanges;
+  }
+
   /** Only members can tell a remark from a message. */
   void markRemark(long index, String hash) {
     at(index).filter(entry -> entry.hash().equals(hash)).ifPresent(_ -> remarks.add(index));
@@ -94,7 +98,7 @@ public final class FinalChain {
         .toList();
   }
 
-  public boolean isAddedAfter(String user, long index) {
+  private boolean isAddedAfter(String user, long index) {
     return admissionsOf(user).anyMatch(admission -> admission > index);
   }
 

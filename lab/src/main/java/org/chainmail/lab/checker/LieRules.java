@@ -21,7 +21,10 @@ final class LieRules {
   static Stream<String> noFalseAlarm(EventIndex ledger) {
     return ledger
         .all(Alarm.class)
-        .filter(alarm -> isFork(alarm) || !ledger.wasLiedTo(alarm.device(), 0, alarm.at()))
+        .filter(
+            it ->
+                isFork(it)
+                    || !ledger.isMisled(new DeviceView(it.device(), it.conversation()), it.at()))
         .map(Observation::toString);
   }
 

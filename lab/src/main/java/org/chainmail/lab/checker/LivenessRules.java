@@ -143,8 +143,9 @@ final class LivenessRules {
     Set<DeviceView> refusedHistory =
         ledger
             .all(Observation.Holds.class)
-            .filter(it -> ledger.wasLiedTo(it.device()) || signIns.contains(it.device()))
             .map(it -> new DeviceView(it.device(), it.conversation()))
+            .filter(
+                view -> ledger.wasMisled(view, Long.MAX_VALUE) || signIns.contains(view.device()))
             .collect(toSet());
     return ledger.finalViews().stream()
         .filter(view -> !refusedHistory.contains(view))
@@ -188,7 +189,7 @@ final class LivenessRules {
     }
     Sending sending = ledger.send(abandoned.id()).orElse(null);
     if (sending == null) {
-      return (abandoned.founding() && ledger.wasLiedTo(abandoned.device()))
+      return (abandoned.founding() && wasMisledAbout(ledger, abandoned))
           || (ledger.has(Observation.ShardRestored.class) && isCopiedChange(ledger, abandoned));
     }
     FinalChain chain = ledger.chain(sending.conversation());
@@ -196,6 +197,11 @@ final class LivenessRules {
         && (isClosed.test(sending.conversation())
             || chain.messagesBetween(sending.seen(), Long.MAX_VALUE).stream()
                 .anyMatch(chain::isErased));
+  }
+
+  private static boolean wasMisledAbout(EventIndex ledger, Abandoned founding) {
+    return ledger.leftFor(founding.id()).stream()
+        .anyMatch(id -> ledger.wasMisled(new DeviceView(founding.device(), id), founding.at()));
   }
 
   private static boolean isCopiedChange(EventIndex ledger, Abandoned abandoned) {
@@ -248,51 +254,38 @@ final class LivenessRules {
 
   /** A restore may have lost the entry, or have moved the send behind a successor's. */
   private static boolean wasOvertaken(EventIndex ledger, Sending sending, long by) {
-    return partsFrom(ledger, sending.conversation())
+    return ledger
+        .partsFrom(sending.conversation())
         .anyMatch(part -> ledger.newestBy(part, by) > lastSeen(sending, part));
   }
 
   /** At some entry from the last that its author had read until the refusal. */
   private static boolean wasOut(EventIndex ledger, Sending sending, long by) {
     String user = ledger.userOf(sending.device());
-    return partsFrom(ledger, sending.conversation())
+    return ledger
+        .partsFrom(sending.conversation())
         .anyMatch(
             part ->
-                heldALostEntry(ledger, sending.device(), part)
-                    || wasRemovedInALostEntry(ledger, user, part, by)
-                    || LongStream.rangeClosed(lastSeen(sending, part), ledger.newestBy(part, by))
-                        .anyMatch(index -> !ledger.chain(part).isMember(user, index)));
+                LongStream.rangeClosed(lastSeen(sending, part), ledger.newestBy(part, by))
+                    .anyMatch(index -> isOut(ledger, user, part, index)));
   }
 
-  private static Stream<String> partsFrom(EventIndex ledger, String first) {
-    return ledger.partsOfWard(first).stream()
-        .filter(part -> ledger.partsThrough(part).contains(first));
+  /** Past the end of a closed chain, an addition may be lost for good and a removal may not. */
+  private static boolean isOut(EventIndex ledger, String user, String part, long index) {
+    FinalChain chain = ledger.chain(part);
+    if (index <= chain.headIndex()) {
+      return !chain.isMember(user, index);
+    }
+    List<Observation.Cut> lost = ledger.lostChanges(part).toList();
+    boolean wasSeated =
+        chain.isMember(user, index)
+            || lost.stream().anyMatch(it -> it.index() == 0 && it.added().contains(user));
+    return !wasSeated
+        || lost.stream().anyMatch(it -> it.index() == index && it.removed().contains(user));
   }
 
   private static long lastSeen(Sending sending, String part) {
     return part.equals(sending.conversation()) ? sending.seen() : 0;
-  }
-
-  /** Only the witness had it. Whatever successor there is shows that it was true. */
-  private static boolean wasRemovedInALostEntry(
-      EventIndex ledger, String user, String part, long by) {
-    List<String> later = partsFrom(ledger, part).filter(it -> !it.equals(part)).toList();
-    return ledger.closedAt(part).isPresent()
-        && ledger.newestBy(part, by) > ledger.chain(part).headIndex()
-        && (later.isEmpty()
-            || later.stream().anyMatch(it -> !ledger.chain(it).isAlwaysMember(user)));
-  }
-
-  /** It may have been a removal. */
-  private static boolean heldALostEntry(EventIndex ledger, String device, String part) {
-    return ledger.closedAt(part).isPresent()
-        && ledger
-            .all(Observation.Receipted.class)
-            .anyMatch(
-                it ->
-                    it.device().equals(device)
-                        && it.conversation().equals(part)
-                        && it.index() > ledger.chain(part).headIndex());
   }
 
   private static boolean hasLaterSignIn(EventIndex ledger, String device) {

@@ -165,6 +165,17 @@ public sealed interface Observation {
   /** A shard went back to a backup, and is closed. Its conversations' names begin with it. */
   record ShardRestored(long at, String shard) implements Observation {}
 
+  /** That restore cut this founding or change of members from the shard's log. */
+  record Cut(long at, String conversation, long index, List<String> removed, List<String> added)
+      implements Observation {}
+
+  /** Until some time, the witnesses held an entry that removed or demoted these users. */
+  record Deposed(long at, long until, String conversation, long index, List<String> users)
+      implements Observation {}
+
+  /** The change of members at this index rests on this user's rights, and on no warrant. */
+  record Ruled(long at, String conversation, long index, String admin) implements Observation {}
+
   /**
    * A conversation is the successor of one that a restore closed. The two are parts of a ward.
    *
@@ -200,6 +211,9 @@ public sealed interface Observation {
 
   /** The relay begins to lie to a device. */
   record LiedTo(long at, String device) implements Observation {}
+
+  /** It gives that device a frame about a conversation that an honest relay would not have. */
+  record Misled(long at, String device, String conversation) implements Observation {}
 
   /** It stops lying to that device, and drops its connection. */
   record LieEnded(long at, String device) implements Observation {}

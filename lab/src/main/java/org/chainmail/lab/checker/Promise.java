@@ -78,22 +78,22 @@ public enum Promise {
   }
 
   private static Stream<String> confidential(EventIndex ledger) {
+    Admissions admissions = new Admissions(ledger);
     Stream<String> outsiders =
         ledger
             .all(Observation.Shown.class)
-            .filter(shown -> !mayRead(ledger, shown))
+            .filter(shown -> !mayRead(ledger, admissions, shown))
             .map(shown -> "shown to a non-member: " + shown);
     return Streams.concat(
         outsiders, each(ledger, Observation.Leak.class), each(ledger, Observation.KeyLeak.class));
   }
 
-  private static boolean mayRead(EventIndex ledger, Observation.Shown shown) {
-    FinalChain chain = ledger.chain(shown.conversation());
-    String user = ledger.userOf(shown.device());
+  private static boolean mayRead(
+      EventIndex ledger, Admissions admissions, Observation.Shown shown) {
+    String part = shown.conversation();
     // An entry that the relay has lost is for another rule.
-    return chain.mayRead(user, shown.index())
-        || shown.index() > chain.headIndex()
-        || ledger.wasAddedLater(user, shown.conversation());
+    return shown.index() > ledger.chain(part).headIndex()
+        || admissions.mayRead(ledger.userOf(shown.device()), part, shown.index(), shown.at());
   }
 
   private static Stream<String> each(EventIndex ledger, Class<? extends Observation> type) {

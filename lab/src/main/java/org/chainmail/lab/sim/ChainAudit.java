@@ -102,6 +102,14 @@ final class ChainAudit implements FrameHandler {
       head = entry.headAfter(head);
       chains.computeIfAbsent(id, _ -> new ArrayList<>()).add(entry);
       site.world().record(Auditor.held(site.world().millis(), entry, head));
+      if (entry.header().kind() == Kind.MEMBERS
+          && ((Control.Members) Control.of(entry)).warrant().isEmpty()) {
+        String admin = entry.sender().subject().name();
+        site.world()
+            .record(
+                new Observation.Ruled(
+                    site.world().millis(), Texts.prefix(id), head.index(), admin));
+      }
     }
     if (frame.getDelivery().getEntriesCount() == 0) {
 

@@ -1,16 +1,21 @@
 package org.chainmail.lab.sim;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.chainmail.client.store.View;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.liar.Lie;
+import org.chainmail.lab.sim.devices.Question;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedServers;
@@ -121,7 +126,26 @@ final class LyingSpells {
       }
       // Wraps differ from run to run, and so would what a garbled one leads to.
       boolean spared = lie == Lie.GARBLE && liar == ServerRole.RELAY && Lie.parse(bytes).hasKeys();
-      return spared ? List.of(bytes) : lie.inPlaceOf(bytes, sent, own);
+      List<byte[]> told = spared ? List.of(bytes) : lie.inPlaceOf(bytes, sent, own);
+      if (liar == ServerRole.RELAY) {
+        told.stream().filter(it -> !Arrays.equals(it, bytes)).forEach(this::recordFalse);
+      }
+      return told;
+    }
+
+    private void recordFalse(byte[] bytes) {
+      try {
+        RelayFrame frame = RelayFrame.parseFrom(bytes);
+        Stream.of(Question.conversationIn(frame), victim.askedAbout(frame.getRequest()))
+            .flatMap(Optional::stream)
+            .distinct()
+            .forEach(
+                id ->
+                    world.record(
+                        new Observation.Misled(world.millis(), victim.name(), Texts.prefix(id))));
+      } catch (InvalidProtocolBufferException _) {
+        // What does not parse is about no conversation, and is no ground for an alarm.
+      }
     }
 
     private void expectAnAlarm(RelayFrame frame) {

@@ -9,7 +9,9 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.chainmail.client.Summary;
 import org.chainmail.device.DeviceCore;
+import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.lab.chaos.devices.Auditor;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
@@ -19,7 +21,10 @@ import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.relay.Append;
 
 /** The relay loses its disks with sends in flight, and the operator restores it and resumes. */
 final class Restores {
@@ -161,7 +166,7 @@ final class Restores {
             held ->
                 held.filter(_ -> relay.shardCount() == shards)
                     .orElse(List.of())
-                    .forEach(change -> secrecy.onWitnessed(id, change.index())));
+                    .forEach(change -> secrecy.onWitnessed(id, change)));
   }
 
   private void race() {
@@ -206,12 +211,26 @@ final class Restores {
     running.forEach(node -> node.machine().kill());
     for (int shard = 0; shard < backup.size(); shard++) {
       if (shard == backup.size() - 1 || !dice.oneIn(4)) {
+        relay.runsAfter(shard, backup.get(shard)).forEach(this::recordCut);
         relay.restore(shard, backup.get(shard));
         world.record(new Observation.ShardRestored(world.millis(), "%04x".formatted(shard)));
       }
     }
     world.runFor(dice.millis(100, 3000));
     running.forEach(SimulatedNode::start);
+  }
+
+  private void recordCut(Append run) {
+    Head head = Protos.headBefore(run.getIndex(), run.getPrevious());
+    for (Entry entry :
+        Protos.entries(Protos.conversation(run.getConversation()), run.getEntriesList())) {
+      head = entry.headAfter(head);
+      Observation.Held it = Auditor.held(world.millis(), entry, head);
+      if (!it.removed().isEmpty() || !it.added().isEmpty()) {
+        world.record(
+            new Observation.Cut(it.at(), it.conversation(), it.index(), it.removed(), it.added()));
+      }
+    }
   }
 
   /** As {@code cluster resume}. */

@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.lab.chaos.devices.Texts;
+import org.chainmail.lab.checker.Admissions;
 import org.chainmail.lab.checker.EventIndex;
 import org.chainmail.lab.checker.FinalChain;
 import org.chainmail.lab.checker.Observation;
@@ -29,23 +32,25 @@ import org.chainmail.protocol.UserId;
 final class Secrecy {
   private record Barred(Set<Hash> devices, long sentAtMillis) {}
 
-  private record Witnessed(String conversation, long index, List<SimulatedProcess> witnesses) {
+  private record Witnessed(
+      String conversation, RosterChange change, List<SimulatedProcess> witnesses) {
     /** A witness that has stopped since may have lost it. */
-    boolean isHeldAt(long millis) {
-      return witnesses.stream().allMatch(it -> it.endedAtMillis() > millis);
+    long heldUntilMillis() {
+      return witnesses.stream().mapToLong(SimulatedProcess::endedAtMillis).min().orElseThrow();
     }
   }
 
   /** The heads that a sender's device held, and the removals that it could have asked for. */
   private record Knowledge(Map<String, Long> heads, List<Witnessed> witnessed) {
     Knowledge stillTrueAt(long millis) {
-      return new Knowledge(heads, witnessed.stream().filter(it -> it.isHeldAt(millis)).toList());
+      return new Knowledge(
+          heads, witnessed.stream().filter(it -> it.heldUntilMillis() > millis).toList());
     }
 
     boolean includes(String conversation, long index) {
       return index <= heads.getOrDefault(conversation, -1L)
           || witnessed.stream()
-              .anyMatch(it -> it.conversation.equals(conversation) && it.index == index);
+              .anyMatch(it -> it.conversation.equals(conversation) && it.change.index() == index);
     }
   }
 
@@ -59,7 +64,6 @@ final class Secrecy {
   private final Map<String, Knowledge> knowledge = new HashMap<>();
   private final List<Witnessed> witnessed = new ArrayList<>();
   private final List<Certificate> outsiders = new ArrayList<>();
-  private List<String> allParts = List.of();
   private boolean allKnow;
 
   Secrecy(SimulatedServers site, SimulatedStaff staff) {
@@ -92,15 +96,15 @@ final class Secrecy {
         && staff.unrevoked().stream().allMatch(it -> it.knownRevocations().containsAll(revoked));
   }
 
-  /** A witness has said that it holds the removal at this index. */
-  void onWitnessed(ConversationId id, long index) {
+  /** A witness has said that it holds this removal or demotion. */
+  void onWitnessed(ConversationId id, RosterChange change) {
     List<SimulatedProcess> running =
         site.witnesses().stream()
             .map(it -> it.machine().process())
             .filter(Objects::nonNull)
             .toList();
     if (running.size() == site.witnesses().size()) {
-      witnessed.add(new Witnessed(Texts.prefix(id), index, running));
+      witnessed.add(new Witnessed(Texts.prefix(id), change, running));
     }
   }
 
@@ -109,8 +113,17 @@ final class Secrecy {
     outsiders.add(device);
   }
 
-  void findLeaks(ChainAudit audit, EventIndex ledger) {
-    allParts = audit.chains().keySet().stream().map(Texts::prefix).toList();
+  void findLeaks(ChainAudit audit) {
+    for (Witnessed it : witnessed) {
+      List<String> users =
+          Stream.concat(it.change.removed().stream(), it.change.demoted().stream())
+              .map(UserId::name)
+              .toList();
+      world.record(
+          new Observation.Deposed(
+              world.millis(), it.heldUntilMillis(), it.conversation, it.change.index(), users));
+    }
+    EventIndex ledger = new EventIndex(world.events());
     audit.chains().forEach((id, entries) -> findLeaks(id, entries, audit.charters(id), ledger));
   }
 
@@ -125,15 +138,12 @@ final class Secrecy {
                 .filter(landing -> landing.conversation().equals(where))
                 .ifPresent(landing -> barredAt.put(landing.index(), bar)));
     findKeysOfOutsiders(where, entries);
-    findKeysOfTheRemoved(id, charters, ledger);
+    Admissions admissions = new Admissions(ledger);
+    findKeysOfTheRemoved(id, charters, ledger, admissions);
     FinalChain chain = ledger.chain(where);
     for (SimulatedDevice device : staff.devices()) {
       Hash holder = device.certificate().id();
       String user = device.user().name();
-      long admittedAt = lostAdmissionAt(id, device.user(), 0, ledger);
-      boolean keepsWhatASuccessorGave =
-          device.certificate().device().isSpareKey()
-              && isSeatedInALaterPart(device.user(), id, ledger);
       for (long index = 0; index < entries.size(); index++) {
         Header header = entries.get((int) index).header();
         SentWraps.Sent wrap = staff.wraps().first(header.epoch(), holder).orElse(null);
@@ -146,47 +156,13 @@ final class Secrecy {
             bar != null
                 && bar.devices.contains(holder)
                 && (chain.isMember(user, index) || wrap.atMillis() <= bar.sentAtMillis);
-        boolean isOutsider =
-            !chain.mayRead(user, index)
-                && !ledger.wasAddedLater(user, where)
-                && wrap.atMillis() < admittedAt
-                && !keepsWhatASuccessorGave;
+        boolean isOutsider = !admissions.mayRead(user, where, index, wrap.atMillis());
         if (wrap.knowingly() || isBarred || isOutsider) {
           world.record(new Observation.KeyLeak(world.millis(), device.name(), where, index));
           break;
         }
       }
     }
-  }
-
-  /**
-   * When an entry was saved that added the user and that a restore took for good, or else never.
-   */
-  private long lostAdmissionAt(ConversationId id, UserId user, long fromIndex, EventIndex ledger) {
-    String where = Texts.prefix(id);
-    long index =
-        staff.wraps().admissionsTo(id).stream()
-            .filter(it -> it.user().equals(user) && it.index() > ledger.chain(where).headIndex())
-            .mapToLong(SentWraps.Admission::index)
-            .filter(it -> it >= fromIndex)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    return ledger.closedAt(where).isEmpty()
-        ? Long.MAX_VALUE
-        : ledger
-            .all(Observation.Receipted.class)
-            .filter(it -> it.conversation().equals(where) && it.index() >= index)
-            .mapToLong(Observation.Receipted::at)
-            .min()
-            .orElse(Long.MAX_VALUE);
-  }
-
-  /** Its epochs pass on the keys of the earlier parts. */
-  private boolean isSeatedInALaterPart(UserId user, ConversationId id, EventIndex ledger) {
-    String where = Texts.prefix(id);
-    return allParts.stream()
-        .filter(later -> !later.equals(where) && ledger.partsThrough(later).contains(where))
-        .anyMatch(later -> ledger.chain(later).mayRead(user.name(), 0));
   }
 
   private void findKeysOfOutsiders(String where, List<Entry> entries) {
@@ -203,7 +179,8 @@ final class Secrecy {
   }
 
   /** In a successor, of those whom an earlier part removed, as the sender or the witness knew. */
-  private void findKeysOfTheRemoved(ConversationId id, List<Charter> charters, EventIndex ledger) {
+  private void findKeysOfTheRemoved(
+      ConversationId id, List<Charter> charters, EventIndex ledger, Admissions admissions) {
     String where = Texts.prefix(id);
     List<String> parts = ledger.partsThrough(where);
     if (parts.size() == 1) {
@@ -215,11 +192,18 @@ final class Secrecy {
       for (SimulatedDevice device : staff.devices()) {
         SentWraps.Sent wrap =
             staff.wraps().first(message.epoch(), device.certificate().id()).orElse(null);
-        if (wrap == null || !wasRemoved(device.user().name(), parts, known, ledger)) {
+        if (wrap == null) {
           continue;
         }
+        String user = device.user().name();
         long readableAt = Math.max(message.atMillis(), wrap.atMillis());
-        boolean isAddedAgain = lostAdmissionAt(id, device.user(), 1, ledger) <= readableAt;
+        boolean isOut =
+            parts.subList(0, parts.size() - 1).stream()
+                .anyMatch(
+                    old ->
+                        ledger.chain(old).lastingRemovalsOf(user).stream()
+                                .anyMatch(index -> known.includes(old, index))
+                            && !admissions.wasAdmittedToALaterPart(user, old, readableAt));
         // A keeper belongs in every ward, until the chain has applied the policy that replaces
         // them.
         boolean isKeeper =
@@ -227,26 +211,12 @@ final class Secrecy {
                 || (message.base() >= 0
                     && message.base() < charters.size()
                     && charters.get((int) message.base()).isKeeper(device.user()));
-        if (!isAddedAgain && !isKeeper && !ledger.wasAddedLater(device.user().name(), where)) {
+        if (isOut && !isKeeper) {
           world.record(
               new Observation.KeyLeak(world.millis(), device.name(), where, message.base() + 1));
         }
       }
     }
-  }
-
-  private boolean wasRemoved(String user, List<String> parts, Knowledge known, EventIndex ledger) {
-    for (int part = parts.size() - 2; part >= 0; part--) {
-      if (ledger.chain(parts.get(part + 1)).isAddedAfter(user, 0)) {
-        return false;
-      }
-      String old = parts.get(part);
-      if (ledger.chain(old).lastingRemovalsOf(user).stream()
-          .anyMatch(index -> known.includes(old, index))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean opens(Certificate device, Entry entry) {

@@ -1,10 +1,8 @@
 package org.chainmail.lab.sim;
 
-import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -122,7 +120,7 @@ final class Simulation {
     Judgement judgement = settleAndJudge(false);
     if (judgement.passed() && relay != Relay.FORKING) {
       secrecy.onSettled();
-      requireQuiet();
+      new Silence(site, staff).require();
       shift.everyoneWrites();
       judgement = settleAndJudge(true);
     }
@@ -216,8 +214,7 @@ final class Simulation {
       if (allHaveWritten) {
         new Lapses(site, audit).record();
       }
-      EventIndex ledger = new EventIndex(world.events());
-      secrecy.findLeaks(audit, ledger);
+      secrecy.findLeaks(audit);
       world.record(new Observation.Ended(world.millis()));
     }
     return Judgement.of(new EventIndex(world.events()));
@@ -261,7 +258,7 @@ final class Simulation {
   }
 
   private long entriesOnDevices() {
-    return staff.conversations().stream().mapToLong(this::newestIndex).sum();
+    return staff.conversations().stream().mapToLong(id -> newestIndex(id) + 1).sum();
   }
 
   private long newestIndex(ConversationId id) {
@@ -311,31 +308,5 @@ final class Simulation {
       }
     }
     return done;
-  }
-
-  /** With nothing to do, devices fall silent. One that does not is polling, or going in circles. */
-  private void requireQuiet() {
-    List<String> asking = List.of();
-    for (int i = 0; i < MOST_TRIES; i++) {
-      Map<SimulatedDevice, Integer> before =
-          Maps.toMap(staff.unrevoked(), SimulatedDevice::requests);
-      world.runFor(PATIENCE);
-      asking =
-          Maps.filterEntries(before, it -> it.getKey().requests() > it.getValue()).keySet().stream()
-              .map(SimulatedDevice::name)
-              .toList();
-      if (asking.isEmpty() || staff.unrevoked().stream().anyMatch(this::mayLackALostKey)) {
-        return;
-      }
-    }
-    world.record(new Observation.Trouble(world.millis(), asking.getFirst(), "it never falls idle"));
-  }
-
-  /** It goes on asking, and its colleagues look it up, since a holder of the key may yet return. */
-  private boolean mayLackALostKey(SimulatedDevice device) {
-    List<Integer> closed = site.relay().shards(true);
-    return device.views().stream()
-        .anyMatch(
-            view -> !view.keyring().unopened().isEmpty() && closed.contains(view.id().shard()));
   }
 }

@@ -148,8 +148,10 @@ class PromiseTest {
     events.remove(shown("bob-1", 1, "ann", "give", false, true));
     assertBroken(Promise.SETTLES);
     events.add(new Observation.LiedTo(5, "bob-1"));
-    assertBroken(Promise.SETTLES);
+    events.add(new Observation.Misled(5, "bob-1", "another"));
     events.add(new Observation.Holds(6, "bob-1", WARD, 2));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.Misled(5, "bob-1", WARD));
     assertBroken();
   }
 
@@ -216,11 +218,26 @@ class PromiseTest {
   @Test
   void onlyADeviceThatWasLiedToMustRaiseAnAlarmAndMay() {
     events.add(new Observation.LiedTo(40, "bob-1"));
+    events.add(new Observation.Misled(41, "bob-1", WARD));
     events.add(new Observation.Tampered(41, "bob-1", WARD));
     assertBroken(Promise.LIES_EXPOSED);
     events.add(new Observation.Alarm(41, "bob-1", WARD, "BrokenLink"));
     assertBroken();
     events.add(new Observation.Alarm(42, "bob-1", WARD, "Fork"));
+    assertBroken(Promise.NO_FALSE_ALARM);
+  }
+
+  @Test
+  void aLieExcusesABrokenLinkOnlyInItsConversationAndWhileItLasts() {
+    events.add(new Observation.LiedTo(40, "bob-1"));
+    events.add(new Observation.Alarm(45, "bob-1", WARD, "BrokenLink"));
+    events.add(new Observation.Misled(41, "bob-1", "another"));
+    events.add(new Observation.Misled(41, "ann-1", WARD));
+    events.add(new Observation.Misled(46, "bob-1", WARD));
+    assertBroken(Promise.NO_FALSE_ALARM);
+    events.add(new Observation.Misled(41, "bob-1", WARD));
+    assertBroken();
+    events.add(new Observation.LieEnded(43, "bob-1"));
     assertBroken(Promise.NO_FALSE_ALARM);
   }
 
@@ -311,14 +328,73 @@ class PromiseTest {
     replace(
         new Refused(27, "too early", "NOT_A_MEMBER"), new Refused(41, "too early", "NOT_A_MEMBER"));
     assertBroken();
-    events.add(new Held(60, WARD, 5, "h5", false, List.of(), List.of("cy")));
-    events.add(shown("cy-1", 1, "ann", "give", false, false));
-    events.add(shown("cy-1", 2, "ann", "stop", false, false));
-    events.add(shown("cy-1", 4, "bob", "why", true, false));
+    addCyAgainAndShowAll(40);
     assertBroken();
     events.add(sending(61, "cy-1", "back", 5, false));
     events.add(new Refused(62, "back", "NOT_A_MEMBER"));
     assertBroken(Promise.SETTLES);
+  }
+
+  @Test
+  void anAdditionExcusesNothingThatWasShownBeforeIt() {
+    addCyAgainAndShowAll(41);
+    assertBroken(Promise.CONFIDENTIAL);
+  }
+
+  private void addCyAgainAndShowAll(long savedAt) {
+    events.add(new Receipted(savedAt, "ann-1", WARD, 5, "h5", "n1"));
+    events.add(new Held(60, WARD, 5, "h5", false, List.of(), List.of("cy")));
+    events.add(shown("cy-1", 1, "ann", "give", false, false));
+    events.add(shown("cy-1", 2, "ann", "stop", false, false));
+    events.add(shown("cy-1", 4, "bob", "why", true, false));
+  }
+
+  @Test
+  void aLostEntryMakesNoMemberOnlyOfWhomItRemovedBeforeTheRefusal() {
+    events.add(new Receipted(44, "bob-1", WARD, 6, "h6", "n1"));
+    events.add(new Observation.ShardRestored(45, WARD));
+    events.add(sending(46, "bob-1", "hello", 4, false));
+    events.add(new Refused(47, "hello", "NOT_A_MEMBER"));
+    events.add(new Observation.Cut(45, WARD, 5, List.of("ann"), List.of()));
+    events.add(new Observation.Cut(45, "another", 6, List.of("bob"), List.of()));
+    events.add(new Observation.Cut(45, WARD, 7, List.of("bob"), List.of()));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.Cut(45, WARD, 6, List.of("bob"), List.of()));
+    assertBroken();
+  }
+
+  @Test
+  void aLaterPartOpensTheOldOneOnlyFromAnAdditionOn() {
+    goOnAndAddCy(List.of("bob"), 41);
+    assertBroken(Promise.CONFIDENTIAL);
+    events.add(new Receipted(39, "bob-1", "next", 1, "n1", "n1"));
+    assertBroken();
+  }
+
+  @Test
+  void aSeatInALaterPartsFoundingDoesNotOpenTheOldOne() {
+    goOnAndAddCy(List.of("bob", "cy"), 39);
+    assertBroken(Promise.CONFIDENTIAL);
+  }
+
+  @Test
+  void anAdditionByOneWhoIsKnownToHaveLostTheRightOpensNothing() {
+    goOnAndAddCy(List.of("bob"), 39);
+    events.add(new Observation.Deposed(60, 38, WARD, 4, List.of("bob")));
+    events.add(new Observation.Deposed(60, 99, WARD, 4, List.of("ann")));
+    assertBroken();
+    events.add(new Observation.Deposed(60, 99, WARD, 4, List.of("bob")));
+    assertBroken(Promise.CONFIDENTIAL);
+  }
+
+  /** Bob seats Cy in a successor, and she is shown what came after her removal. */
+  private void goOnAndAddCy(List<String> founders, long savedAt) {
+    events.add(new Observation.Continues(38, "next", WARD, 2));
+    events.add(new Receipted(savedAt, "bob-1", "next", 1, "n1", "n1"));
+    events.add(shown("cy-1", 4, "bob", "why", true, true));
+    events.add(new Held(60, "next", 0, "n0", false, List.of(), founders));
+    events.add(new Held(60, "next", 1, "n1", false, List.of(), List.of("cy")));
+    events.add(new Observation.Ruled(60, "next", 1, "bob"));
   }
 
   @Test
@@ -430,8 +506,13 @@ class PromiseTest {
   void onlyAFoundingThatALiarMisledMayBeGivenUp() {
     events.add(new Observation.Abandoned(55, "bob-1", "founding", true));
     assertBroken(Promise.SETTLES);
+    events.add(new Observation.Left(4, "founding", "new"));
     events.add(new Observation.LiedTo(5, "bob-1"));
+    events.add(new Observation.Misled(5, "bob-1", WARD));
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.Misled(5, "bob-1", "new"));
     assertBroken();
+    events.add(new Observation.Left(4, "removal", "new"));
     events.add(new Observation.Abandoned(55, "bob-1", "removal", false));
     assertBroken(Promise.SETTLES);
   }

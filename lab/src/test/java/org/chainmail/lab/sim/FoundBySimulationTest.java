@@ -1,14 +1,14 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.client.Alarm;
-import com.google.common.net.HostAndPort;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.chainmail.client.Alarm;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Notice;
 import org.chainmail.client.Outcome;
@@ -78,7 +78,10 @@ class FoundBySimulationTest extends SimulatedWard {
         .filter(node -> !node.name().equals(leader))
         .forEach(node -> site.authority().machine().cutWayTo(node.machine()));
     HostAndPort gateway =
-        site.relay().addresses().stream().filter(it -> !it.getHost().equals(leader)).findFirst().orElseThrow();
+        site.relay().addresses().stream()
+            .filter(it -> !it.getHost().equals(leader))
+            .findFirst()
+            .orElseThrow();
     doctor.reroute(_ -> gateway);
     site.witnesses().forEach(witness -> witness.machine().cutWayTo(doctor.machine()));
     doctor.revoke();

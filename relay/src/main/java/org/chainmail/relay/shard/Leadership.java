@@ -119,7 +119,8 @@ final class Leadership {
     try {
       if (services.directory().isRevoked(caller.device().id())) {
         // Its gateway has yet to hear, and alone can tell the device so.
-        throw new RequestRefused(Failures.forNow(Failure.Reason.UNAVAILABLE, "this device has been revoked"));
+        throw new RequestRefused(
+            Failures.forNow(Failure.Reason.UNAVAILABLE, "this device has been revoked"));
       }
       if (frame.hasAppend()) {
         sequencer.append(

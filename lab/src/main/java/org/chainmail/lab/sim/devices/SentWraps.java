@@ -13,16 +13,12 @@ import java.util.Set;
 import org.chainmail.client.crypto.GroupBoxes;
 import org.chainmail.client.crypto.MessageBody;
 import org.chainmail.client.crypto.WrappingKey;
-import org.chainmail.device.chain.Seats;
 import org.chainmail.frames.Protos;
 import org.chainmail.lab.chaos.devices.Texts;
 import org.chainmail.protocol.Certificate;
-import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.Append;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.Wrap;
@@ -38,9 +34,6 @@ public final class SentWraps {
 
   public record Sealed(String send, Hash epoch, long base, long atMillis) {}
 
-  public record Admission(UserId user, long index) {}
-
-  private final SetMultimap<ConversationId, Admission> admissions = LinkedHashMultimap.create();
   private final SetMultimap<ConversationId, Sealed> sealed = LinkedHashMultimap.create();
 
   private final Table<Hash, Hash, Sent> byEpochAndDevice = HashBasedTable.create();
@@ -74,21 +67,9 @@ public final class SentWraps {
     }
   }
 
-  /** The entries that left for a conversation and seat somebody, whether or not they landed. */
-  public Set<Admission> admissionsTo(ConversationId id) {
-    return admissions.get(id);
-  }
-
   private void noteEntries(Append run, long atMillis) {
     ConversationId id = Protos.conversation(run.getConversation());
-    long index = run.getIndex();
     for (Entry entry : Protos.entries(id, run.getEntriesList())) {
-      if (entry.header().kind() == Kind.MEMBERS || entry.header().kind() == Kind.FOUND) {
-        for (UserId user : Seats.usersAddedBy(Control.of(entry))) {
-          admissions.put(id, new Admission(user, index));
-        }
-      }
-      index++;
       Optional.ofNullable(MessageBody.sendId(entry))
           .flatMap(Texts::nameOf)
           .ifPresent(

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,7 +67,8 @@ public final class SimulatedDevice implements Program {
   private Runnable onFounding = () -> {};
   private BiConsumer<String, ConversationId> runWatcher = (_, _) -> {};
   private boolean restoring;
-  private int requests;
+  private final List<Question> questions = new ArrayList<>();
+  private final Map<Integer, Question> questionsByNumber = new HashMap<>();
 
   /** Enrols it. It does not run yet. */
   public SimulatedDevice(SimulatedServers site, Machine machine, UserId user, SentWraps wraps) {
@@ -216,7 +218,17 @@ public final class SimulatedDevice implements Program {
 
   /** How many requests, other than pings, it has ever sent to the relay. */
   public int requests() {
-    return requests;
+    return questions.size();
+  }
+
+  /** Those after the first so many. */
+  public List<Question> questionsSince(int requests) {
+    return List.copyOf(questions.subList(requests, questions.size()));
+  }
+
+  /** The conversation of the last request that had this number. */
+  public Optional<ConversationId> askedAbout(int request) {
+    return Optional.ofNullable(questionsByNumber.get(request)).flatMap(Question::conversation);
   }
 
   /** Runs once, as the next founding leaves it. */
@@ -254,7 +266,12 @@ public final class SimulatedDevice implements Program {
   }
 
   void onRequest(DeviceFrame frame, Set<Hash> knownRevocations) {
-    requests += frame.hasPing() ? 0 : 1;
+    if (!frame.hasPing()) {
+      questions.add(Question.in(frame));
+    }
+    if (!frame.hasPing() && frame.getRequest() != 0) {
+      questionsByNumber.put(frame.getRequest(), questions.getLast());
+    }
     wraps.onSent(frame, world.millis(), knownRevocations);
   }
 

@@ -32,6 +32,10 @@ final class ShardLog {
     closed = true;
   }
 
+  List<byte[]> commandsAfter(long position) {
+    return List.copyOf(committed.subList((int) position, committed.size()));
+  }
+
   boolean isClosed() {
     return closed;
   }

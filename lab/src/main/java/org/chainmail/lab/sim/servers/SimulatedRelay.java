@@ -1,6 +1,8 @@
 package org.chainmail.lab.sim.servers;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +12,8 @@ import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
+import org.chainmail.relay.command.Command;
+import org.chainmail.wire.relay.Append;
 
 /** A cluster of nodes, and its shards' logs. */
 public final class SimulatedRelay {
@@ -55,6 +59,23 @@ public final class SimulatedRelay {
   /** How far each shard's log reaches. A store that replays that much holds what a backup would. */
   public List<Long> backUp() {
     return logs.stream().map(ShardLog::committedThrough).toList();
+  }
+
+  /** The runs that a shard has logged since a backup, other than those of plain messages. */
+  public List<Append> runsAfter(int shard, long position) {
+    return log(shard).commandsAfter(position).stream()
+        .flatMap(command -> parse(command).getOperationsList().stream())
+        .filter(it -> it.hasAppend() || it.hasReturned())
+        .map(it -> it.hasAppend() ? it.getAppend() : it.getReturned())
+        .toList();
+  }
+
+  private static Command parse(byte[] command) {
+    try {
+      return Command.parseFrom(command);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Only while every node is down. */

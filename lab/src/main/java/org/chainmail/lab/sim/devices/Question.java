@@ -1,0 +1,27 @@
+package org.chainmail.lab.sim.devices;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.util.Optional;
+import org.chainmail.frames.Protos;
+import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.relay.DeviceFrame;
+
+/** The kind of a request to the relay, and the conversation that it names. */
+public record Question(DeviceFrame.KindCase kind, Optional<ConversationId> conversation) {
+  static Question in(DeviceFrame frame) {
+    return new Question(frame.getKindCase(), conversationIn(frame));
+  }
+
+  /** For a frame in either direction. */
+  public static Optional<ConversationId> conversationIn(Message frame) {
+    return frame.getAllFields().values().stream()
+        .filter(Message.class::isInstance)
+        .flatMap(body -> ((Message) body).getAllFields().entrySet().stream())
+        .filter(field -> field.getKey().getName().equals("conversation"))
+        .map(field -> (ByteString) field.getValue())
+        .filter(id -> id.size() == ConversationId.BYTES)
+        .map(Protos::conversation)
+        .findFirst();
+  }
+}

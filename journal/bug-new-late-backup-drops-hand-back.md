@@ -11,6 +11,6 @@ backups. The message was missing until its holder reconnected, and the scan for 
 
 **Test.** `HandBackTest.aFileGoesBackAgainWhenTheClosedShardGoesOverToALateBackup`. It restarts every node, so only the finder's script showed the gateway's part.
 
-**Cost.** A closed shard's change of leader costs each connected device a sync, and a few of them a fetch of their kept files.
+**Second fix.** A file was not offered again if its only holder was offline meanwhile, and a colleague gave the entries back first. A device now puts a chunk of 32 bytes ahead of the files that it hands back. It asks for that on each connection, and offers them again if it has gone. `aFileGoesBackAgainThoughItsHolderMissedTheLateBackup` was seen to fail.
 
-**Left.** A file is not offered again if its only holder was offline meanwhile, and a colleague gave the entries back first.
+**Cost.** A closed shard's change of leader costs each connected device a sync. A device that has handed back a file makes one small request to that shard on each connection.

@@ -219,6 +219,7 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
     handBack =
         handBack == null
             ? new HandBack(
+                parts.setup.signer().certificate().id(),
                 parts.conversations,
                 parts.requests,
                 parts.decrees,

@@ -107,9 +107,15 @@ record Dispatcher(DeviceParts parts)
 
   private void onResync(List<Integer> shards) {
     parts.sync.onResync(shards);
-    shards.stream()
-        .filter(parts.nodes::isClosed)
-        .forEach(shard -> parts.background.handBack().onShardRestarted(shard));
+    if (shards.stream().anyMatch(parts.nodes::isClosed)) {
+      checkGivenFiles();
+    }
+  }
+
+  private void checkGivenFiles() {
+    if (parts.decrees.noticesVersion() > 0) {
+      parts.background.handBack().checkGivenFiles();
+    }
   }
 
   private void onRetry(int shard) {
@@ -132,6 +138,7 @@ record Dispatcher(DeviceParts parts)
     parts.sync.onConnected();
     parts.readiness.onConnected();
     parts.readiness.whenCaughtUp(parts.background::sweep);
+    checkGivenFiles();
     parts.listeners.tell(listener -> listener.onConnection(true));
   }
 

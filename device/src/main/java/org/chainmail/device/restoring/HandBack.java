@@ -22,6 +22,7 @@ import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Encoder;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.LateErasure;
 
 /**
@@ -47,6 +48,7 @@ public final class HandBack implements Sweep.Job {
   private boolean retrying;
 
   public HandBack(
+      Hash device,
       ActiveConversations conversations,
       Requests requests,
       KnownDecrees decrees,
@@ -57,7 +59,13 @@ public final class HandBack implements Sweep.Job {
     this.requests = requests;
     this.decrees = decrees;
     this.store = store;
-    files = new LostFiles(conversations, requests, steps, new KeptChunks(store));
+    files =
+        new LostFiles(
+            conversations,
+            requests,
+            steps,
+            new KeptChunks(store),
+            new GivenFiles(device, requests, store));
     keys = new LostKeys(conversations, directory, store);
     entries = new LostEntries(conversations, requests, decrees, this::onOffering);
     retry = steps.task(this::retry);
@@ -88,9 +96,9 @@ public final class HandBack implements Sweep.Job {
     }
   }
 
-  /** It may now serve a late backup, and a colleague may be the first to give it the entries. */
-  public void onShardRestarted(int shard) {
-    files.givenIn().stream().filter(id -> id.shard() == shard).forEach(id -> noteUnless(false, id));
+  /** A shard may now serve a late backup, whose entries a colleague was the first to complete. */
+  public void checkGivenFiles() {
+    files.given().check(id -> noteUnless(false, id));
   }
 
   /** Asks the relay for its head, and gives it the entries after that. */

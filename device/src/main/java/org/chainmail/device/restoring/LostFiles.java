@@ -1,14 +1,11 @@
 package org.chainmail.device.restoring;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.chainmail.client.Item;
 import org.chainmail.client.content.Content;
@@ -20,20 +17,16 @@ import org.chainmail.device.conversation.ActiveConversations;
 import org.chainmail.device.link.Requests;
 import org.chainmail.device.step.Steps;
 import org.chainmail.protocol.ConversationId;
-import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Hash;
 
 /** Gives a restored relay the chunks that it lacks, except those of erased messages. */
 record LostFiles(
-    ActiveConversations conversations, Requests requests, Steps steps, KeptChunks chunks) {
-  private static final String GIVEN_NOTE = "files-handed-back";
+    ActiveConversations conversations,
+    Requests requests,
+    Steps steps,
+    KeptChunks chunks,
+    GivenFiles given) {
   private static final int ENTRIES_PER_STEP = 256;
-
-  /** The conversations in which a restored relay has had a chunk from this device. */
-  Set<ConversationId> givenIn() {
-    return ImmutableSet.copyOf(
-        chunks.store().note(GIVEN_NOTE, in -> in.list(ConversationId::read)).orElse(List.of()));
-  }
 
   boolean areKept(ConversationId id) {
     return !chunks.of(id).isEmpty() || !chunks.perhapsErased(id).isEmpty();
@@ -89,19 +82,25 @@ record LostFiles(
 
   private void put(
       ConversationId id, byte[] data, Iterator<KeptChunks.Kept> left, Consumer<Boolean> then) {
-    requests.askInBackground(
-        id.shard(),
-        Chunks.putting(id, data, /* draft= */ false),
-        reply -> {
-          if (reply.hasDone()) {
-            Set<ConversationId> given = Sets.union(givenIn(), Set.of(id));
-            chunks
-                .store()
-                .putNote(GIVEN_NOTE, new Encoder().list(given, ConversationId::write).toBytes());
+    Consumer<Boolean> onPut =
+        taken -> {
+          if (taken) {
             give(left, then);
           } else {
             conversations.get(id).gap.refresh(); // The answer says if the part has been erased.
             then.accept(false);
+          }
+        };
+    given.mark(
+        id,
+        marked -> {
+          if (marked) {
+            requests.askInBackground(
+                id.shard(),
+                Chunks.putting(id, data, /* draft= */ false),
+                reply -> onPut.accept(reply.hasDone()));
+          } else {
+            onPut.accept(false);
           }
         });
   }

@@ -15,7 +15,6 @@ import org.chainmail.device.host.Callback;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
-import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedNode;
@@ -124,7 +123,6 @@ class HandBackTest extends DisasterWard {
   }
 
   @Test
-  @KnownIssue(failsAt = "the scan")
   void aFileGoesBackAgainThoughItsHolderMissedTheLateBackup() {
     List<Long> backup = relay.backUp();
     Attachment scan = upload(doctor);

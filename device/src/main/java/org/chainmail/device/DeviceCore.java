@@ -268,7 +268,10 @@ public final class DeviceCore {
     SoleConversations.Wanted wanted =
         new SoleConversations.Wanted(
             colleague,
-            () -> chat(colleague).map(Summary::id),
+            () ->
+                chat(colleague)
+                    .or(() -> parts.conversations.search().lockedChat(parts.user(), colleague))
+                    .map(Summary::id),
             rival -> isChatWithoutKey(rival, colleague),
             // In a chat of two, neither is in charge of the other.
             draft -> draft.accept(NewConversation.ofAdmins("", List.of(colleague))),

@@ -28,6 +28,9 @@ public record View(
     Origin origin,
     RosterLog roster) {
 
+  /** What a successor is founded with if its founder cannot read the title that it takes over. */
+  public static final String UNREAD_TITLE = "\0";
+
   public static View empty(ConversationId id) {
     return new View(
         ChainState.empty(id),
@@ -52,7 +55,14 @@ public record View(
     if (rename().filter(last -> !keyring.has(last.epoch())).isPresent()) {
       return "";
     }
-    return rename().flatMap(it -> Sealing.openTitle(keyring.keys(), it)).orElse(keyring.title());
+    return rename()
+        .flatMap(it -> Sealing.openTitle(keyring.keys(), it))
+        .orElse(awaitsEarlierTitle() ? "" : keyring.title());
+  }
+
+  /** Whether its first title is that of the part before it, which the device has yet to read. */
+  public boolean awaitsEarlierTitle() {
+    return keyring.title().equals(UNREAD_TITLE);
   }
 
   public Optional<Control.Rename> rename() {

@@ -31,7 +31,6 @@ import org.chainmail.device.sending.SendingServices;
 import org.chainmail.device.step.Task;
 import org.chainmail.device.syncing.ErasureScout;
 import org.chainmail.device.syncing.Fetcher;
-import org.chainmail.protocol.Charter;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
@@ -232,15 +231,14 @@ public final class ActiveConversation
 
   /** False while there is nothing to do. */
   private boolean openEarlierParts() {
-    Charter.Restored restored = state.view().access().charter().restored().orElse(null);
-    if (restored == null) {
+    if (state.view().access().charter().restored().isEmpty()) {
       return false;
     }
     if (earlierParts == null) {
       earlierParts =
           new EarlierParts(this, all, catchUp, device.summaries().decrees()::noticesVersion);
     }
-    return earlierParts.advance(restored.predecessor());
+    return earlierParts.advance();
   }
 
   /** False while there is nothing to ask. */

@@ -1,6 +1,7 @@
 package org.chainmail.device.conversation;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.chainmail.client.people.Chats;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Labels;
 import org.chainmail.client.store.View;
+import org.chainmail.device.content.Partners;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.UserId;
 
@@ -51,6 +53,17 @@ public record ConversationSearch(DeviceStore store, ActiveConversations conversa
     List<Summary> known = new ArrayList<>(labelled(Labels.with(partner)));
     known.addAll(labelled(Labels.DESERTED));
     return Chats.current(self, partner, known);
+  }
+
+  /** A chat that this device has no key to yet. A closed shard could not name it to a founder. */
+  public Optional<Summary> lockedChat(UserId self, UserId partner) {
+    return labelled(Labels.with(partner)).stream()
+        .filter(it -> Chats.isOpen(it) && it.members().keySet().containsAll(List.of(self, partner)))
+        .filter(
+            it ->
+                Partners.evenIfLocked(conversations.get(it.id()).state)
+                    .equals(Optional.of(partner)))
+        .min(Comparator.comparing(it -> it.id().toString()));
   }
 
   public List<Summary> labelled(String label) {

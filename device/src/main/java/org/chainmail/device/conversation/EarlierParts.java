@@ -1,5 +1,6 @@
 package org.chainmail.device.conversation;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.host.Callback;
 import org.chainmail.device.keys.EarlierKeys;
+import org.chainmail.device.keys.Titles;
 import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.Protos;
@@ -26,6 +28,7 @@ import org.chainmail.protocol.Receipt;
 import org.chainmail.wire.relay.Delivery;
 import org.chainmail.wire.relay.DeviceFrame;
 import org.chainmail.wire.relay.ShowReceipt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the parts from before a restore to someone who was seated in this successor. Their shards
@@ -61,8 +64,9 @@ final class EarlierParts {
   }
 
   /** False while there is nothing to do. */
-  boolean advance(ConversationId predecessor) {
-    shareKeys(predecessor);
+  boolean advance() {
+    shareKeys();
+    Optional.ofNullable(before(state.view())).ifPresent(old -> Titles.takeOver(state, old));
     // The keys come first, so that the old messages do not show as locked.
     if (!underWay
         && isDue()
@@ -77,17 +81,21 @@ final class EarlierParts {
     return underWay || isDue();
   }
 
-  private void shareKeys(ConversationId predecessor) {
-    View old = all.view(predecessor);
-    if (old == null) {
-      return;
+  private void shareKeys() {
+    List<View> later = new ArrayList<>(List.of(state.view()));
+    for (View old = before(state.view()); old != null; old = before(old)) {
+      if (!EarlierKeys.brought(old, state.view()).isEmpty()) {
+        all.review(old.id()).keys.takeFrom(state.view());
+      }
+      if (state.isMember() && own.gap.isCurrent() && EarlierKeys.adopt(state, later, old)) {
+        own.onNewKey();
+      }
+      later.add(old);
     }
-    if (!EarlierKeys.brought(old, state.view()).isEmpty()) {
-      all.review(predecessor).keys.takeFrom(state.view());
-    }
-    if (state.isMember() && own.gap.isCurrent() && EarlierKeys.adopt(state, old)) {
-      own.onNewKey();
-    }
+  }
+
+  private @Nullable View before(View part) {
+    return part.access().charter().restored().map(it -> all.view(it.predecessor())).orElse(null);
   }
 
   private boolean isDue() {

@@ -19,6 +19,7 @@ import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.SuccessorSeats;
 import org.chainmail.device.heads.Kept;
 import org.chainmail.device.host.Callback;
+import org.chainmail.device.keys.Titles;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.frames.heads.Ruling;
@@ -85,6 +86,8 @@ public final class ManualSuccessor {
           "you were removed by an entry that this device lacks, so another admin must continue it");
     } else if (!view.isTrusted()) {
       result.fail("nobody has confirmed this device's list of members: use another device");
+    } else if (Titles.isLocked(state)) {
+      result.fail("this device lacks the key to the title: use another device");
     } else {
       List<Control.Seat> seats =
           SuccessorSeats.of(state).stream()

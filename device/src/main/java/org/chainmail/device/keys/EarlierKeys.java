@@ -26,16 +26,21 @@ public final class EarlierKeys {
   /**
    * Takes in those that the founder lacked. They become roots, so an epoch opens to pass them on.
    * True if there were any.
+   *
+   * @param later the parts after the old one, from the successor back
    */
-  public static boolean adopt(ConversationState successor, View old) {
+  public static boolean adopt(ConversationState successor, List<View> later, View old) {
     Keyring keyring = successor.view().keyring();
-    List<EpochKey> lacked = of(old).stream().filter(key -> !keyring.has(key.commitment())).toList();
+    List<EpochKey> lacked =
+        of(old).stream()
+            .filter(key -> later.stream().noneMatch(part -> part.keyring().has(key.commitment())))
+            .toList();
     if (lacked.isEmpty()
         || !keyring.lacksNone()
         || !Epochs.isFullyRead(keyring)
         || !Epochs.isFullyRead(old.keyring())
         || !hasNewcomers(successor.view())
-        || !isChosen(successor.view(), old, successor.store())) {
+        || !leadsOn(old, later, successor.store())) {
       return false;
     }
     lacked.forEach(
@@ -47,8 +52,14 @@ public final class EarlierKeys {
     return successor.access().members().values().stream().anyMatch(it -> it.admittedAt() > 0);
   }
 
+  private static boolean leadsOn(View old, List<View> later, DeviceStore store) {
+    return later.isEmpty()
+        || (isChosen(later.getLast(), old, store)
+            && leadsOn(later.getLast(), later.subList(0, later.size() - 1), store));
+  }
+
   /** Anyone can claim to continue a conversation. */
-  private static boolean isChosen(View successor, View old, DeviceStore store) {
+  static boolean isChosen(View successor, View old, DeviceStore store) {
     return KnownSuccessor.of(old.id(), store).successor().equals(Optional.of(successor.id()));
   }
 

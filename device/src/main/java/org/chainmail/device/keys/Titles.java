@@ -19,12 +19,16 @@ public final class Titles {
   }
 
   private static boolean isFirstLocked(View view, DeviceStore store) {
-    Keyring keyring = view.keyring();
-    return keyring
+    return view.awaitsEarlierTitle()
+        || lockedBox(view, store).filter(box -> holdsTitle(box, view, store)).isPresent();
+  }
+
+  private static Optional<byte[]> lockedBox(View view, DeviceStore store) {
+    return view.keyring()
         .founding()
         .or(() -> stored(view, store))
-        .filter(first -> !keyring.has(first.epoch()) && holdsTitle(first.sealed(), view, store))
-        .isPresent();
+        .filter(first -> !view.keyring().has(first.epoch()))
+        .map(Keyring.Founding::sealed);
   }
 
   /** A successor has its predecessor's, which decides where the length of the box does not. */
@@ -34,6 +38,44 @@ public final class Titles {
             .filter(_ -> Sealing.mayHoldOnlyKeys(sealed))
             .map(chain -> hasOne(chain.old(), store))
             .orElse(true);
+  }
+
+  /** Whether only an earlier part, which the device has yet to fetch, can say if there is one. */
+  public static boolean isInDoubt(ConversationState state) {
+    return isInDoubt(state.view(), state.store());
+  }
+
+  private static boolean isInDoubt(View view, DeviceStore store) {
+    return !hasOne(view, store)
+        && OldChain.of(view, store)
+            .filter(_ -> lockedBox(view, store).filter(Sealing::holdsTitle).isPresent())
+            .filter(
+                chain ->
+                    chain.old().head().index() < chain.lastAgreed()
+                        || !chain.old().roster().isVerified()
+                        || isInDoubt(chain.old(), store))
+            .isPresent();
+  }
+
+  /** What a restored part's successor is founded with. Empty while the device has no key at all. */
+  public static Optional<String> toPassOn(View part, DeviceStore store) {
+    if (!part.keyring().keys().isEmpty()) {
+      return Optional.of(isLocked(part, store) ? View.UNREAD_TITLE : part.title());
+    }
+    // Whoever had the only key of a short-lived part may have left it.
+    return OldChain.of(part, store)
+        .flatMap(chain -> toPassOn(chain.old(), store))
+        .map(earlier -> part.rename().isPresent() ? View.UNREAD_TITLE : earlier);
+  }
+
+  /** Gives a successor the title that its founder could not read, once this device can. */
+  public static void takeOver(ConversationState successor, View old) {
+    View view = successor.view();
+    if (view.awaitsEarlierTitle()
+        && !old.title().isEmpty()
+        && EarlierKeys.isChosen(view, old, successor.store())) {
+      successor.put(view.with(view.keyring().withTitle(old.title())));
+    }
   }
 
   /** Whether the conversation has a title now, be it one that this device cannot read. */

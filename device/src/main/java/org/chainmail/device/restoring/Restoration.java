@@ -17,7 +17,6 @@ import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Continuations;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
-import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.SuccessorSeats;
 import org.chainmail.device.chain.WitnessedLosses;
@@ -328,7 +327,7 @@ public final class Restoration implements ActiveConversation.Restorer {
       seats.addFirst(new Control.Seat(state.user(), false));
     }
     RestoreNotice notice = successors.noticeFor(view).orElse(null);
-    String title = titleOf(view).orElse(null);
+    String title = Titles.toPassOn(view, store).orElse(null);
     boolean removed = lost.stream().anyMatch(removal -> removal.removed().contains(state.user()));
     boolean wanted = terms == Control.Predecessor.Terms.REPLACING || lacksSuccessor(known);
     if (wanted && (removed || continued || Continuations.of(view, store).isPresent())) {
@@ -379,20 +378,8 @@ public final class Restoration implements ActiveConversation.Restorer {
     known.withFounding(own).save(state.id(), store);
   }
 
-  /** Its key may be lost for good, so an admin, who can give another, waits only briefly. */
+  /** Only briefly, since its key may be lost for good. */
   private static boolean awaitsTitle(ActiveConversation old) {
-    View view = old.state.view();
-    return !view.keyring().keys().isEmpty()
-        && Titles.isLocked(old.state)
-        && (!view.access().isAdmin(old.state.user())
-            || old.keys.isAsking()
-            || old.keys.isWorthAwaiting());
-  }
-
-  /** Whoever had the only key of a short-lived part may have left it. */
-  private Optional<String> titleOf(View part) {
-    return part.keyring().keys().isEmpty()
-        ? OldChain.of(part, store).flatMap(chain -> titleOf(chain.old()))
-        : Optional.of(part.title());
+    return Titles.isLocked(old.state) && (old.keys.isAsking() || old.keys.isWorthAwaiting());
   }
 }

@@ -31,7 +31,8 @@ final class Coverage {
     if (covers(policy, state)) {
       return Optional.of(policy.change(view.access()));
     }
-    return Optional.of(new Warrant.Exemption(policy).change(view.access())).filter(_ -> hasKeeper);
+    return Optional.of(new Warrant.Exemption(policy).change(view.access()))
+        .filter(_ -> hasKeeper && !Titles.isInDoubt(state));
   }
 
   static boolean covers(RecordsPolicy policy, ConversationState state) {

@@ -224,7 +224,9 @@ final class Playback implements DeviceListener {
         warned = warnings;
       }
       step.run();
-      boolean isMember = summary.members().containsKey(action.user());
+      // Where it has gone on, the successor's members count.
+      boolean isMember =
+          summary.members().containsKey(action.user()) || summary.successor().isPresent();
       if (wasMember && !isMember) {
         warn.accept("You are not a member, so nothing more will come unless you are added again.");
       }

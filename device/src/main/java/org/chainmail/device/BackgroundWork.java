@@ -251,6 +251,11 @@ final class BackgroundWork implements ActiveConversation.Features, Wakes.Duties 
   }
 
   @Override
+  public boolean isCaughtUp() {
+    return parts.readiness.isCaughtUp();
+  }
+
+  @Override
   public Restoration restorer() {
     restoration =
         restoration == null

@@ -381,23 +381,27 @@ public final class ConversationCore {
   public void catchUp(Callback<Summary> result) {
     active()
         .whenCaughtUp(
-            result.after(
+            Callback.of(
                 summary -> {
                   if (summary.restore().isPresent() && summary.successor().isEmpty()) {
-                    // Its successor, if it has one, is known only from the relay's list.
-                    parts.readiness.whenCaughtUp(
-                        () ->
-                            steps
-                                .task(
-                                    () ->
-                                        active()
-                                            .summarize(
-                                                result.after(now -> catchUpLater(now, result))))
-                                .in(0));
+                    catchUpWithList(result);
                   } else {
                     catchUpLater(summary, result);
                   }
+                },
+                why -> {
+                  if (active().mayBeSeatedLater()) {
+                    catchUpWithList(result);
+                  } else {
+                    result.fail(why);
+                  }
                 }));
+  }
+
+  /** A successor, and a seat in it that opens this part, are known only from the relay's list. */
+  private void catchUpWithList(Callback<Summary> result) {
+    Runnable then = () -> active().summarize(result.after(now -> catchUpLater(now, result)));
+    parts.readiness.whenCaughtUp(() -> steps.task(then).in(0));
   }
 
   /** A later part that this user may not read does not keep them from this one. */

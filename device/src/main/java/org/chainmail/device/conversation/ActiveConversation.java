@@ -54,6 +54,9 @@ public final class ActiveConversation
 
     Restorer restorer();
 
+    /** Whether the device has taken in all that the relay lists. */
+    boolean isCaughtUp();
+
     /** Hands back whatever the relay lacks of a restored conversation. */
     void offerLostEntries(ConversationId restored);
 
@@ -376,6 +379,14 @@ public final class ActiveConversation
   @Override
   public void carryOn() {
     device.features().restorer().carryOn(this);
+  }
+
+  @Override
+  public boolean mayBeSeatedLater() {
+    return (gap.isClosed() || state.isRestored())
+        && !state.readsAll()
+        && (!device.features().isCaughtUp()
+            || !KnownSuccessor.of(state.id(), state.store()).claims().isEmpty());
   }
 
   @Override

@@ -57,6 +57,9 @@ public final class Outbox {
     /** False while a new successor waits for the witness to know of it. It is then reviewed. */
     boolean isFoundingWitnessed();
 
+    /** Whether the user may have a seat in a later part, which the device has yet to learn of. */
+    boolean mayBeSeatedLater();
+
     /** Whether a message may cite these chunks here. If not, the outbox is woken later. */
     boolean hasFiles(List<Hash> chunks);
   }
@@ -635,6 +638,8 @@ public final class Outbox {
     sealer = null;
     if (membershipCheck == 0) {
       membershipCheck = gap.refresh();
+    } else if (events.mayBeSeatedLater()) {
+      task.in(OTHER_PARTS_MILLIS);
     } else if (gap.isAnswered(membershipCheck) && gap.isLevel()) {
       boolean revoked = state.view().access().revoked().contains(state.device());
       outcomes.refuseAll(revoked ? Refusal.DEVICE_REVOKED : Refusal.NOT_A_MEMBER, _ -> true);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
+import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.DeviceCore;
@@ -18,6 +19,8 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.UserId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whoever is added after a restore reads all that came before it. */
 class AddedAfterRestoreTest extends DisasterWard {
@@ -70,6 +73,49 @@ class AddedAfterRestoreTest extends DisasterWard {
     assertThat(wordsOn(nurse)).containsExactly(ALLERGY, "we go on", "noted");
   }
 
+  @ParameterizedTest(name = "she had been a member of the old part: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDeviceThatHasYetToHearOfHerSeatWritesUnderTheOldId(boolean returns) {
+    SimulatedDevice away = addedWhileAway(returns);
+
+    away.start();
+    send(away, "noted");
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+    assertThat(wordsOn(doctor)).containsExactly(ALLERGY, "we go on", "noted");
+  }
+
+  @Test
+  void aDeviceThatHasYetToHearOfHerSeatReadsUnderTheOldId() {
+    SimulatedDevice away = addedWhileAway(false);
+
+    away.start();
+
+    assertThat(summaryOn(away, ward).successor()).contains(newestOn(sister));
+  }
+
+  @Test
+  void aFormerMemberIsStillRefusedUnderTheOldId() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    restoreAndGoOn();
+    outcomes.clear();
+
+    send(nurse, "hello");
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.NOT_A_MEMBER));
+  }
+
+  private SimulatedDevice addedWhileAway(boolean returns) {
+    SimulatedDevice away = returns ? nurse : enrol("agency");
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    switchOff(away);
+    restoreAndGoOn();
+    add(away);
+    outcomes.clear();
+    return away;
+  }
+
   @Test
   void someoneWhoIsAddedAgainReadsWhatSheMissed() {
     change(sister, new Control.Members(List.of(nurse.user()), List.of()));
@@ -82,8 +128,9 @@ class AddedAfterRestoreTest extends DisasterWard {
     assertThat(wordsOn(nurse)).containsExactly(ALLERGY, "while she was away", "we go on");
   }
 
-  @Test
-  void sheReadsWhatComesBackLateUnderAKeyThatTheFounderLacked() {
+  @ParameterizedTest(name = "after a second restore: {0}")
+  @ValueSource(booleans = {false, true})
+  void sheReadsWhatComesBackLateUnderAKeyThatTheFounderLacked(boolean twice) {
     change(
         doctor,
         new Control.Members(List.of(), List.of(new Control.Seat(enrol("porter").user(), false))));
@@ -94,6 +141,10 @@ class AddedAfterRestoreTest extends DisasterWard {
     switchOff(doctor);
     restore(backup);
     wake(sister, nurse);
+    if (twice) {
+      outcomeOf(sister, new Control.Voided());
+      restore(relay.backUp());
+    }
     SimulatedDevice agency = enrol("agency");
     add(agency);
 

@@ -1,0 +1,13 @@
+# Someone added after a restore was refused under the ward's old id
+
+**Found by.** An independent check by a model, on real processes.
+
+**How it showed.** Her device had been off since she was added. Its first send or read by the old id was refused as that of no member.
+
+**Cause.** The old shard knows of her only once her device has fetched the successor and shown it her seat. The device took the shard's first answer as final.
+
+**Fix.** In a closed shard, a device calls its user no member only once it has taken in all that the relay lists. `follow` no longer warns her, in the old part, that nothing more will come.
+
+**Tests.** `AddedAfterRestoreTest.aDeviceThatHasYetToHearOfHerSeatWritesUnderTheOldId` and `…ReadsUnderTheOldId`, both seen to fail. The warning has no test.
+
+**Cost.** While any shard is down, a former member's send to a restored ward expires, where it was refused at once.

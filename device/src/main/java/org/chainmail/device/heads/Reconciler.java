@@ -379,10 +379,14 @@ final class Reconciler {
   }
 
   private Report withRulings(ConversationId conversation, Report report, Notice held) {
+    // A witness that lacks earlier changes of members has its head from a joiner.
+    boolean hasPast =
+        held.hasIndex()
+            && report.getRosterList().stream().allMatch(it -> it.getIndex() > held.getIndex());
     List<RosterProof> rulings =
         report.getReceipt().isEmpty()
             ? List.of()
-            : chains.rulingsAfter(conversation, held.hasIndex() ? held.getIndex() : -1);
+            : chains.rulingsAfter(conversation, hasPast ? held.getIndex() : -1);
     return rulings.isEmpty() ? report : report.toBuilder().addAllRulings(rulings).build();
   }
 

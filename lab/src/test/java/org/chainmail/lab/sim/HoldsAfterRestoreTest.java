@@ -10,6 +10,7 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.client.content.Content;
+import org.chainmail.device.heads.Kept;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -105,6 +106,25 @@ class HoldsAfterRestoreTest extends DisasterWard {
     wake(sister, nurse);
 
     assertThat(outcomeOf(sister, new Control.Erase(3))).isEqualTo(ON_HOLD);
+  }
+
+  @Test
+  void theyDoSoThoughADeviceThatJoinedAfterTheHoldReportsFirst() {
+    outcomeOf(keeper, new Control.Hold(true));
+    switchOff(keeper, doctor, nurse);
+    fill();
+    SimulatedDevice joiner = enrol("sister");
+    settle();
+    assertThat(joiner.view(ward).orElseThrow().origin().oldest()).isPositive();
+    suspend(sister);
+    wipeWitnesses();
+    world.runFor(Duration.ofMinutes(1));
+
+    wake(sister);
+    world.runFor(Duration.ofMinutes(1));
+
+    Optional<Kept> kept = await(sister, (it, done) -> it.heads().kept(ward, 0, done::accept));
+    assertThat(kept.orElseThrow().holdIndex()).as("the hold at the witness").isPositive();
   }
 
   @Test

@@ -8,8 +8,8 @@
 
 **Fix.** With no answer, a device goes by those who must have asked before they wrote: its own user, whoever added that user, or two founding members. It still asks when the witness is back.
 
-One colleague's message is not enough. She may be the one whose removal was lost, with a modified device. That case still waits.
+One colleague's message is not enough. She may be the one whose removal was lost, with a modified device. That case still waits, and has no fix while she alone is online: nothing else that the device can reach tells the two apart.
 
-**Test.** The last three tests of `SendingAfterRestoreTest`.
+**Test.** The last four tests of `SendingAfterRestoreTest`. The one with a single writer, `norDoesOneInWhichOnlyOneColleagueHasWritten`, is expected to fail.
 
 **Cost.** While the witness is down, two people whose removals were both lost, and who both have modified devices, could have a new device write for them.

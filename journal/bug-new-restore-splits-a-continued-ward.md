@@ -11,3 +11,5 @@
 **Test.** `OneSuccessorTest.aWardThatWasContinuedByHandSinceTheBackupGetsNoSecondSuccessor`.
 
 **Cost.** `continue` is reported as done only once the witness keeps it.
+
+**Left.** If the witness has lost that founding too, and its holders are offline, nobody can know of it, and the ward gets a successor. Both take messages once the founding is back. `norDoesItSplitIfTheWitnessHasLostThatFoundingToo` is expected to fail.

@@ -2,6 +2,7 @@ package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import org.chainmail.device.host.SendWatcher;
 import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,35 @@ class OneSuccessorTest extends DisasterWard {
     assertThat(outcomes).containsExactly(new Outcome.Refused(Refusal.CONTINUED));
     assertThat(partsOn(doctor)).containsExactly(ward);
     assertThat(doctor.recorder().heardOf()).hasSize(2);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "the conversations that take messages")
+  void norDoesItSplitIfTheWitnessHasLostThatFoundingToo() {
+    List<Long> backup = relay.backUp();
+    suspend(doctor, nurse);
+    foundCitingTheWard(sister);
+    ConversationId byHand =
+        sister.recorder().heardOf().stream().filter(id -> !id.equals(ward)).findAny().orElseThrow();
+    switchOff(sister);
+    wipeWitnesses();
+    restore(backup);
+    wake(doctor, nurse);
+    post(doctor, Content.of("we go on"));
+    sister.start();
+    world.runFor(Duration.ofMinutes(1));
+    outcomes.clear();
+
+    post(sister, byHand, Content.of("give dose"), PATIENT);
+    post(doctor, Content.of("stop dose"));
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(outcomes).hasSize(2);
+    assertThat(outcomes)
+        .filteredOn(Outcome.Saved.class::isInstance)
+        .map(saved -> ((Outcome.Saved) saved).receipt().conversation())
+        .as("the conversations that take messages")
+        .containsOnly(newestOn(doctor));
   }
 
   @Test

@@ -126,6 +126,7 @@ class SendingAfterRestoreTest extends DisasterWard {
 
   @Test
   void aNewDeviceDoesNotGoByOneColleagueWhoMayHaveBeenRemoved() {
+    switchOff(doctor, nurse); // So nobody else can have asked the witness.
     goOnFrom(relay.backUp());
     site.witnesses().forEach(witness -> witness.machine().kill());
     SimulatedDevice tablet = enrol("nurse");
@@ -145,6 +146,21 @@ class SendingAfterRestoreTest extends DisasterWard {
     SimulatedDevice tablet = enrol("nurse");
     settle();
     assertThat(wordsOn(tablet)).containsExactly("we go on", "so do I");
+
+    assertThat(soonAfterSending(tablet))
+        .as("a send while the witness is down")
+        .isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "a send while the witness is down")
+  void norDoesOneInWhichOnlyOneColleagueHasWritten() {
+    goOnFrom(relay.backUp());
+    world.runFor(Duration.ofMinutes(10));
+    site.witnesses().forEach(witness -> witness.machine().kill());
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+    assertThat(wordsOn(tablet)).containsExactly("we go on");
 
     assertThat(soonAfterSending(tablet))
         .as("a send while the witness is down")

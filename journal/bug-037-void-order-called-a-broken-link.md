@@ -6,12 +6,12 @@
 
 **Cause.** A reader judged the order by the old chain's last state. The shard had judged it by the state that it had then.
 
-**Fix.** `VoidedErasures` recognises an order that would have been sound but for a hold or a loss of rights, if the old chain has grown since its successor was founded.
-The device shows those messages as unreadable, not as erased, and gives a notice that names who signed the order. It erases nothing of its own. The checker's excuse is gone.
+**A fix, undone.** A device gave a notice in place of the alarm if the order would have been sound but for a hold or a loss of rights, and the old chain had grown since its successor was founded.
+A model that had not written it found that a lying relay and an admin who was demoted long ago could then withhold a restored part's messages, even under a hold, with no broken link. `LongDemotedAdminTest` failed with that fix, and passes without.
 
-**Test.** `ReadingAfterRestoreTest.aDemotionThatComesBackAfterAnErasureRaisesNoAlarm`, and `PromiseTest.aRestoreExcusesNoAlarmOverAMissingBody`.
+**Why it was not narrowed.** She can found a successor that cites the last entry at which she ruled, and give her order there. Those are the chains that an honest relay has after a restore from a backup of that age. No entry or receipt has a time that could say otherwise.
+The witness could show a successor that cites a later entry, but a ward in which nobody has written since has none. So every excuse for the honest relay covers the liar too, and the brief says that a missing message is a broken link.
 
-**Cost.** After a real restore, a lying relay and someone who was once an admin can produce the same chains on purpose. A new device has nothing that tells the two apart.
-It now gives that notice in both cases, where it gave an alarm in both. Any other missing body is still a broken link.
+**Left.** The alarm can name an honest relay. It takes a restore that loses a hold or a demotion, a witness that lacks it too, an erasure before its holder is back, and a device that had yet to fetch those messages. The alarm is right that they are missing with no valid order. The device goes on, and the checker has no excuse for it.
 
-**Second reading.** A model that had not written the fix found that it gives up more than it needs to. A relay and an admin who was demoted long ago can now withhold a restored part's messages with a notice and no broken link. That is a known issue. The fix stays for now, since the false alarm needed nobody to lie.
+**Tests.** `ReadingAfterRestoreTest.aDemotionThatComesBackAfterAnErasureRaisesNoAlarm` is expected to fail. `FoundAfterRestoresTest.aNewDeviceGoesOnThoughAChangeThatCameBackHasVoidedAnOrderToErase` expects the alarm again.

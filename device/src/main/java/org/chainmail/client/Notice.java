@@ -15,10 +15,7 @@ public record Notice(String id, Kind kind, String text, long atMillis) {
     UNSENT,
     /** A browser's storage was nearly full, and older entries were dropped from it. */
     MADE_ROOM,
-    /**
-     * For the records keeper, an admin has ordered messages erased, which a hold would stop. For
-     * anyone, messages were erased after a restore on an order that has proved void.
-     */
+    /** For the records keeper: an admin has ordered messages erased, which a hold would stop. */
     ERASURE
   }
 }

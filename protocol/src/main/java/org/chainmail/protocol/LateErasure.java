@@ -99,31 +99,14 @@ public record LateErasure(
 
   /** A clause that follows "because", or empty if the old chain must obey it. */
   public Optional<String> flaw(ChainState old, Trust trust) {
-    Set<UserId> admins = Maps.filterValues(old.access().members(), Access.Member::admin).keySet();
-    return flaw(old, admins, old.access().charter().held(), trust);
-  }
-
-  /**
-   * Whether an honest shard may have obeyed it, before entries that its successor was founded
-   * without came back with a hold or a loss of rights.
-   */
-  public boolean mayHaveBeenSound(ChainState old, Set<UserId> everAdmins, Trust trust) {
-    return !isInItsPart()
-        && flaw(old, everAdmins, /* held= */ false, trust).isEmpty()
-        && ((Control.Found) Control.of(foundings.getFirst()))
-            .predecessor()
-            .filter(cited -> cited.lastAgreed().index() < old.head().index())
-            .isPresent();
-  }
-
-  private Optional<String> flaw(ChainState old, Set<UserId> rulers, boolean held, Trust trust) {
     if (!part().equals(old.conversation()) || !leadsToReceipt(trust)) {
       return Optional.of("it was not given in a successor of that conversation");
     }
     if (!receipt.isAuthentic(trust) || !comesAfter(old, order) || !order.isUnder(receipt, trust)) {
       return Optional.of("no receipt covers it");
     }
-    Set<UserId> admins = new HashSet<>(rulers);
+    Set<UserId> admins =
+        new HashSet<>(Maps.filterValues(old.access().members(), Access.Member::admin).keySet());
     Set<UserId> keepers =
         new HashSet<>(old.access().charter().keeper().map(Charter.Keeper::user).stream().toList());
     for (Placed step : appointments) {
@@ -143,7 +126,7 @@ public record LateErasure(
       return Optional.of(
           "it must come from an admin of that part, from one whom they appointed, or from their heir");
     }
-    if (held && !isReleased(keepers, old, trust)) {
+    if (old.access().charter().held() && !isReleased(keepers, old, trust)) {
       return Optional.of(
           "a legal hold stood at the restore, and the keeper must lift it in the newest part");
     }

@@ -51,7 +51,7 @@ public final class LateErasures {
     return proofIn(reply).map(LateErasure::before).orElse(0L);
   }
 
-  static Optional<LateErasure> proofIn(Delivery reply) {
+  private static Optional<LateErasure> proofIn(Delivery reply) {
     return reply.getLateErasure().isEmpty()
         ? Optional.empty()
         : MalformedException.orEmpty(

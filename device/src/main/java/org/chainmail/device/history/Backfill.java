@@ -9,7 +9,6 @@ import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.Verifier;
-import org.chainmail.device.chain.VoidedErasures;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.step.Backoff;
@@ -163,10 +162,7 @@ public final class Backfill {
       if (!stored.entry().isErased()) {
         continue;
       }
-      boolean unordered =
-          stored.index() >= erasedBefore
-              && state.readsAll()
-              && !VoidedErasures.explains(stored.index(), state);
+      boolean unordered = stored.index() >= erasedBefore && state.readsAll();
       if (stored.entry().header().kind() != Kind.MESSAGE
           || (unordered && gap.isCurrent() && failures.failures() > 2)) {
         throw new BrokenChain(stored.index(), Fault.MISSING_BODY);

@@ -2,7 +2,6 @@ package org.chainmail.device.receiving;
 
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.chainmail.client.store.Standing;
 import org.chainmail.client.store.StoredEntry;
@@ -15,7 +14,6 @@ import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.VerifiedDeliveries;
 import org.chainmail.device.chain.Verifier;
-import org.chainmail.device.chain.VoidedErasures;
 import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.roster.RevocationNews;
 import org.chainmail.device.roster.RosterLog;
@@ -221,7 +219,6 @@ public final class Intake {
     try {
       gap.hint(Protos.index(delivery.getHead()));
       LateErasures.learn(delivery, state.view().chain(), verifier, state.store());
-      VoidedErasures.learn(delivery, state.view().chain(), Set.of(), verifier, state);
       if (acceptShared(delivery)) {
         return;
       }

@@ -1,8 +1,5 @@
 package org.chainmail.device.syncing;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.chainmail.client.store.StoredEntry;
 import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryPage;
@@ -10,14 +7,11 @@ import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.LateErasures;
 import org.chainmail.device.chain.Lookahead;
 import org.chainmail.device.chain.Verifier;
-import org.chainmail.device.chain.VoidedErasures;
 import org.chainmail.device.history.Backfill;
 import org.chainmail.device.history.RangeFetch;
 import org.chainmail.device.receiving.Intake;
 import org.chainmail.device.step.Task;
-import org.chainmail.protocol.Control;
 import org.chainmail.protocol.Fault;
-import org.chainmail.protocol.UserId;
 import org.chainmail.wire.relay.RelayFrame;
 
 /**
@@ -35,7 +29,6 @@ public final class ErasureScout {
   private final long erased;
   private final long headAtFirst;
   private final Lookahead ahead;
-  private final Set<UserId> adminsAhead = new HashSet<>();
   private boolean reading;
   private boolean ended;
 
@@ -72,7 +65,6 @@ public final class ErasureScout {
     try {
       if (reply.hasDelivery() && reply.getDelivery().getEntriesCount() == 0) {
         LateErasures.learn(reply.getDelivery(), ahead.state(), verifier, state.store());
-        VoidedErasures.learn(reply.getDelivery(), ahead.state(), adminsAhead, verifier, state);
         onHeadReached(LateErasures.claimedBefore(reply.getDelivery()));
       } else if (reply.getDelivery().getIndex() == ahead.state().head().index() + 1
           && reply.hasDelivery()) {
@@ -94,10 +86,7 @@ public final class ErasureScout {
       gap.fail();
       return;
     }
-    ahead.extend(page, verifier).entries().stream()
-        .filter(StoredEntry::changesRoster)
-        .flatMap(stored -> VoidedErasures.adminsMadeBy(Control.of(stored.entry())))
-        .forEach(adminsAhead::add);
+    var _ = ahead.extend(page, verifier);
     if (ahead.state().access().erasedBefore() > erased) {
       intake.allowErasure(ahead.state().access().erasedBefore(), true);
       end();
@@ -107,11 +96,6 @@ public final class ErasureScout {
   private void onHeadReached(long claimedBefore) throws BrokenChain {
     if (state.erasedBefore() > erased) {
       intake.allowErasure(state.erasedBefore(), true);
-      end();
-      return;
-    }
-    if (VoidedErasures.explains(erased, state)) {
-      intake.allowErasure(VoidedErasures.before(state), false);
       end();
       return;
     }

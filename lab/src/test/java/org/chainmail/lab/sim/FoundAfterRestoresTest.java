@@ -433,7 +433,7 @@ class FoundAfterRestoresTest extends SimulatedWard {
     send(tablet, "good morning");
 
     assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(Outcome.Saved.class);
-    assertThat(tablet.view(ward).orElseThrow().standing().alarms()).isEmpty();
+    assertThat(tablet.view(ward).orElseThrow().standing().alarms()).isNotEmpty();
   }
 
   @Test

@@ -60,6 +60,23 @@ public record LateErasure(
     }
   }
 
+  /** What allowed an order, for whoever keeps it and has no chain to find that in. */
+  public record Grounds(List<Placed> appointments, Optional<Placed> release) {
+    public static final Grounds NONE = new Grounds(List.of(), Optional.empty());
+
+    public byte[] encode() {
+      return new Encoder()
+          .list(appointments, Placed::write)
+          .optional(release, Placed::write)
+          .toBytes();
+    }
+
+    public static Grounds decode(byte[] bytes) {
+      return Decoder.whole(
+          bytes, "grounds", in -> new Grounds(in.list(Placed::read), in.optional(Placed::read)));
+    }
+  }
+
   public LateErasure {
     Control ordered = Control.of(order.entry);
     boolean sound =

@@ -24,7 +24,7 @@ record Rulings(Records facts) {
     Ruling added = Ruling.provedBy(proof, subject);
     List<RosterProof> kept = new ArrayList<>(of(subject));
     List<Ruling> held = kept.stream().map(each -> Ruling.provedBy(each, subject)).toList();
-    if (held.stream().anyMatch(each -> each.covers(added))
+    if (held.stream().anyMatch(each -> each.covers(added) && !added.completes(each))
         || held.stream().filter(each -> added.isLike(each) && !added.covers(each)).count()
             >= PostLimits.SUCCESSORS) {
       return false;

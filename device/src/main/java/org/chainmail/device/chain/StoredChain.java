@@ -9,6 +9,8 @@ import org.chainmail.client.store.View;
 import org.chainmail.device.roster.RosterLog;
 import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Entry;
+import org.chainmail.protocol.Head;
+import org.chainmail.protocol.LateErasure;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Link;
 import org.chainmail.protocol.Merkle;
@@ -18,6 +20,20 @@ import org.chainmail.protocol.evidence.Evidence;
 
 /** A stored view, as something to prove things with. */
 public record StoredChain(DeviceStore store, View view, Receipt receipt) implements Chain {
+  /** With no path, for where its signature is enough. */
+  public static LateErasure.Placed signed(StoredEntry stored) {
+    return new LateErasure.Placed(
+        new Head(stored.index() - 1, stored.previous()), stored.entry(), List.of());
+  }
+
+  /** With its path to the receipt's root. */
+  public LateErasure.Placed placed(StoredEntry stored) {
+    return new LateErasure.Placed(
+        signed(stored).previous(),
+        stored.entry(),
+        Merkle.path(tree(), stored.index(), receipt.head().index() + 1));
+  }
+
   @Override
   public Access access() {
     return view.access();

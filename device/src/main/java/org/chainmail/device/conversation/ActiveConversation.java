@@ -12,6 +12,7 @@ import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.Gap;
 import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.LostRights;
+import org.chainmail.device.chain.RulingProofs;
 import org.chainmail.device.chain.Waiters;
 import org.chainmail.device.content.Timeline;
 import org.chainmail.device.history.Backfill;
@@ -273,7 +274,7 @@ public final class ActiveConversation
       }
       if (stored.entry().header().kind() == Kind.ERASE
           || stored.entry().header().kind() == Kind.HOLD) {
-        device.findings().witnessing.onVerified(stored, state);
+        RulingProofs.onVerified(stored, state);
       }
       if (stored.entry().sender().equals(state.self())) {
         outbox().onOwnEntry(stored, receipt);

@@ -1,7 +1,6 @@
 package org.chainmail.device.conversation;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Optional;
@@ -10,15 +9,12 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.StoredEntry;
-import org.chainmail.client.store.View;
 import org.chainmail.device.chain.Continuations;
-import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.KnownSuccessor;
-import org.chainmail.device.chain.StoredChain;
+import org.chainmail.device.chain.RulingProofs;
 import org.chainmail.device.heads.HeadChecks;
 import org.chainmail.device.heads.Kept;
 import org.chainmail.device.step.Steps;
-import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.frames.heads.RosterChange;
 import org.chainmail.frames.heads.Ruling;
@@ -29,9 +25,7 @@ import org.chainmail.protocol.Encoder;
 import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
-import org.chainmail.protocol.Merkle;
 import org.chainmail.protocol.Receipt;
-import org.chainmail.wire.relay.ProvenEntry;
 import org.chainmail.wire.witness.RosterProof;
 
 /**
@@ -40,7 +34,6 @@ import org.chainmail.wire.witness.RosterProof;
  * this.
  */
 final class Witnessing {
-  private static final String NOTE = "rulings/";
   private static final String UNKEPT = "unkept/";
   private static final long FIRST_PAUSE_MILLIS = 500;
   private static final long LONGEST_PAUSE_MILLIS = 8000;
@@ -50,43 +43,15 @@ final class Witnessing {
   private final DeviceStore store;
   private final Multiset<ConversationId> awaited = HashMultiset.create(0);
 
-  /**
-   * The indexes of a chain's newest hold, furthest order to erase, and newest order for an earlier
-   * part. 0 stands for none.
-   */
-  private record Newest(long hold, long order, long earlier) {
-    static Newest of(ConversationId id, DeviceStore store) {
-      return store
-          .note(NOTE + id, in -> new Newest(in.u64(), in.u64(), in.u64()))
-          .orElse(new Newest(0, 0, 0));
-    }
-  }
-
   Witnessing(HeadChecks heads, ActiveConversations conversations, DeviceStore store) {
     this.heads = heads;
     this.conversations = conversations;
     this.store = store;
   }
 
-  /** For a verified hold or order, so that any member can give it to a witness that lacks it. */
-  void onVerified(StoredEntry stored, ConversationState state) {
-    Newest was = Newest.of(state.id(), store);
-    Control control = Control.of(stored.entry());
-    long hold = control.equals(new Control.Hold(true)) ? stored.index() : was.hold;
-    boolean furthest = control.equals(new Control.Erase(state.view().access().erasedBefore()));
-    store.putNote(
-        NOTE + state.id(),
-        new Encoder()
-            .u64(hold)
-            .u64(furthest ? stored.index() : was.order)
-            .u64(control instanceof Control.EraseEarlier ? stored.index() : was.earlier)
-            .toBytes());
-  }
-
   List<RosterProof> rulingsAfter(ConversationId id, long index) {
-    Newest newest = Newest.of(id, store);
     Stream<RosterProof> own =
-        Stream.of(newest.hold, newest.order, newest.earlier)
+        RulingProofs.newestIn(id, store)
             .filter(at -> at > Math.max(0, index))
             .flatMap(at -> proof(id, at).stream());
     Optional<RosterProof> successor =
@@ -204,28 +169,7 @@ final class Witnessing {
   }
 
   private Optional<RosterProof> proof(ConversationId id, long index) {
-    View view = conversations.view(id);
-    Receipt receipt = view == null ? null : view.receipt();
-    if (view == null || receipt == null) {
-      return Optional.empty();
-    }
-    StoredChain chain = new StoredChain(store, view, receipt);
-    return store.entries(id, index, index).stream()
-        .filter(_ -> index >= chain.firstIndex())
-        .map(
-            stored ->
-                RosterProof.newBuilder()
-                    .setReceipt(Protos.bytes(receipt.encode()))
-                    .setEntry(
-                        ProvenEntry.newBuilder()
-                            .setIndex(index)
-                            .setPrevious(Protos.bytes(stored.previous()))
-                            .setEntry(Protos.bytes(stored.entry().encode()))
-                            .addAllPath(
-                                Lists.transform(
-                                    Merkle.path(chain.tree(), index, receipt.head().index() + 1),
-                                    Protos::bytes)))
-                    .build())
-        .findAny();
+    return Optional.ofNullable(conversations.view(id))
+        .flatMap(view -> RulingProofs.of(view, index, store));
   }
 }

@@ -1,30 +1,22 @@
 package org.chainmail.device.restoring;
 
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.chainmail.client.store.StoredEntry;
+import org.chainmail.device.chain.Appointments;
 import org.chainmail.device.chain.ConversationState;
-import org.chainmail.device.chain.Seats;
 import org.chainmail.device.chain.StoredChain;
 import org.chainmail.device.conversation.ActiveConversation;
 import org.chainmail.device.conversation.ActiveConversations;
-import org.chainmail.device.roster.RosterStep;
 import org.chainmail.frames.heads.Ruling;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Entry;
-import org.chainmail.protocol.Hash;
-import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.LateErasure;
-import org.chainmail.protocol.Merkle;
-import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.RestoreNotice;
-import org.chainmail.protocol.UserId;
-import org.chainmail.protocol.Warrant;
 
 /** Proves an order to erase to a closed shard, whose chain does not hold it. */
 record ErasureProofs(ActiveConversations conversations) {
@@ -36,14 +28,15 @@ record ErasureProofs(ActiveConversations conversations) {
         conversations.get(part).state.view().access().charter().held()
             ? holder
                 .lastOf(Kind.HOLD, chain.firstIndex(), order.index())
-                .map(it -> placed(it, chain))
+                .map(chain::placed)
                 .or(() -> lastHoldIn(foundings.subList(0, foundings.size() - 1)))
             : Optional.empty();
     return new LateErasure(
         foundings,
-        appointments(order.entry(), order.index(), Lists.transform(foundings, this::stateOf)),
+        Appointments.behind(
+            order, Lists.transform(foundings, it -> stateOf(it).view()), holder.store()),
         chain.receipt(),
-        placed(order, chain),
+        chain.placed(order),
         release);
   }
 
@@ -57,7 +50,7 @@ record ErasureProofs(ActiveConversations conversations) {
                     .lastOf(Kind.HOLD, part.view().origin().oldest(), part.view().head().index())
                     .stream())
         .findFirst()
-        .map(stored -> placed(stored, List.of()));
+        .map(StoredChain::signed);
   }
 
   /** The part's own furthest order, if it is among the entries from an index on. */
@@ -72,44 +65,33 @@ record ErasureProofs(ActiveConversations conversations) {
         order ->
             new LateErasure(
                 List.of(),
-                appointments(order.entry(), order.index(), List.of(part)),
+                Appointments.behind(order, List.of(part.view()), part.store()),
                 chain.receipt(),
-                placed(order, chain),
-                part.lastOf(Kind.HOLD, from, order.index()).map(it -> placed(it, chain)),
+                chain.placed(order),
+                part.lastOf(Kind.HOLD, from, order.index()).map(chain::placed),
                 Optional.of(notice)));
   }
 
-  /** For the part's own order, as the witness keeps it. Empty if it is for an earlier part. */
-  Optional<LateErasure> ofWitnessedOrder(Ruling order, RestoreNotice notice) {
-    return Control.of(order.entry()) instanceof Control.Erase
-        ? Optional.of(
-            new LateErasure(
-                List.of(),
-                List.of(),
-                order.receipt(),
-                placed(order),
-                Optional.empty(),
-                Optional.of(notice)))
-        : Optional.empty();
-  }
-
-  /** For a successor's order, with what this device knows of how its author came to rule. */
-  LateErasure ofWitnessedOrder(Ruling order, List<Entry> foundings) {
-    List<Entry> held =
-        foundings.stream()
-            .takeWhile(it -> conversations.headIndex(it.header().conversation()) >= 0)
-            .toList();
-    LateErasure.Placed placed = placed(order);
+  /**
+   * For an order as the witness keeps it. {@code foundings} lead from the part to the one that
+   * holds the order, and {@code notice} is needed where there are none.
+   */
+  static LateErasure ofWitnessedOrder(
+      Ruling order, List<Entry> foundings, Optional<RestoreNotice> notice) {
     return new LateErasure(
         foundings,
-        appointments(order.entry(), placed.index(), Lists.transform(held, this::stateOf)),
+        order.grounds().appointments(),
         order.receipt(),
-        placed,
-        lastHoldIn(held.subList(0, Math.min(held.size(), foundings.size() - 1))));
+        new LateErasure.Placed(order.previous(), order.entry(), order.path()),
+        order.grounds().release(),
+        notice);
   }
 
-  private static LateErasure.Placed placed(Ruling ruling) {
-    return new LateErasure.Placed(ruling.previous(), ruling.entry(), ruling.path());
+  /** For the part's own order. Empty if it is for an earlier part. */
+  static Optional<LateErasure> ofWitnessedOrder(Ruling order, RestoreNotice notice) {
+    return Control.of(order.entry()) instanceof Control.Erase
+        ? Optional.of(ofWitnessedOrder(order, List.of(), Optional.of(notice)))
+        : Optional.empty();
   }
 
   /** Under the newest receipt that the device has, since the first one's key may be revoked. */
@@ -128,53 +110,11 @@ record ErasureProofs(ActiveConversations conversations) {
         .orElse(proof);
   }
 
-  /**
-   * Back from the order: each appointment of whoever made the later one, and the newest policy.
-   * Before an heir's it takes every change of members, to show that no admin was left.
-   */
-  private static List<LateErasure.Placed> appointments(
-      Entry order, long index, List<ConversationState> parts) {
-    List<LateErasure.Placed> found = new ArrayList<>();
-    UserId admin = order.sender().subject();
-    boolean hasPolicy = false;
-    boolean inherited = false;
-    for (ConversationState part : parts.reversed()) {
-      boolean holdsOrder = part.id().equals(order.header().conversation());
-      for (RosterStep step : part.roster().steps().reversed()) {
-        if (holdsOrder && step.index() > index) {
-          continue;
-        }
-        boolean seats = Seats.addedBy(step.control()).contains(new Control.Seat(admin, true));
-        inherited |= seats && step.warrant().orElse(null) instanceof Warrant.Vacancy;
-        boolean appoints =
-            inherited ? step.control() instanceof Control.Members : seats && step.needsAdmin();
-        boolean policy = !hasPolicy && step.warrant().orElse(null) instanceof RecordsPolicy;
-        admin = appoints ? step.sender() : admin;
-        hasPolicy |= policy;
-        if (appoints || policy) {
-          part.entries(step.index(), step.index())
-              .forEach(stored -> found.addFirst(placed(stored, List.of())));
-        }
-      }
-    }
-    return found;
-  }
-
   private ConversationState stateOf(Entry entry) {
     return conversations.get(entry.header().conversation()).state;
   }
 
   private static StoredChain chainOf(ConversationState state) {
     return state.chain(Objects.requireNonNull(state.view().receipt()));
-  }
-
-  private static LateErasure.Placed placed(StoredEntry stored, StoredChain chain) {
-    return placed(
-        stored, Merkle.path(chain.tree(), stored.index(), chain.receipt().head().index() + 1));
-  }
-
-  private static LateErasure.Placed placed(StoredEntry stored, List<Hash> path) {
-    return new LateErasure.Placed(
-        new Head(stored.index() - 1, stored.previous()), stored.entry(), path);
   }
 }

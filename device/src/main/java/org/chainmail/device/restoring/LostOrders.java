@@ -135,13 +135,14 @@ public final class LostOrders {
     }
 
     private Optional<LateErasure> proof(Ruling order, List<Entry> foundings) {
-      ErasureProofs proofs = new ErasureProofs(conversations);
       if (foundings.isEmpty()) {
-        return decrees.notice(part).flatMap(notice -> proofs.ofWitnessedOrder(order, notice));
+        return decrees
+            .notice(part)
+            .flatMap(notice -> ErasureProofs.ofWitnessedOrder(order, notice));
       }
       return Control.of(order.entry()) instanceof Control.EraseEarlier earlier
               && earlier.part().equals(part)
-          ? Optional.of(proofs.ofWitnessedOrder(order, foundings))
+          ? Optional.of(ErasureProofs.ofWitnessedOrder(order, foundings, Optional.empty()))
           : Optional.empty();
     }
   }

@@ -34,6 +34,9 @@ public final class PostLimits {
   /** In one report. */
   public static final int RULINGS = 4;
 
+  /** What allowed one order to erase. */
+  public static final int GROUNDS_BYTES = 64 * 1024;
+
   /** Of one conversation, and as many again by hand. An honest relay takes one for each restore. */
   public static final int SUCCESSORS = 8;
 

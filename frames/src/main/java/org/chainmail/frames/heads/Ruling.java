@@ -9,6 +9,7 @@ import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.LateErasure;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Trust;
@@ -20,8 +21,10 @@ import org.chainmail.wire.witness.RosterProof;
  * to erase, or the founding of a successor.
  *
  * @param path from the entry to the receipt's root
+ * @param grounds of an order to erase, which only the shard that is to obey it checks
  */
-public record Ruling(Head previous, Entry entry, List<Hash> path, Receipt receipt) {
+public record Ruling(
+    Head previous, Entry entry, List<Hash> path, Receipt receipt, LateErasure.Grounds grounds) {
   /** The conversation that it rules on, which for a founding is the predecessor. */
   public static Optional<ConversationId> subjectOf(Entry entry) {
     if (entry.header().kind() == Kind.MESSAGE) {
@@ -50,12 +53,27 @@ public record Ruling(Head previous, Entry entry, List<Hash> path, Receipt receip
             Protos.headBefore(proven.getIndex(), proven.getPrevious()),
             Entry.decode(receipt.conversation(), proven.getEntry().toByteArray()),
             Protos.hashes(proven.getPathList()),
-            receipt);
+            receipt,
+            groundsIn(proof));
     if (!subjectOf(ruling.entry).equals(Optional.of(subject))
         || !receipt.statement().includes(ruling.head(), ruling.path)) {
       throw new MalformedException("the entry is not proved to rule on this conversation");
     }
     return ruling;
+  }
+
+  private static LateErasure.Grounds groundsIn(RosterProof proof) {
+    if (proof.getGrounds().size() > PostLimits.GROUNDS_BYTES) {
+      throw new MalformedException("the grounds of an order are past their limit");
+    }
+    return proof.getGrounds().isEmpty()
+        ? LateErasure.Grounds.NONE
+        : LateErasure.Grounds.decode(proof.getGrounds().toByteArray());
+  }
+
+  /** A device that joined late may have given the witness the same order with less. */
+  public boolean completes(Ruling other) {
+    return head().equals(other.head()) && grounds.encode().length > other.grounds.encode().length;
   }
 
   public boolean isAuthentic(Trust trust) {

@@ -43,6 +43,13 @@ class DisasterWard extends RestorableWard {
     resume();
   }
 
+  /** The ward's first shard, which is closed already, goes back to the backup too. */
+  void restoreEveryPart(List<Long> backup) {
+    relay.nodes().forEach(node -> node.machine().kill());
+    relay.restore(ward.shard(), backup.get(ward.shard()));
+    restore(backup);
+  }
+
   static void suspend(SimulatedDevice... devices) {
     Stream.of(devices).forEach(device -> device.run(DeviceCore::suspend));
   }

@@ -159,7 +159,7 @@ class ReadingAfterRestoreTest extends DisasterWard {
     suspend(sister, nurse);
     assertThat(outcomeOf(doctor, new Control.Erase(2))).isInstanceOf(Outcome.Saved.class);
     doctor.machine().kill();
-    restore(backup);
+    restoreEveryPart(backup);
     wake(nurse);
 
     SimulatedDevice tablet = enrol("nurse");

@@ -1,0 +1,51 @@
+package org.chainmail.device.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.StoredEntry;
+import org.chainmail.client.store.View;
+import org.chainmail.device.roster.RosterStep;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.LateErasure;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
+
+/** Finds the changes of members that show a closed shard who may erase, and who may lift a hold. */
+public final class Appointments {
+  private Appointments() {}
+
+  /**
+   * Back from the order: each appointment of whoever made the later one, and each of a keeper.
+   * Before an heir's it takes every change of members, to show that no admin was left.
+   *
+   * @param parts oldest first, through the one that holds the order
+   */
+  public static List<LateErasure.Placed> behind(
+      StoredEntry order, List<View> parts, DeviceStore store) {
+    List<LateErasure.Placed> found = new ArrayList<>();
+    UserId admin = order.entry().sender().subject();
+    boolean inherited = false;
+    for (View part : parts.reversed()) {
+      boolean holdsOrder = part.id().equals(order.entry().header().conversation());
+      for (RosterStep step : part.roster().steps().reversed()) {
+        boolean policy = step.warrant().orElse(null) instanceof RecordsPolicy;
+        if (holdsOrder && step.index() > order.index() && !policy) {
+          continue;
+        }
+        boolean seats = Seats.addedBy(step.control()).contains(new Control.Seat(admin, true));
+        inherited |= seats && step.warrant().orElse(null) instanceof Warrant.Vacancy;
+        boolean appoints =
+            inherited ? step.control() instanceof Control.Members : seats && step.needsAdmin();
+        admin = appoints ? step.sender() : admin;
+        if (appoints || policy) {
+          store
+              .entries(part.id(), step.index(), step.index())
+              .forEach(stored -> found.addFirst(StoredChain.signed(stored)));
+        }
+      }
+    }
+    return found;
+  }
+}

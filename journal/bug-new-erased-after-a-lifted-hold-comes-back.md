@@ -1,0 +1,16 @@
+# A restore brought back what was erased after a lifted hold, or by a new admin
+
+**Found by.** An independent check by a model, on real processes.
+
+**How it showed.** After the backup a hold was lifted, or someone became an admin, and messages were then erased. After the restore the first device to return was served them.
+
+**Cause.** The witness kept the order alone. The closed shard judged it by the backup, in which the hold stood or its author was no admin, and refused it.
+
+**Fix.** A device gives the witness the order's grounds with it: the appointments that led to its author and to each keeper, and the newest lifting of a hold. The shard checks them as it does those of a member who holds the chain.
+A proof named only the newest keeper, so a hold that an earlier one had lifted in a successor still bound the old part. It now names them all.
+
+**Tests.** `ErasureAfterRestoreTest`. Four of its six cases were seen to fail. The other two had passed because the simulated restore left closed shards alone, and so had `anOrderForAnEarlierPartOutlastsASecondRestore`. They now roll back every part.
+
+**Cost.** One optional field in a report to the witness, of 64 KiB at most, with each order to erase.
+
+**Left.** A device that joined at a checkpoint lacks the entries before it, and cannot give those as grounds. The witness takes fuller ones from a colleague who reports the same order.

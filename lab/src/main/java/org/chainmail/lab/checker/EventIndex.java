@@ -212,11 +212,19 @@ public final class EventIndex {
                   if (chain.isMember(user, chain.headIndex())
                       && !isRevoked(device)
                       && !doubted.containsEntry(conversation, user)
+                      && !isReplacedKeeper(user, conversation)
                       && !isOutThoughListed(user, conversation)) {
                     views.add(new DeviceView(device, conversation));
                   }
                 }));
     return views;
+  }
+
+  /** An open chain would have removed them. */
+  private boolean isReplacedKeeper(String user, String conversation) {
+    return closedAt(conversation).isPresent()
+        && all(Observation.Replaced.class)
+            .anyMatch(it -> it.conversation().equals(conversation) && it.user().equals(user));
   }
 
   /**

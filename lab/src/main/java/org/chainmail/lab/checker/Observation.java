@@ -88,6 +88,9 @@ public sealed interface Observation {
   /** A closed chain lists a user whom only a revoked device added, and nobody can confirm them. */
   record Doubted(long at, String conversation, String user) implements Observation {}
 
+  /** A closed chain lists a user only as a records keeper, whom the authority has replaced. */
+  record Replaced(long at, String conversation, String user) implements Observation {}
+
   /** A restore has taken every key of a conversation, and with them its title. */
   record Keyless(long at, String conversation) implements Observation {}
 

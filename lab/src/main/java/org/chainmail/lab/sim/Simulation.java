@@ -17,6 +17,7 @@ import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.Dice;
 import org.chainmail.lab.sim.world.World;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.ConversationId;
 import org.jspecify.annotations.Nullable;
 
@@ -214,10 +215,20 @@ final class Simulation {
       if (allHaveWritten) {
         new Lapses(site, audit).record();
       }
+      audit.outcomes().forEach(this::recordReplacedKeeper);
       secrecy.findLeaks(audit);
       world.record(new Observation.Ended(world.millis()));
     }
     return Judgement.of(new EventIndex(world.events()));
+  }
+
+  private void recordReplacedKeeper(ConversationId id, Access access) {
+    access
+        .charter()
+        .guest()
+        .filter(guest -> !site.authority().wasKeeperAt(guest, world.millis()))
+        .map(guest -> new Observation.Replaced(world.millis(), Texts.prefix(id), guest.name()))
+        .ifPresent(world::record);
   }
 
   /** The sister has every key, and gives it to any member whom she does not doubt. */

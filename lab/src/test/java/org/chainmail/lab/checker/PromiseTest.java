@@ -572,6 +572,19 @@ class PromiseTest {
   }
 
   @Test
+  void aReplacedKeeperIsOwedNothingOnlyWhereARestoreKeepsThemListed() {
+    events.remove(shown("bob-1", 4, "bob", "why", true, false));
+    Observation replaced = new Observation.Replaced(60, WARD, "bob");
+    events.add(replaced);
+    assertBroken(Promise.SETTLES);
+    events.add(new Observation.ShardRestored(45, WARD));
+    assertBroken();
+    replace(replaced, new Observation.Replaced(60, WARD, "ann"));
+    events.add(new Observation.Replaced(60, "another", "bob"));
+    assertBroken(Promise.SETTLES);
+  }
+
+  @Test
   void anUnfinishedOrEmptyRecordDoesNotPass() {
     events.removeLast();
     events.removeIf(Held.class::isInstance);

@@ -151,6 +151,7 @@ public final class SimulatedAuthority {
 
   public void nameKeeper(Optional<UserId> keeper, boolean coversChats) {
     keeperSince.put(world.millis(), keeper);
+    world.trace("the keeper is " + keeper);
     Optional<RecordsPolicy> old = directory.decrees().policy();
     RecordsPolicy next =
         RecordsPolicy.issue(

@@ -1,0 +1,62 @@
+package org.chainmail.device.sending;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.chainmail.client.store.DeviceStore;
+import org.chainmail.client.store.View;
+import org.chainmail.device.chain.LostHolds;
+import org.chainmail.device.chain.OldChain;
+import org.chainmail.device.roster.RosterStep;
+import org.chainmail.protocol.Charter;
+import org.chainmail.protocol.Control;
+import org.chainmail.protocol.RecordsPolicy;
+import org.chainmail.protocol.UserId;
+import org.chainmail.protocol.Warrant;
+
+/** Whether what now looks like a chat stays covered for what it was, here or before a restore. */
+record PastCoverage(View newest, DeviceStore store) {
+  /** A ward that has had a keeper gets the next, whatever it has shrunk to. So does a held chat. */
+  boolean goesOn() {
+    List<View> parts = Stream.concat(Stream.of(newest), earlier().map(OldChain::old)).toList();
+    return parts.stream().anyMatch(PastCoverage::hadAKeeper)
+        && (LostHolds.binds(newest, store)
+            || newest.chosenMembers().isEmpty()
+            || parts.stream().anyMatch(PastCoverage::wasWard));
+  }
+
+  /** False while an earlier part has yet to be fetched. */
+  boolean isKnown() {
+    return earlier()
+        .allMatch(it -> it.old().head().index() >= it.lastAgreed() && it.old().roster().isVerified());
+  }
+
+  private Stream<OldChain> earlier() {
+    return Stream.iterate(
+            OldChain.of(newest, store),
+            Optional::isPresent,
+            later -> later.flatMap(it -> OldChain.of(it.old(), store)))
+        .flatMap(Optional::stream);
+  }
+
+  private static boolean hadAKeeper(View part) {
+    Charter charter = part.access().charter();
+    return charter.policy() > 0 || charter.keeper().isPresent();
+  }
+
+  private static boolean wasWard(View part) {
+    Set<UserId> everChosen = new HashSet<>(part.chosenMembers());
+    for (RosterStep step : part.roster().steps()) {
+      Warrant warrant = step.warrant().orElse(null);
+      if (step.control() instanceof Control.Members change
+          && !(warrant instanceof RecordsPolicy || warrant instanceof Warrant.Exemption)) {
+        everChosen.addAll(change.removed());
+      }
+    }
+    return everChosen.size() > Coverage.CHAT_MEMBERS
+        || part.rename().isPresent()
+        || !part.keyring().title().isEmpty();
+  }
+}

@@ -17,6 +17,7 @@ eight newest missing keys: a retired phrase opened nothing once eight epochs had
 
 **Test.** `LostPhonesTest`: the three tests of phrases after a lost phone, and the two of chains from an earlier release.
 `TurnoverTest` draws lost phones, phrases and keepers in any order, and finds this bug and the keeper's when their fixes are taken out. Its first form did not find this one, because a colleague with the keys was nearly always online.
+Its second found it in 1 seed of 30. Now half the stories end with a phone lost while colleagues are off. Of 30 seeds, 7 fail if `Replacement` revokes without checking, 28 if roots are neither granted nor mended, and 28 if a former keeper hands nothing over.
 
 **Cost.** The stored keyring grows by a field. A broken chain gets one more epoch. Where a key is lost for good, or a conversation is forked, the retired phrase stays until its user revokes it.
 A conversation that the user has left is still not carried over to a new phrase.

@@ -206,10 +206,14 @@ final class Datings {
     }
   }
 
-  /** {@code readable} hides from a former member how far the conversation has gone since. */
+  /**
+   * {@code readable} hides from a former member how far the conversation has gone since. A closed
+   * part goes no further, and she reads all of it if she is seated again in a later one.
+   */
   Dating of(ConversationId id, Hash device, long readable) {
+    boolean closed = directory.decrees().restoreNotice(id.shard()).isPresent();
     return heads
-        .get(id, device, readable)
+        .get(id, device, closed ? Long.MAX_VALUE : readable)
         .setDevice(Protos.bytes(device))
         .setOpen(
             open.containsKey(device)

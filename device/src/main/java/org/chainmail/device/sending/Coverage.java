@@ -31,7 +31,9 @@ final class Coverage {
   }
 
   static boolean covers(RecordsPolicy policy, ConversationState state) {
-    return policy.coversChats() || !isChat(state) || new PastCoverage(state.view(), state.store()).goesOn();
+    return policy.coversChats()
+        || !isChat(state)
+        || new PastCoverage(state.view(), state.store()).goesOn();
   }
 
   /** A revoked device cannot open a chat to the keeper by adding a third member. */

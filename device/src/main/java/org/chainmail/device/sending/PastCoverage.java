@@ -30,7 +30,8 @@ record PastCoverage(View newest, DeviceStore store) {
   /** False while an earlier part has yet to be fetched. */
   boolean isKnown() {
     return earlier()
-        .allMatch(it -> it.old().head().index() >= it.lastAgreed() && it.old().roster().isVerified());
+        .allMatch(
+            it -> it.old().head().index() >= it.lastAgreed() && it.old().roster().isVerified());
   }
 
   private Stream<OldChain> earlier() {

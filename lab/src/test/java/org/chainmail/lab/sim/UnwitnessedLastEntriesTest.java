@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
@@ -31,10 +33,20 @@ class UnwitnessedLastEntriesTest extends DisasterWard {
 
   @Test
   void anHonestLastMessageStandsThoughTheWitnessHadNoDiskAtTheRevocation() {
+    assertTheLastMessageStands(this::revokeWhileTheWitnessHasNoDisk);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "whether an honest message is disowned")
+  void soDoesItIfNoNodeHeardOfTheRevocationInTimeEither() {
+    assertTheLastMessageStands(this::revokeUndated);
+  }
+
+  private void assertTheLastMessageStands(Consumer<SimulatedDevice> revoke) {
     suspend(sister, nurse);
     send(doctor, "stop dose");
     doctor.machine().kill();
-    revokeWhileTheWitnessHasNoDisk(doctor);
+    revoke.accept(doctor);
     settle();
 
     wake(sister, nurse);
@@ -79,6 +91,21 @@ class UnwitnessedLastEntriesTest extends DisasterWard {
     wake(nurse);
 
     assertThat(held(nurse, "give 50 mg").disowned()).isTrue();
+  }
+
+  @Test
+  void itStandsForSomeoneWhoWasRemovedBeforeItAndPutBackAfterARestore() {
+    change(sister, new Control.Members(List.of(nurse.user()), List.of()));
+    send(doctor, "stop dose");
+    restoreAndGoOn();
+    switchOff(doctor);
+    doctor.revoke();
+    settle();
+
+    change(sister, new Control.Members(List.of(), List.of(new Control.Seat(nurse.user(), false))));
+    settle();
+
+    assertThat(held(nurse, "stop dose").disowned()).isFalse();
   }
 
   @Test

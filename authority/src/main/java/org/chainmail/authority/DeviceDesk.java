@@ -59,6 +59,7 @@ final class DeviceDesk implements AutoCloseable {
             authority.directory(),
             authority.folder());
     resumeSubscriptions(_ -> true);
+    waker.resume();
   }
 
   /** For a folder that was a standby's, or was restored. */

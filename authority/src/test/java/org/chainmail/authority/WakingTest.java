@@ -15,6 +15,7 @@ import com.zerodeplibs.webpush.key.PublicKeySources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -132,7 +133,7 @@ class WakingTest {
   }
 
   @Test
-  void aRevokedPhoneSleepsOnAndNobodyCanKeepTheHospitalAwake() throws Exception {
+  void aRevokedPhoneSleepsOn() throws Exception {
     subscribe(bob, "/lost");
     subscribe(hospital.device("bob"), "/new");
     hospital.operator().revoke(new UserId("bob"), bob.certificate().id());
@@ -141,8 +142,40 @@ class WakingTest {
       wake("bob");
     }
 
-    assertThatThrownBy(() -> wake("bob")).hasMessageContaining("60 times a minute");
     assertThat(List.of(next().path, next().path)).containsOnly("/new");
+  }
+
+  @Test
+  void aPushThatIsBeingTriedAgainOutlastsARestart() throws Exception {
+    subscribe(bob, "/bob");
+    answers.addAll(Collections.nCopies(100, 503));
+    wake("bob");
+    assertThat(List.of(next().path, next().path)).containsOnly("/bob");
+
+    hospital.restart();
+    pushes.clear();
+    answers.clear();
+
+    await()
+        .atMost(60, SECONDS)
+        .until(() -> MoreFiles.listFiles(hospital.folder().resolve("owed")).isEmpty());
+    assertThat(next().path).isEqualTo("/bob");
+  }
+
+  @Test
+  void aWakingAndACallThatComePastTheRateStillGo() throws Exception {
+    subscribe(bob, "/bob");
+    Signer cleo = hospital.device("cleo");
+    subscribe(cleo, "/cleo");
+    UserId role = role("Renal", cleo, hospital.device("backup"));
+    for (int i = 0; i < 100; i++) {
+      wake("nobody");
+    }
+
+    wake("bob");
+    call(alice, role, false);
+
+    assertThat(List.of(next().path, next().path)).containsOnly("/bob", "/cleo");
   }
 
   @Test

@@ -49,6 +49,7 @@ final class PushQueue implements AutoCloseable {
 
   private final PushServices services;
   private final Subscriptions subscriptions;
+  private final OwedPushes owed;
   private final PushSender sender;
   private final Predicate<Hash> isRevoked;
   private final ScheduledExecutorService timer;
@@ -60,11 +61,13 @@ final class PushQueue implements AutoCloseable {
   PushQueue(
       PushServices services,
       Subscriptions subscriptions,
+      OwedPushes owed,
       PushSender sender,
       Predicate<Hash> isRevoked,
       ScheduledExecutorService timer) {
     this.services = services;
     this.subscriptions = subscriptions;
+    this.owed = owed;
     this.sender = sender;
     this.isRevoked = isRevoked;
     this.timer = timer;
@@ -79,6 +82,16 @@ final class PushQueue implements AutoCloseable {
             FunctionCounter.builder("chainmail.web.pushes", count, AtomicLong::get)
                 .tag("result", Ascii.toLowerCase(result.name()))
                 .register(registry));
+  }
+
+  void resume(String asker) throws IOException {
+    for (Certificate device : owed.all()) {
+      if (subscriptionOf(device).isPresent()) {
+        add(asker, device);
+      } else {
+        owed.remove(device);
+      }
+    }
   }
 
   synchronized void add(String asker, Certificate device) {
@@ -119,6 +132,7 @@ final class PushQueue implements AutoCloseable {
     }
     try {
       Optional<Duration> retry = push(device, phone.failures);
+      retry.ifPresentOrElse(_ -> owed.add(device), () -> owed.remove(device));
       synchronized (this) {
         phone.failures = retry.isPresent() ? phone.failures + 1 : 0;
         retry.ifPresent(_ -> phone.askers.addAll(served));

@@ -1,20 +1,16 @@
 package org.chainmail.authority.push;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.chainmail.authority.web.WebTrust;
 import org.chainmail.frames.Protos;
@@ -33,8 +29,6 @@ import org.chainmail.wire.directory.DirectoryState;
  * any colleague could send one anyway. Thread-safe.
  */
 public final class Waker implements AutoCloseable {
-  private static final int REQUESTS_A_MINUTE = 60;
-
   /** No login is empty, so calls on roles have a turn of their own. */
   private static final String THE_ROTA = "";
 
@@ -47,8 +41,8 @@ public final class Waker implements AutoCloseable {
   private final PushQueue queue;
   private final BackupCalls calls;
   private final ArmedWakings armed;
-  private final LoadingCache<UserId, AtomicInteger> requests = countsByTheMinute();
-  private final LoadingCache<UserId, AtomicInteger> armings = countsByTheMinute();
+  private final WakingPace pace =
+      new WakingPace(timer, (asker, users) -> wakeAll(asker.name(), users));
 
   public Waker(
       PushServices services,
@@ -62,19 +56,19 @@ public final class Waker implements AutoCloseable {
     subscriptions = new Subscriptions(folder.resolve("push"));
     vapid = new Vapid(services.contactFor(page), secret, InstantSource.system());
     PushSender sender = new PushSender(vapid, WebTrust.ofThisMachine());
-    queue = new PushQueue(services, subscriptions, sender, directory::isRevoked, timer);
+    OwedPushes owed = new OwedPushes(folder.resolve(WakingFiles.OWED));
+    queue = new PushQueue(services, subscriptions, owed, sender, directory::isRevoked, timer);
     calls =
         new BackupCalls(
             folder.resolve(WakingFiles.CALLS), directory.decrees(), timer, this::wakeRota);
     armed = new ArmedWakings(folder.resolve(WakingFiles.ARMED), timer, this::fire);
-    calls.resume();
-    armed.resume();
   }
 
-  private static LoadingCache<UserId, AtomicInteger> countsByTheMinute() {
-    return Caffeine.newBuilder()
-        .expireAfterWrite(Duration.ofMinutes(1))
-        .build(_ -> new AtomicInteger());
+  /** Takes up what the folder holds. Give it the subscriptions first. */
+  public void resume() throws IOException {
+    queue.resume(THE_ROTA);
+    calls.resume();
+    armed.resume();
   }
 
   public byte[] publicKey() {
@@ -107,13 +101,7 @@ public final class Waker implements AutoCloseable {
             asked.getSettledCount()),
         Limits.MEMBERS,
         "the number of people to wake");
-    boolean onlyArms =
-        asked.getArmedCount() > 0 && asked.getUsersCount() + asked.getCallsCount() == 0;
-    if ((onlyArms ? armings : requests).get(asker).incrementAndGet() > REQUESTS_A_MINUTE) {
-      throw new AuthorityRefusal(
-          "one person may wake others " + REQUESTS_A_MINUTE + " times a minute");
-    }
-    wakeAll(asker.name(), asked.getUsersList().stream().distinct().map(UserId::new).toList());
+    pace.wake(asker, asked.getUsersList().stream().distinct().map(UserId::new).toList());
     for (Wake.Call call : asked.getCallsList()) {
       calls.take(asker, call);
     }

@@ -12,18 +12,19 @@ import org.chainmail.wire.authority.OpenWakings;
 import org.chainmail.wire.identity.PrivateFiles;
 
 /**
- * Copies the open calls and armed wakings to a standby. They are kept out of the directory, which
- * would tell the relay when something urgent is sent.
+ * Copies the open calls, armed wakings and owed pushes to a standby. They are kept out of the
+ * directory, which would tell the relay when something urgent is sent.
  */
 public final class WakingFiles {
   static final String CALLS = "calls";
   static final String ARMED = "armed";
+  static final String OWED = "owed";
 
   private WakingFiles() {}
 
   public static OpenWakings in(Path folder) throws IOException {
     OpenWakings.Builder open = OpenWakings.newBuilder();
-    for (String kind : List.of(CALLS, ARMED)) {
+    for (String kind : List.of(CALLS, ARMED, OWED)) {
       for (Path file : HashNamedFiles.in(folder.resolve(kind))) {
         try {
           open.putFiles(kind + "/" + file.getFileName(), Protos.bytes(Files.readAllBytes(file)));

@@ -55,6 +55,7 @@ class PushQueueTest {
         new PushQueue(
             new PushServices(List.of(service.origin(), otherService.origin()), Optional.empty()),
             new Subscriptions(folder),
+            new OwedPushes(folder.resolve("owed")),
             new PushSender(
                 new Vapid("mailto:it@example.org", new byte[] {1}, InstantSource.system()),
                 WebTrust.withAlso(List.of(service.rootFile, otherService.rootFile))),

@@ -80,10 +80,21 @@ record Calling(Called called, MessageSource part, StoredEntry saved, SendId send
 
   private void addWithoutWaking(Wakes wakes) {
     List<Wake.Call> calls = new ArrayList<>();
-    content.cites().ifPresent(cited -> calls.addAll(called.remarked(cited)));
+    content
+        .cites()
+        .filter(cited -> cited.kind() != Citation.Kind.ACKNOWLEDGEMENT || !isOwn(cited))
+        .ifPresent(cited -> calls.addAll(called.remarked(cited)));
     content.corrects().ifPresent(cited -> calls.addAll(called.withdrawn(cited.hash())));
     if (!calls.isEmpty()) {
       wakes.add(List.of(), calls, List.of());
     }
+  }
+
+  /** Readers count nobody's answer to their own call, so it must not end the call's wakings. */
+  private boolean isOwn(Citation cited) {
+    return part.parts().stream()
+        .flatMap(id -> part.of(id).tryBetween(cited.index(), cited.index()).stream())
+        .flatMap(items -> Item.messagesIn(items).stream())
+        .anyMatch(message -> cited.matches(message) && message.author().equals(called.author()));
   }
 }

@@ -243,10 +243,15 @@ public final class Annotations {
       version =
           predecessorOf(version)
               .filter(it -> it.content().filter(Content::urgent).isPresent())
-              .filter(it -> !remarks.containsKey(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, it)))
+              .filter(it -> !isAnswered(it))
               .orElse(null);
     }
     return false;
+  }
+
+  private boolean isAnswered(Message call) {
+    return remarks.get(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, call)).stream()
+        .anyMatch(answer -> !answer.author().equals(call.author()));
   }
 
   /**
@@ -260,7 +265,7 @@ public final class Annotations {
             && standing.index() < message.index();
     for (Message version = standing; !landedFirst && !version.hash().equals(message.hash()); ) {
       version = predecessorOf(version).orElse(message);
-      if (remarks.containsKey(Citation.of(Citation.Kind.ACKNOWLEDGEMENT, version))
+      if (isAnswered(version)
           || remarks.containsKey(Citation.of(Citation.Kind.ESCALATED, version))) {
         return Optional.empty();
       }

@@ -1,8 +1,10 @@
 package org.chainmail.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.chainmail.client.Item;
@@ -10,12 +12,14 @@ import org.chainmail.client.Message;
 import org.chainmail.client.content.Content;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Handover;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.UserId;
+import org.chainmail.wire.authority.AuthorityReply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +102,38 @@ class CallsTest extends DisasterWard {
     write(sister, Content.of("Bed 11").correcting(saying("Bed 1")));
 
     assertThat(calledBy("Bed 11")).containsOnly(doctor.user(), nurse.user());
+  }
+
+  @Test
+  void aCallersOwnAcknowledgementEndsNoWakingAndStartsNoPatience() {
+    site.openDesk();
+    for (SimulatedDevice device : List.of(sister, doctor)) {
+      device.cutFrom(ServerRole.RELAY); // A device is told of the authority when it connects.
+    }
+    settle();
+    write(sister, Content.of("Bed 1").asUrgent());
+    world.runFor(PATIENCE.dividedBy(2));
+    List<UserId> toldTheAuthority = new ArrayList<>();
+    for (SimulatedDevice device : List.of(sister, doctor)) {
+      device.setLie(
+          ServerRole.AUTHORITY,
+          frame -> {
+            if (assertDoesNotThrow(() -> AuthorityReply.parseFrom(frame)).getDone()) {
+              toldTheAuthority.add(device.user());
+            }
+            return List.of(frame);
+          });
+    }
+
+    write(sister, Content.acknowledging(saying("Bed 1")));
+    assertThat(toldTheAuthority).isEmpty();
+    write(sister, Content.of("Bed 11").correcting(saying("Bed 1")));
+    world.runFor(PATIENCE.dividedBy(2));
+    assertThat(calledBy("Bed 11")).containsOnly(doctor.user(), nurse.user());
+
+    toldTheAuthority.clear();
+    write(doctor, Content.acknowledging(saying("Bed 11")));
+    assertThat(toldTheAuthority).containsExactly(doctor.user());
   }
 
   @Test

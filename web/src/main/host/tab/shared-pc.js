@@ -20,7 +20,8 @@ const SHOWN = "stay";
 const otherTabs = new BroadcastChannel("shared-pc");
 /** The name of the sign-in that this tab shows. */
 export let stay = "";
-let activeAt = 0;
+let idleMs = 0;
+let countedAt = 0;
 let ending = false;
 
 function hide() {
@@ -45,11 +46,24 @@ async function end(forGood) {
   await post("end-stay", { signOut: forGood }).catch(() => location.reload());
 }
 
+/** Only the wall clock runs while a PC sleeps. It goes by steps, since it can be set back. */
+function countIdleMs() {
+  const now = Date.now();
+  idleMs += Math.max(0, now - countedAt);
+  countedAt = now;
+  return idleMs;
+}
+
+function markActive() {
+  idleMs = 0;
+  countedAt = Date.now();
+}
+
 function onActivity() {
   // A PC that slept must lock before the key that woke it counts.
-  if (Date.now() - activeAt >= IDLE_MS) return void end(false);
-  if (Date.now() - activeAt < TICK_MS) return;
-  activeAt = Date.now();
+  if (countIdleMs() >= IDLE_MS) return void end(false);
+  if (idleMs < TICK_MS) return;
+  markActive();
   otherTabs.postMessage("active");
 }
 
@@ -60,15 +74,15 @@ export function watchStay(name, expiresAt) {
   // Reloading ends the worker only in the tab that holds it.
   if (sessionStorage.getItem(SHOWN) === name) return void end(false);
   sessionStorage.setItem(SHOWN, name);
-  activeAt = Date.now();
+  markActive();
   otherTabs.onmessage = ({ data }) => {
-    if (data !== "ending") return void (activeAt = Date.now());
+    if (data !== "ending") return markActive();
     hide();
     void saveDraftsNow();
   };
   for (const use of ["pointerdown", "pointermove", "keydown", "wheel"])
     addEventListener(use, onActivity, { capture: true, passive: true });
-  setInterval(() => Date.now() >= Math.min(activeAt + IDLE_MS, expiresAt) && end(false), TICK_MS);
+  setInterval(() => (countIdleMs() >= IDLE_MS || Date.now() >= expiresAt) && end(false), TICK_MS);
 }
 
 function signOut() {

@@ -60,6 +60,8 @@ async function renew() {
 
 /** Now, whenever the user comes back to the page, and when the browser ends the subscription. */
 export function keepWaking() {
+  // The subscription outlasts a device, so the one that has just opened may be yet to give it.
+  if (isOn()) localStorage.setItem(TOLD, "");
   void renew();
   addEventListener("focus", renew);
   addEventListener("online", renew);

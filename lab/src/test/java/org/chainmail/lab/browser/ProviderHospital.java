@@ -17,8 +17,10 @@ import org.chainmail.cluster.ClusterPlan;
 import org.chainmail.cluster.LocalCluster;
 import org.chainmail.cluster.Processes;
 import org.chainmail.frames.directory.Invitation;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.UserId;
 import org.chainmail.wire.Ports;
+import org.chainmail.wire.directory.AuthorityClient;
 import org.chainmail.wire.transport.Transport;
 
 /**
@@ -92,6 +94,14 @@ final class ProviderHospital implements AutoCloseable {
     return URI.create(
         Invitation.parse(cluster.invite(login))
             .linkAt(page().toString().replace("//", "//" + login + ".")));
+  }
+
+  void revokeDevicesOf(UserId user) throws IOException {
+    try (AuthorityClient authority = cluster.connectToAuthority()) {
+      for (Certificate device : authority.certificates(user)) {
+        authority.revoke(user, device.id());
+      }
+    }
   }
 
   Device device(String login) throws IOException {

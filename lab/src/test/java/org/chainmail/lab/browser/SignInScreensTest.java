@@ -10,6 +10,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import com.microsoft.playwright.CDPSession;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
@@ -40,9 +41,21 @@ class SignInScreensTest extends BrowserTest {
       if (globalThis.PushManager) PushManager.prototype.subscribe = async () => {
         const { publicKey } = await crypto.subtle.generateKey({ name: "ECDH", namedCurve: "P-256" }, true, ["deriveBits"]);
         const text = (bytes) => new Uint8Array(bytes).toBase64({ alphabet: "base64url", omitPadding: true });
-        const keys = { p256dh: text(await crypto.subtle.exportKey("raw", publicKey)), auth: text(16) };
+        localStorage.p256dh ??= text(await crypto.subtle.exportKey("raw", publicKey));
+        const keys = { p256dh: localStorage.p256dh, auth: text(16) };
         return { toJSON: () => ({ endpoint: `ORIGIN/${globalThis.renewed ?? "cleo"}`, keys }) };
       };
+      """;
+
+  /** The clock goes back an hour, and five minutes pass once the page has read it. */
+  private static final String SET_BACK_AND_LEFT_ALONE =
+      """
+      () => {
+        const real = Date.now;
+        Date.now = () => real() - 60 * 60_000;
+        dispatchEvent(new Event("keydown"));
+        Date.now = () => real() - 55 * 60_000;
+      }\
       """;
 
   /** As 1Password gives it. */
@@ -136,7 +149,7 @@ class SignInScreensTest extends BrowserTest {
     pc.composer().fill("half a thought");
     pc.screenshot("shared-pc-chat");
 
-    pc.page().evaluate("() => { const real = Date.now; Date.now = () => real() + 5 * 60_000; }");
+    pc.page().evaluate(SET_BACK_AND_LEFT_ALONE);
 
     assertThat(pc.find("h1")).hasText("Chainmail is locked");
     assertThat(second.find("h1")).hasText("Chainmail is locked");
@@ -252,6 +265,33 @@ class SignInScreensTest extends BrowserTest {
     phone.page().waitForFunction("() => localStorage['wakes-at'].includes('/renewed')");
     ward.send(Content.of("again").asUrgent().toPayload(), SendOptions.DEFAULT).settled().join();
     await().until(() -> hospital.pushes().contains("/renewed aes128gcm"));
+
+    aDeviceThatReplacesADamagedOneIsWokenToo(phone, cleo, ward);
+  }
+
+  /** The browser's subscription stays the same. */
+  private void aDeviceThatReplacesADamagedOneIsWokenToo(Tab phone, UserId cleo, Conversation ward)
+      throws IOException {
+    phone.page().reload();
+    phone.page().waitForFunction("() => localStorage['wakes-at'].includes('/cleo')");
+    phone.page().navigate(hospital.page() + "site.json");
+    phone
+        .page()
+        .evaluate(
+            "navigator.storage.getDirectory().then((it) => it.getFileHandle('damaged', { create: true }))");
+    hospital.revokeDevicesOf(cleo);
+    phone.page().navigate(hospital.page() + "#" + hospital.link("cleo").getRawFragment());
+    phone.join();
+    int before = hospital.pushes().size();
+
+    await()
+        .pollInterval(Duration.ofSeconds(2))
+        .atMost(Chromium.PATIENCE)
+        .until(
+            () -> {
+              Content.of("at last").asUrgent().sendTo(ward, SendOptions.DEFAULT).settled().join();
+              return hospital.pushes().size() > before;
+            });
   }
 
   /** No tool makes a browser end one, so this raises the event in the service worker. */

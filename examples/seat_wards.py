@@ -209,14 +209,27 @@ def read_seats(file: Path) -> Seats:
         ward = next((it for it in ("ward", "department") if it in headings), None)
         if ward is None or "login" not in headings:
             sys.exit(f"{file} needs a column headed login, and one headed ward or department")
-        rows = csv.DictReader(text, headings, restval="", delimiter=separator, strict=True)
-        for row in rows:
-            if None in row:
-                raise csv.Error(f"line {rows.line_num + 1} has more cells than there are headings")
+        rows = csv.reader(text, delimiter=separator, strict=True)
+        for cells in rows:
+            row = dict(zip(headings, cells))
+            line = f"line {rows.line_num + 1}"
+            # Whoever a slip hides would be taken for having left the ward.
+            if len(cells) > len(headings):
+                raise csv.Error(f"{line} has more cells than there are headings")
+            if not any(map(str.strip, cells)):
+                continue
+            if not {ward, "login"} <= row.keys():
+                raise csv.Error(f"{line} has too few cells")
+            if any(separator in later for cell in cells for later in cell.splitlines()[1:]):
+                raise csv.Error(f"{line} ends a cell in quotes that seems to hold other rows")
             title, login = " ".join(row[ward].split()), as_login(row["login"])
             if title and login:
                 admin = row.get("admin", "").strip().lower() == "yes"
                 seats[title][login] = admin or seats[title].get(login, False)
+    spellings: dict[str, str] = {}
+    for title in seats:
+        if (other := spellings.setdefault(title.casefold(), title)) != title:
+            raise csv.Error(f"it spells one ward both {other!r} and {title!r}")
     return seats
 
 

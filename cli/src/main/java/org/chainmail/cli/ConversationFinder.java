@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import org.chainmail.client.Conversation;
@@ -53,11 +54,54 @@ final class ConversationFinder {
   }
 
   Conversation toWriteTo(String name) throws InterruptedException, ExecutionException {
-    return find(name, Use.WRITE);
+    return unlessAlsoARole(name, find(name, Use.WRITE));
   }
 
-  Conversation toSendAfreshTo(String name) throws InterruptedException, ExecutionException {
-    return find(name, Use.SEND_AFRESH);
+  Conversation toSendAfreshTo(String name, boolean urgent)
+      throws InterruptedException, ExecutionException {
+    Conversation found = find(name, Use.SEND_AFRESH);
+    if (urgent && isTitleOf(found, name) && device.isOnline()) {
+      // It may be the user's first call to a role of that name, which then needs an id to offer.
+      CompletableFuture<Optional<Duty>> role =
+          searchForRole(name).exceptionally(_ -> Optional.empty());
+      if (DeviceAction.finishes(role, Comparators.min(action.patience, BRIEFLY))
+          && role.get().isPresent()) {
+        Conversation call = action.await(device.onCall().writeTo(role.get().get().role()));
+        throw bothTitleAndRole(name, found, call.id());
+      }
+    }
+    return unlessAlsoARole(name, found);
+  }
+
+  private Conversation unlessAlsoARole(String name, Conversation found) {
+    if (isTitleOf(found, name)) {
+      for (Summary other : device.conversations().join()) {
+        if (other.successor().isEmpty()
+            && other.isAdmin(device.user())
+            && other.duty().filter(duty -> isCalled(duty, name)).isPresent()) {
+          throw bothTitleAndRole(name, found, other.id());
+        }
+      }
+    }
+    return found;
+  }
+
+  private static boolean isTitleOf(Conversation found, String name) {
+    return !startsId(name, found.id())
+        && DeviceAction.stored(found)
+            .filter(it -> it.title().equals(name) && it.duty().isEmpty())
+            .isPresent();
+  }
+
+  private static CommandFailure bothTitleAndRole(
+      String name, Conversation titled, ConversationId withRole) {
+    return new CommandFailure(
+        """
+        Nothing was sent, because '%s' names both a role and a conversation. Give one of these ids instead.
+        %s  the on-call role
+        %s  the conversation with that title\
+        """
+            .formatted(name, withRole, titled.id()));
   }
 
   /** From the device's disk alone, since a device that connects sends what is in its outbox. */
@@ -206,11 +250,16 @@ final class ConversationFinder {
   }
 
   Optional<Duty> roleNamed(String name) throws InterruptedException, ExecutionException {
+    return action.await(searchForRole(name));
+  }
+
+  private CompletableFuture<Optional<Duty>> searchForRole(String name) {
     return name.length() > ROLE_CHARS
-        ? Optional.empty()
-        : action.await(device.onCall().search(name, ROLES_SEARCHED)).stream()
-            .filter(duty -> isCalled(duty, name))
-            .findAny();
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : device
+            .onCall()
+            .search(name, ROLES_SEARCHED)
+            .thenApply(all -> all.stream().filter(duty -> isCalled(duty, name)).findAny());
   }
 
   private Summary only(String name, List<Summary> found) {

@@ -42,14 +42,14 @@ final class Messages {
     return found.getFirst();
   }
 
-  private static String origin(Message message) {
+  static String origin(Message message) {
     return message.conversation()
         + "  "
         + message.letter().map(_ -> Wording.time(message.atMillis()) + "  ").orElse("")
         + message.author();
   }
 
-  private static Optional<Message> in(DeviceAction action, Conversation conversation, long index)
+  static Optional<Message> in(DeviceAction action, Conversation conversation, long index)
       throws InterruptedException, ExecutionException {
     if (DeviceAction.stored(conversation).filter(known -> index <= known.shown()).isEmpty()) {
       action.await(conversation.catchUp());

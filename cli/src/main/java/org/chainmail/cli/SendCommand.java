@@ -74,6 +74,12 @@ final class SendCommand extends DeviceAction {
   @Nullable Long correct;
 
   @Option(
+      names = "--this-part",
+      description =
+          "After a restore: INDEX counts in the part that CONV names, not in a later one.")
+  boolean thisPart;
+
+  @Option(
       names = "--feed",
       description = "For a program that never reads: readers see that, and nothing is crossed.")
   boolean feed;
@@ -92,15 +98,20 @@ final class SendCommand extends DeviceAction {
     SendOptions chosen = options();
     Conversation named =
         reply == null && correct == null
-            ? new ConversationFinder(this, device).toSendAfreshTo(name)
+            ? new ConversationFinder(this, device).toSendAfreshTo(name, urgent)
             : findToWrite(device, name);
     Conversation conversation = Successors.onFrom(device, named).getLast();
     SendOptions options =
         feed ? chosen.asFeed() : new Printed(device, conversation).sight().declareIn(chosen);
+    LaterNumbers laterNumbers = new LaterNumbers(this, device, named);
     int status;
     if (!text.equals("-")) {
       Composition message = new Composition(text, urgent, reply, correct, file);
       List<Conversation> parts = ConversationFinder.partsNamed(device, name, named);
+      Long cited = correct != null ? correct : reply;
+      if (cited != null && parts.size() == 1 && !thisPart && !isRepeat(device)) {
+        laterNumbers.refuseIfEither(cited);
+      }
       status = reportWithin(patience, message.send(this, device, parts, options));
     } else {
       // The input may go on for hours, and nobody should write into the void for that long.
@@ -118,10 +129,17 @@ final class SendCommand extends DeviceAction {
     conversation = Successors.onFrom(device, conversation).getLast();
     new Reminders(this, device, conversation).tellAuthor();
     if (lastSaved >= 0) {
+      if (ConversationFinder.partsNamed(device, name, named).size() == 1) {
+        laterNumbers.onSavedIn(conversation);
+      }
       checkCrossing(conversation);
       tellOfAudience(conversation);
     }
     return conclude(conversation, status);
+  }
+
+  private boolean isRepeat(Device device) {
+    return id != null && device.outcome(SendId.parse(id)).join().isPresent();
   }
 
   private void tellCautionsEarly(Conversation conversation) {

@@ -168,5 +168,15 @@ class RestoreIT {
         .containsSubsequence(
             "--- Part " + old, "old first", "--- Part " + next, "alice: new first", "mended")
         .doesNotContain("which?");
+
+    // "mended" was saved at 2 under the old id, where "old second" has that number.
+    assertThat(ward.as("alice", "send", old, "which?", "--correct=2").exitsWith(Exit.ERROR).err())
+        .containsSubsequence("#2 could be either", old, next);
+    assertThat(ward.as("alice", "send", old, "last", "--correct=2", "--this-part").succeeds().err())
+        .contains("counts in " + next);
+    assertThat(ward.read("alice", old))
+        .filteredOn(message -> message.hasNonNull("corrected_by"))
+        .extracting(message -> message.get("body").asText())
+        .containsExactly("old first", "old second");
   }
 }

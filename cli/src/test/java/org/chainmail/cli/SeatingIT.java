@@ -127,6 +127,35 @@ class SeatingIT {
         .containsExactly("Ward 3: removed o'brien");
   }
 
+  @Test
+  void theExampleRemovesNobodyForASlipInTheList() throws IOException {
+    seat("ann;Ward 4;", "bob;Ward 4;", "cy;Ward 4;").succeeds();
+
+    assertThat(seat("ann;Ward 4;\"", "bob;Ward 4;", "cy;Ward 4;\"").exitsWith(Exit.ERROR).err())
+        .contains("line 4", "quote");
+    assertThat(seat("ann;Ward 4;", "bob,Ward 4,", "cy;Ward 4;").exitsWith(Exit.ERROR).err())
+        .contains("line 3 has too few cells");
+    assertThat(seat("ann;Ward 4;", "bob;ward 4;", "cy;Ward 4;").exitsWith(Exit.ERROR).err())
+        .contains("'Ward 4'", "'ward 4'");
+    assertThat(seat("ann;Ward 4", "", "bob;Ward 4;\"on\nleave\"", "cy;Ward 4;").succeeds().out())
+        .isEmpty();
+  }
+
+  @Test
+  void aNameThatIsBothATitleAndARoleLeadsToNeither() {
+    ward.onCluster("authority", "role", "Outreach", "--people=cy").succeeds();
+    String titled = ward.create("bob", "Outreach", "ann");
+
+    assertThat(ward.as("bob", "send", "Outreach", "bed 9", "--urgent").exitsWith(Exit.ERROR).err())
+        .contains("names both a role and a conversation", titled);
+    String refusal = ward.as("bob", "send", "Outreach", "bed 9").exitsWith(Exit.ERROR).err();
+    String call = refusal.lines().toList().get(1).substring(0, titled.length());
+    ward.as("bob", "send", call, "bed 9").succeeds();
+
+    assertThat(Ward.texts(ward.read("cy", call))).containsExactly("bed 9");
+    assertThat(ward.read("ann", titled)).isEmpty();
+  }
+
   private static Typed seat(String... rows) throws IOException {
     Files.writeString(folder.resolve("staff.csv"), "Login;Ward;Admin\n" + String.join("\n", rows));
     return ward.bot("seater", "python3", SEAT_WARDS, "staff.csv", "wards.json");

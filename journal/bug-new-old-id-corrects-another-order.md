@@ -1,0 +1,15 @@
+# A correction by a ward's old id withdrew another order
+
+**Found by.** An independent check by a model, on real processes.
+
+**How it showed.** After a restore, `send OLD_ID "100 units"` printed "saved at 2". `send OLD_ID "10 units" --correct 2` then withdrew an unrelated order from before the restore, and 100 units stood.
+
+**Cause.** An old id leads a send on to the successor, but an index that is given with it counts in the old part. Nothing said which part "2" was in.
+
+**Fix.** `send` says which part its number counts in. `LaterNumbers` remembers that an old id has been answered with a later part's numbers. From then on an index that fits the user's message in both is refused, unless the two are versions of one message. `--this-part` chooses the old one.
+
+**Test.** `RestoreIT.anIndexNeverPicksBetweenTwoMessages`.
+
+**Not taken.** Treating an old id like a title, so that every index which two parts have is refused. A script that takes `conversation` and `index` from `read --json` is right today, and would have broken.
+
+**Cost.** A new option. `pipe` is unchanged, since each of its outcomes names its part, and the manual has a program give that back.

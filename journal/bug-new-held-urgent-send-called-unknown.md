@@ -10,4 +10,7 @@
 
 **Test.** `UrgentSendTest.oneThatWasStillHeldWhenTheSignalWentIsKnownNotToHaveLeft`.
 
-**Cost.** None. A device that crashes within that second still counts the message as having left, which is the safe side.
+**A second round.** The simulation (seeds 7000205 and 7002841) showed the same for a device that crashed, or was only closed, within that second. A send is now recorded as having left
+in the step in which its run first leaves, so there is nothing to put back. `FoundAfterRestoresTest.anUrgentMessageThatWasStillHeldAtACrashMovesToTheSuccessor` failed first.
+
+**Cost.** Refusing an urgent message always tells the authority, even if no waking was armed.

@@ -6,8 +6,10 @@
 
 **Cause.** Pushes from ahead of the view are kept unverified until the view reaches them. A broken link names the node that the device is with at that time.
 
-**Fix.** They are dropped when the connection changes, and read again like any other gap.
+**Fix.** Each is kept with the address of its node. The alarm names that, and the device leaves a node only for what that node sent.
+
+**Wrong guess.** Dropping them when the connection changed. After a restore such a push can be the last copy of a message, as an older test showed at once.
 
 **Test.** `FoundBySimulationTest.anHonestNodeIsNotBlamedForWhatAnotherPushedAhead`, which failed first.
 
-**Cost.** A device that changes nodes while it is behind reads up to 256 pushes again. A push that was dropped unverified raises no alarm.
+**Cost.** None.

@@ -309,7 +309,16 @@ public final class ConversationState {
   }
 
   public void brokenLink(BrokenChain broken) {
-    String node = shared.relay.connector().address();
+    brokenLink(broken, node());
+  }
+
+  /** The address of the node that the device is with. */
+  public String node() {
+    return shared.relay.connector().address();
+  }
+
+  /** In what this node sent. */
+  public void brokenLink(BrokenChain broken, String node) {
     Standing standing = view().standing();
     boolean known =
         standing.alarms().stream()
@@ -322,7 +331,9 @@ public final class ConversationState {
         && !standing.isForked()
         && standing.alarms().size() - standing.acknowledged() < MOST_ALARMS) {
       raise(new Alarm.BrokenLink(broken.index(), broken.reason(), node, shared.steps.wallMillis()));
-      shared.relay.tryAnotherNode();
+      if (node.equals(node())) {
+        shared.relay.tryAnotherNode();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package org.chainmail.device.conversation;
 
+import org.chainmail.device.chain.KnownSuccessor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -265,7 +266,9 @@ public final class HeadFindings implements Chains {
 
   @Override
   public boolean wasJoinedLater(ConversationId conversation) {
-    return conversations.get(conversation).state.wasJoinedLater();
+    // Taking it up would have a former member ask for its keys after each of the witness's answers.
+    return !KnownSuccessor.of(conversation, store).isOpen()
+        && conversations.get(conversation).state.wasJoinedLater();
   }
 
   @Override

@@ -59,7 +59,6 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
   /** Only brings about a step, since every step ends with {@link #watch}. */
   private final Task timer;
 
-  private int connections;
   private boolean suspecting;
 
   /** A node that is slow or has lied still speaks, and that must not end the search for another. */
@@ -85,11 +84,6 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
 
   public boolean isOnline() {
     return connector.isOnline();
-  }
-
-  /** Tells this connection from those before it. */
-  public int number() {
-    return connections;
   }
 
   /** By the word of the node that the device is connected to. */
@@ -198,7 +192,6 @@ public final class RelayConnection implements Connector.Owner<RelayFrame> {
     if (suspecting && isWaiting()) {
       liveness.onFalseAlarm(now); // Or a slow answer would be asked for again and again.
     }
-    connections++;
     suspecting = false;
     leaving = false;
     seamless = now < seamlessUntilMillis;

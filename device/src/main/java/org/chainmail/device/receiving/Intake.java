@@ -50,6 +50,9 @@ public final class Intake {
     void onReceiptRenewed();
   }
 
+  /** It is not yet verified, and the device may have left its node by the time that it is. */
+  private record EarlyPush(Delivery delivery, String node) {}
+
   private final ConversationState state;
   private final Task task;
   private final Gap gap;
@@ -66,9 +69,7 @@ public final class Intake {
   private @Nullable ProofDebt proofDebt;
 
   /** Pushes from further ahead, by first index, so that a busy conversation can be caught. */
-  private final NavigableMap<Long, Delivery> early = new TreeMap<>();
-
-  private int earlyConnection;
+  private final NavigableMap<Long, EarlyPush> early = new TreeMap<>();
 
   public Intake(
       ConversationState state,
@@ -86,29 +87,21 @@ public final class Intake {
   }
 
   public void onPush(Delivery delivery) {
-    take(delivery, false);
+    take(delivery, false, state.node());
   }
 
   public void onAnswer(Delivery delivery) {
-    take(delivery, true);
+    take(delivery, true, state.node());
   }
 
   /** Takes the pushes that the view has now reached, and drops all if nothing is being fetched. */
   public void takeEarlyPushes() {
-    dropEarlyPushesOfOtherNodes();
     while (!early.isEmpty() && early.firstKey() <= state.view().head().index() + 1) {
-      onPush(early.pollFirstEntry().getValue());
+      EarlyPush next = early.pollFirstEntry().getValue();
+      take(next.delivery, false, next.node);
     }
     reviewDebt();
     if (!gap.isOpen()) {
-      early.clear();
-    }
-  }
-
-  /** They are not yet verified, and a broken link names the node that the device is with. */
-  private void dropEarlyPushesOfOtherNodes() {
-    if (earlyConnection != state.relay().number()) {
-      earlyConnection = state.relay().number();
       early.clear();
     }
   }
@@ -211,7 +204,7 @@ public final class Intake {
     state.put(state.view().with(state.view().standing().withOwed(owed)));
   }
 
-  private void take(Delivery delivery, boolean answersRead) {
+  private void take(Delivery delivery, boolean answersRead, String node) {
     if (state.view().standing().isForked()) {
       return;
     }
@@ -232,7 +225,7 @@ public final class Intake {
         verifier.seekEvidence(state, receipt);
         owe(receipt, receipt.head().index());
       }
-      state.brokenLink(broken);
+      state.brokenLink(broken, node);
     }
   }
 
@@ -257,9 +250,8 @@ public final class Intake {
     } else if (answersRead && delivery.getEntriesCount() > 0) {
       throw BrokenChain.holeAt(head + 1);
     } else {
-      dropEarlyPushesOfOtherNodes();
       if (!answersRead && early.size() < MOST_EARLY_PUSHES) {
-        early.put(delivery.getIndex(), delivery);
+        early.put(delivery.getIndex(), new EarlyPush(delivery, state.node()));
       }
       owe(receipt, covered);
     }

@@ -47,7 +47,11 @@ final class Impasses {
       return false;
     }
     long now = old.state.steps().nowMillis();
-    return now - sinceMillis.computeIfAbsent(old.state.id(), _ -> now) >= PATIENCE_MILLIS;
+    if (sinceMillis.putIfAbsent(old.state.id(), now) == null) {
+      // The relay may have turned it away long ago.
+      known.founding().flatMap(own -> conversations.get(own).outboxInUse()).ifPresent(Outbox::repeat);
+    }
+    return now - sinceMillis.getOrDefault(old.state.id(), now) >= PATIENCE_MILLIS;
   }
 
   void end(ConversationId old) {

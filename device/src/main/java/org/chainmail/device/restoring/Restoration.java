@@ -242,6 +242,8 @@ public final class Restoration implements ActiveConversation.Restorer {
       tryToFound(old, !byHand(old, kept.get()).isEmpty(), Control.Predecessor.Terms.REPLACING);
     } else if (old.isTurnedAway() && !old.outbox().endThoseThatStay()) {
       old.outbox().refuseAll(Refusal.NOT_A_MEMBER);
+    } else {
+      old.outbox().dropEmptySends();
     }
   }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** A run on its way: signed for the head, signed again for each offer, and repeated on silence. */
 final class Flight {
   private static final long DRAINING = Long.MAX_VALUE;
+  private static final long UNTIL_REPEATED = DRAINING;
+  private static final int MOST_DOUBLINGS = 10;
   private static final long REJECTED_MILLIS = 50;
   private static final long LONGEST_WAIT_MILLIS = 5000;
 
@@ -188,11 +190,12 @@ final class Flight {
         && SoleFoundings.onTheWire(state.id(), state.store()).isPresent()) {
       SoleFoundings.putRival(state.id(), Protos.conversation(failure.getFirst()), state.store());
     }
-    long pause = REJECTED_MILLIS << Math.min(setbacks, 10);
-    if (failure.getReason() != Failure.Reason.FROZEN || !hasOutlivedItsSends()) {
-      pause = Math.min(pause, LONGEST_WAIT_MILLIS);
-    }
+    long pause =
+        Math.min(REJECTED_MILLIS << Math.min(setbacks, MOST_DOUBLINGS), LONGEST_WAIT_MILLIS);
+    boolean isHopeless =
+        failure.getReason() == Failure.Reason.FROZEN && setbacks > MOST_DOUBLINGS && hasOutlivedItsSends();
     dueMillis =
+        isHopeless ? UNTIL_REPEATED :
         state.steps().nowMillis()
             + state.steps().jittered(Math.max(pause, Requests.retryAfterMillis(failure)));
     signedAfter = signedAfter.equals(state.view().head()) ? signedAfter : Head.NONE;
@@ -232,6 +235,7 @@ final class Flight {
     unprompted = beforeOffer;
     if (transmissions == 0) {
       firstTriedAfter = previous.index();
+      outcomes.expose(run);
     }
     if (signed == null || !previous.equals(signedAfter)) {
       signed = run.signedAfter(previous, state.relay().roundTripMillis());

@@ -232,7 +232,7 @@ public final class Outbox {
   }
 
   public void onOffer(Offer offer) {
-    if (flight != null && isStillWanted(flight.run)) {
+    if (flight != null && !flight.isHeld() && isStillWanted(flight.run)) {
       flight.onOffer(offer);
     }
     task.soon();
@@ -301,8 +301,7 @@ public final class Outbox {
     }
     if (flight != null
         && flight.isHeld()
-        && (!state.relay().isOnline() || gap.isClosed() || state.isRestored())) {
-      flight.run.sends.forEach(outcomes::takeBack);
+        && (!state.relay().isOnline() || gap.isClosed() || state.isRestored() || !carriesOnlyLiveSends(flight.run))) {
       flight = null;
     }
     if (isShardMissing() || hasLostToRival()) {
@@ -319,8 +318,8 @@ public final class Outbox {
         return;
       }
       if (state.view().standing().isForked()) {
-        // A send that has left may be on the other branch, so it stays pending.
-        outcomes.refuseAll(Refusal.FORKED, send -> !send.exposed());
+        // One that has left, from here or from a copy, may be on a branch. So it stays pending.
+        outcomes.refuseAll(Refusal.FORKED, send -> !send.exposed() && !outcomes.isInherited(send));
         rest();
         return;
       }
@@ -407,6 +406,12 @@ public final class Outbox {
   /** For those of a restored conversation that never left, if it has no successor to take them. */
   public void refuseAll(Refusal why) {
     outcomes.refuseAll(why, _ -> true);
+    task.soon();
+  }
+
+  /** For a restored conversation: ends those that the device queued only to have a successor. */
+  public void dropEmptySends() {
+    outcomes.refuseAll(Refusal.RESTORED, Outgoing::isEmpty);
     task.soon();
   }
 
@@ -630,7 +635,7 @@ public final class Outbox {
   private boolean carriesOnlyLiveSends(Run run) {
     return run.sends.stream()
         .map(send -> store.outgoing(send.id()))
-        .allMatch(send -> send != null && send.isPending() && send.stopReason() == null);
+        .allMatch(send -> send != null && send.conversation().equals(state.id()) && send.isPending() && send.stopReason() == null);
   }
 
   /** What was signed before a removal can never land. But the user may have been added since. */
@@ -652,18 +657,6 @@ public final class Outbox {
           run.firstSeq() > launchedSeq && run.sends.stream().noneMatch(Outgoing::exposed);
       launchedSeq = run.firstSeq();
       opening = run.opens == null ? opening : run;
-      Iterator<Header> messages =
-          run.entries.stream()
-              .map(Entry::header)
-              .filter(it -> it.kind() == Kind.MESSAGE)
-              .iterator();
-      for (Outgoing send : run.sends) {
-        if (isPost(send)) {
-          store.put(send.asExposedIn(messages.next().bodyHash()));
-        } else if (!send.exposed()) {
-          store.put(send.asExposed());
-        }
-      }
       flight = new Flight(run, state, task, gap, outcomes, window);
     }
   }

@@ -1,5 +1,7 @@
 package org.chainmail.device.sending;
 
+import org.chainmail.protocol.Header;
+import java.util.Iterator;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -145,19 +147,17 @@ final class SendOutcomes {
     }
   }
 
-  /**
-   * For a message as it was before a run that never left was sealed, so that a restore does not
-   * make its fate unknown. Not if another process has sealed it too.
-   */
-  void takeBack(Outgoing unsealed) {
-    Outgoing now = store.outgoing(unsealed.id());
-    if (now != null
-        && now.isPending()
-        && now.conversation().equals(state.id())
-        && now.intent() instanceof Outgoing.Post sealed
-        && unsealed.intent() instanceof Outgoing.Post post
-        && sealed.bodies().size() == post.bodies().size() + 1) {
-      store.put(unsealed.stoppedFor(now.stopReason()));
+  /** In the step in which the run first leaves. A crash before then leaves no doubt of its fate. */
+  void expose(Run run) {
+    Iterator<Header> messages =
+        run.entries.stream().map(Entry::header).filter(it -> it.kind() == Kind.MESSAGE).iterator();
+    for (Outgoing sealed : run.sends) {
+      Outgoing send = Objects.requireNonNull(store.outgoing(sealed.id()));
+      if (send.intent() instanceof Outgoing.Post) {
+        store.put(send.asExposedIn(messages.next().bodyHash()));
+      } else if (!send.exposed()) {
+        store.put(send.asExposed());
+      }
     }
   }
 
@@ -558,7 +558,6 @@ final class SendOutcomes {
       return;
     }
     if (outcome instanceof Outcome.Refused
-        && send.exposed()
         && (Wakes.isUrgent(send) || Wakes.mayKeepUrgency(send))) {
       duties.onRefused(send);
     }

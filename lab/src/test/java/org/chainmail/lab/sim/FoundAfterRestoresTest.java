@@ -1,5 +1,6 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.client.content.Content;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -289,6 +290,51 @@ class FoundAfterRestoresTest extends SimulatedWard {
     int asked = agency.requests();
     world.runFor(Duration.ofMinutes(1));
     assertThat(agency.requests() - asked).as("repeats of her founding").isLessThan(8);
+    asked = agency.requests();
+    world.runFor(Duration.ofMinutes(5));
+    assertThat(agency.questionsSince(asked)).isEmpty();
+  }
+
+  @Test
+  void anUrgentMessageThatWasStillHeldAtACrashMovesToTheSuccessor() {
+    List<Long> backup = relay.backUp();
+    SendId id = new SendId(1, 1);
+    Payload urgent = Content.of("bed 4").asUrgent().toPayload();
+    doctor.run(it -> {
+      it.conversation(ward).send(urgent, SendOptions.DEFAULT.withId(id), SendWatcher.NONE);
+      doctor.onceDurable(() -> world.after(Duration.ZERO, doctor.machine()::kill));
+    });
+    assertThat(messagesOn(sister)).isEmpty();
+    restore(backup);
+    announce();
+    doctor.start();
+    settle();
+
+    Optional<Outcome> outcome = ask(doctor, it -> it.outcome(id));
+    assertThat(outcome).containsInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void aKeeperWhomALostSuccessorLeftOutStopsWaitingToSeatTheNext() {
+    SimulatedDevice keeper = enrol("keeper");
+    site.authority().nameKeeper(Optional.of(keeper.user()));
+    settle();
+    send(sister, "seats the keeper");
+    keeper.machine().kill();
+    site.authority().nameKeeper(Optional.empty());
+    restore(relay.backUp());
+    announce();
+    int second = relay.shardCount() - 1;
+    List<Long> backup = relay.backUp();
+    send(sister, "founds the successor");
+    switchOff(sister, doctor, nurse);
+    restore(second, backup);
+    announceSecond(second);
+    site.authority().nameKeeper(Optional.of(enrol("next").user()));
+    keeper.start();
+    world.runFor(Duration.ofMinutes(3));
+
+    assertThat(keeper.pendingIn(ward)).isEmpty();
   }
 
   @Test

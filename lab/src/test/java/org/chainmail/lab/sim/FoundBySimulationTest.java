@@ -1,5 +1,7 @@
 package org.chainmail.lab.sim;
 
+import org.chainmail.lab.sim.servers.SimulatedNode;
+import org.chainmail.lab.sim.servers.SimulatedRelay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -58,16 +60,71 @@ class FoundBySimulationTest extends SimulatedWard {
 
   @Test
   void anHonestNodeIsNotBlamedForWhatAnotherPushedAhead() {
-    nurse.setLie(ServerRole.RELAY, it -> Lie.ALTER_ENTRY.inPlaceOf(it, List.of(), world.dice()));
+    List<String> pushers = new ArrayList<>();
+    nurse.setLie(ServerRole.RELAY, frame -> {
+      if (Lie.parse(frame).getDelivery().getIndex() == 2) {
+        pushers.add(nurse.lastHeardFrom());
+      }
+      return Lie.ALTER_ENTRY.inPlaceOf(frame, List.of(), world.dice());
+    });
     send(doctor, "give dose");
     send(doctor, "stop dose");
-    List<Alarm> earned = nurse.view(ward).orElseThrow().standing().alarms();
+    String liar = pushers.getLast();
     nurse.setLie(ServerRole.RELAY, List::of);
-    nurse.cutFrom(ServerRole.RELAY);
+    site.relay().nodes().stream().filter(it -> liar.equals(it.name())).forEach(it -> it.machine().kill());
     settle();
 
     assertThat(messagesOn(nurse)).hasSize(2);
-    assertThat(nurse.view(ward).orElseThrow().standing().alarms()).isEqualTo(earned);
+    assertThat(alarmsOn(nurse)).filteredOn(it -> it.index() == 2).singleElement().matches(it -> it.node().startsWith(liar + ":"));
+  }
+
+  private List<Alarm.BrokenLink> alarmsOn(SimulatedDevice device) {
+    return device.view(ward).orElseThrow().standing().alarms().stream().map(Alarm.BrokenLink.class::cast).toList();
+  }
+
+  @Test
+  void aCopyThatMeetsAForkDoesNotCallASavedSendRefused() {
+    SendId id = new SendId(1, 1);
+    doctor.run(DeviceCore::suspend);
+    doctor.run(it -> it.conversation(ward).send(Payload.ofText("give dose"), SendOptions.DEFAULT.withId(id), SendWatcher.NONE));
+    settle();
+    doctor.backUp();
+    List<Runnable> returns = site.witnesses().stream().map(it -> it.machine().unplug()).toList();
+    SimulatedRelay twin = site.relay().twin("twin");
+    twin.nodes().forEach(SimulatedNode::start);
+    nurse.reroute(_ -> twin.addresses().getFirst());
+    doctor.run(DeviceCore::resume);
+    settle();
+    send(nurse, "on the other branch");
+    returns.forEach(Runnable::run);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(sister.view(ward).orElseThrow().standing().isForked()).isTrue();
+    doctor.machine().kill();
+    doctor.restoreAtNextStart();
+    site.relay().nodes().forEach(node -> node.machine().kill());
+    doctor.start();
+    settle();
+
+    assertThat(doctor.view(ward).orElseThrow().standing().isForked()).isTrue();
+    Optional<Outcome> outcome = ask(doctor, it -> it.outcome(id));
+    assertThat(outcome).contains(Outcome.PENDING);
+  }
+
+  @Test
+  void aFormerMembersNewDeviceDoesNotAskForKeysAfterEachAnswerOfTheWitness() {
+    nurse.machine().kill();
+    Control removal = new Control.Members(List.of(nurse.user()), List.of());
+    change(sister, removal);
+    send(sister, "give dose");
+    change(sister, removal);
+    SimulatedDevice tablet = enrol("nurse");
+    settle();
+    tablet.run(it -> it.heads().watch(ward));
+    settle();
+    int asked = tablet.requests();
+    settle();
+
+    assertThat(tablet.questionsSince(asked)).isEmpty();
   }
 
   @Test

@@ -114,7 +114,7 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
   }
 
   private void receive(byte[] sent) {
-    for (byte[] frame : device.asTold(server, sent)) {
+    for (byte[] frame : device.asTold(server, name, sent)) {
       if (world.isTracing()) {
         world.trace(device.name() + " < " + name + " " + FrameText.received(server, frame));
       }

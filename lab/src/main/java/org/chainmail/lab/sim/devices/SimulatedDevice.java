@@ -67,6 +67,7 @@ public final class SimulatedDevice implements Program {
   private Runnable onFounding = () -> {};
   private BiConsumer<String, ConversationId> runWatcher = (_, _) -> {};
   private boolean restoring;
+  private String lastHeardFrom = "";
   private final List<Question> questions = new ArrayList<>();
   private final Map<Integer, Question> questionsByNumber = new HashMap<>();
 
@@ -170,6 +171,11 @@ public final class SimulatedDevice implements Program {
     return view(id)
         .map(it -> LostRights.in(it, Objects.requireNonNull(host).store()).intruders())
         .orElse(Set.of());
+  }
+
+  /** Looks into the store, which tells the device nothing. */
+  public List<Outgoing> pendingIn(ConversationId id) {
+    return Objects.requireNonNull(host).store().pending(id, Integer.MAX_VALUE);
   }
 
   boolean lacksBodyOf(Message message) {
@@ -303,8 +309,14 @@ public final class SimulatedDevice implements Program {
     return route.apply(address);
   }
 
-  List<byte[]> asTold(ServerRole sender, byte[] frame) {
+  List<byte[]> asTold(ServerRole sender, String server, byte[] frame) {
+    lastHeardFrom = server;
     return lies.getOrDefault(sender, List::of).apply(frame);
+  }
+
+  /** The server that sent the newest frame. */
+  public String lastHeardFrom() {
+    return lastHeardFrom;
   }
 
   public Recorder recorder() {

@@ -25,7 +25,7 @@
 | `NOT_A_MEMBER` after a restore | Anyone, if any entry was lost | Someone whom a lost entry removed. The record now has the changes that a restore cut from the log |
 | Reading what was written without one | Anyone who was ever added, there or in a later part | What follows the saving of that addition, unless the witness had shown that its author had lost the right |
 | A spare key holds an old part's key | Any user with a seat in a later founding | Nobody |
-| A broken link | Any alarm after the first lie | One in the conversation of a false frame, while that lie lasts |
+| A broken link | Any alarm after the first lie | One in the conversation of a false frame, while that lie lasts, or one that names the node and index of a false push |
 | An abandoned founding, or history that a joiner never announces | Anyone ever lied to | A device that got a false frame about that conversation |
 | A device never falls idle | Every device, if any lacked a lost key | Asking for keys where they are lacked, and colleagues' lookups |
 

@@ -1,6 +1,5 @@
 package org.chainmail.device.conversation;
 
-import org.chainmail.device.chain.KnownSuccessor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import org.chainmail.device.chain.BrokenChain;
 import org.chainmail.device.chain.Chain;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.EntryProof;
+import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.StoredChain;
 import org.chainmail.device.chain.Verifier;
 import org.chainmail.device.chain.WitnessedLosses;

@@ -49,7 +49,10 @@ final class Impasses {
     long now = old.state.steps().nowMillis();
     if (sinceMillis.putIfAbsent(old.state.id(), now) == null) {
       // The relay may have turned it away long ago.
-      known.founding().flatMap(own -> conversations.get(own).outboxInUse()).ifPresent(Outbox::repeat);
+      known
+          .founding()
+          .flatMap(own -> conversations.get(own).outboxInUse())
+          .ifPresent(Outbox::repeat);
     }
     return now - sinceMillis.getOrDefault(old.state.id(), now) >= PATIENCE_MILLIS;
   }

@@ -193,11 +193,14 @@ final class Flight {
     long pause =
         Math.min(REJECTED_MILLIS << Math.min(setbacks, MOST_DOUBLINGS), LONGEST_WAIT_MILLIS);
     boolean isHopeless =
-        failure.getReason() == Failure.Reason.FROZEN && setbacks > MOST_DOUBLINGS && hasOutlivedItsSends();
+        failure.getReason() == Failure.Reason.FROZEN
+            && setbacks > MOST_DOUBLINGS
+            && hasOutlivedItsSends();
     dueMillis =
-        isHopeless ? UNTIL_REPEATED :
-        state.steps().nowMillis()
-            + state.steps().jittered(Math.max(pause, Requests.retryAfterMillis(failure)));
+        isHopeless
+            ? UNTIL_REPEATED
+            : state.steps().nowMillis()
+                + state.steps().jittered(Math.max(pause, Requests.retryAfterMillis(failure)));
     signedAfter = signedAfter.equals(state.view().head()) ? signedAfter : Head.NONE;
     unanswered = false;
     rejectedAs = failure.getReason();

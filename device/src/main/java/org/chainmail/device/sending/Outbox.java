@@ -3,7 +3,6 @@ package org.chainmail.device.sending;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,10 +27,8 @@ import org.chainmail.device.receiving.Crossings;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.protocol.Control;
-import org.chainmail.protocol.Entry;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
-import org.chainmail.protocol.Header;
 import org.chainmail.protocol.Kind;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Receipt;
@@ -301,7 +298,10 @@ public final class Outbox {
     }
     if (flight != null
         && flight.isHeld()
-        && (!state.relay().isOnline() || gap.isClosed() || state.isRestored() || !carriesOnlyLiveSends(flight.run))) {
+        && (!state.relay().isOnline()
+            || gap.isClosed()
+            || state.isRestored()
+            || !carriesOnlyLiveSends(flight.run))) {
       flight = null;
     }
     if (isShardMissing() || hasLostToRival()) {
@@ -635,7 +635,12 @@ public final class Outbox {
   private boolean carriesOnlyLiveSends(Run run) {
     return run.sends.stream()
         .map(send -> store.outgoing(send.id()))
-        .allMatch(send -> send != null && send.conversation().equals(state.id()) && send.isPending() && send.stopReason() == null);
+        .allMatch(
+            send ->
+                send != null
+                    && send.conversation().equals(state.id())
+                    && send.isPending()
+                    && send.stopReason() == null);
   }
 
   /** What was signed before a removal can never land. But the user may have been added since. */

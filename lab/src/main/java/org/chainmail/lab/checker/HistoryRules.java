@@ -169,6 +169,7 @@ final class HistoryRules {
                 receipts.stream()
                     .filter(it -> it.at() < read.began() && it.index() > read.index())
                     .filter(it -> it.conversation().equals(read.conversation()))
+                    .filter(it -> !isHiddenByAFork(ledger, read, it))
                     .filter(
                         it ->
                             ledger
@@ -176,6 +177,15 @@ final class HistoryRules {
                                 .isMemberFrom(ledger.userOf(read.device()), it.index()))
                     .limit(1)
                     .map(earlier -> read + " lacks " + earlier));
+  }
+
+  /** The relay's copy lacks what the original has saved since it was made. */
+  private static boolean isHiddenByAFork(
+      EventIndex ledger, Observation.CaughtUp read, Receipted saved) {
+    return ledger.all(Observation.Healed.class).noneMatch(it -> it.at() < read.began())
+        && ledger
+            .all(Observation.Forked.class)
+            .anyMatch(it -> it.at() <= saved.at() && it.devices().contains(read.device()));
   }
 
   static Stream<String> noGaps(EventIndex ledger) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.chainmail.lab.checker.EventIndex.DeviceView;
 import org.chainmail.lab.checker.Observation.Alarm;
@@ -25,7 +26,18 @@ final class LieRules {
             it ->
                 isFork(it)
                     || !ledger.isMisled(new DeviceView(it.device(), it.conversation()), it.at()))
+        .filter(it -> !namesAFalsePush(ledger, it))
         .map(Observation::toString);
+  }
+
+  private static boolean namesAFalsePush(EventIndex ledger, Alarm alarm) {
+    return ledger
+        .all(Observation.PushedFalsely.class)
+        .filter(it -> it.at() <= alarm.at() && it.device().equals(alarm.device()))
+        .filter(it -> it.conversation().equals(alarm.conversation()))
+        .filter(it -> alarm.detail().contains("node=" + it.node() + ":"))
+        .flatMapToLong(it -> LongStream.rangeClosed(it.from(), it.through()))
+        .anyMatch(index -> alarm.detail().startsWith("BrokenLink[index=" + index + ","));
   }
 
   static Stream<String> liesExposed(EventIndex ledger) {

@@ -192,11 +192,14 @@ final class LivenessRules {
       return (abandoned.founding() && wasMisledAbout(ledger, abandoned))
           || (ledger.has(Observation.ShardRestored.class) && isCopiedChange(ledger, abandoned));
     }
-    FinalChain chain = ledger.chain(sending.conversation());
     return ledger.mayBeCopied(sending.device(), sending.at(), abandoned.at())
         && (isClosed.test(sending.conversation())
-            || chain.messagesBetween(sending.seen(), Long.MAX_VALUE).stream()
-                .anyMatch(chain::isErased));
+            || ledger
+                .all(Observation.Erased.class)
+                .anyMatch(
+                    it ->
+                        it.conversation().equals(sending.conversation())
+                            && it.index() > sending.seen()));
   }
 
   private static boolean wasMisledAbout(EventIndex ledger, Abandoned founding) {

@@ -199,6 +199,9 @@ public sealed interface Observation {
   /** The authority revoked a device, which is owed nothing from then on. */
   record Revoked(long at, String device) implements Observation {}
 
+  /** A node heard of that revocation. */
+  record NodeHeard(long at, String node, String device) implements Observation {}
+
   /** A revoked device made this send when every unrevoked device knew of the revocation. */
   record Outlawed(long at, String send) implements Observation {}
 
@@ -217,6 +220,11 @@ public sealed interface Observation {
 
   /** It gives that device a frame about a conversation that an honest relay would not have. */
   record Misled(long at, String device, String conversation) implements Observation {}
+
+  /** That frame is a node's push of some entries, which the device may verify only later. */
+  record PushedFalsely(
+      long at, String device, String conversation, String node, long from, long through)
+      implements Observation {}
 
   /** It stops lying to that device, and drops its connection. */
   record LieEnded(long at, String device) implements Observation {}

@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 
 /** The rule on what a revoked device wrote. */
 final class RevocationRules {
+  /** As docs/roster.md gives it. */
+  private static final long DATING_MILLIS = 8000;
+
   private RevocationRules() {}
 
   static Stream<String> cutOff(EventIndex ledger) {
@@ -20,7 +23,7 @@ final class RevocationRules {
     Set<String> outlawed =
         ledger
             .all(Observation.Outlawed.class)
-            .filter(it -> !mayBeVouchedFor(ledger, it))
+            .filter(it -> !mayBeVouchedFor(ledger, it) && !mayBeUnderANodesHead(ledger, it))
             .map(Observation.Outlawed::send)
             .collect(Collectors.toSet());
     return marks.rowMap().entrySet().stream()
@@ -30,6 +33,20 @@ final class RevocationRules {
                 (row.getValue().containsValue(true) && canBeSettled(ledger, row.getKey()))
                     || outlawed.contains(row.getKey()))
         .map(row -> "%s is not disowned everywhere: %s".formatted(row.getKey(), row.getValue()));
+  }
+
+  /** It came before some node had heard, and that node heard in time to have its head count. */
+  private static boolean mayBeUnderANodesHead(EventIndex ledger, Observation.Outlawed outlawed) {
+    String device = ledger.send(outlawed.send()).map(Observation.Sending::device).orElse("");
+    return ledger
+        .all(Observation.Revoked.class)
+        .filter(revoked -> revoked.device().equals(device))
+        .anyMatch(
+            revoked ->
+                ledger
+                    .all(Observation.NodeHeard.class)
+                    .filter(it -> it.device().equals(device) && it.at() >= outlawed.at())
+                    .anyMatch(it -> it.at() <= revoked.at() + DATING_MILLIS));
   }
 
   /** A member's device that went back to before the send has forgotten the revocation. */

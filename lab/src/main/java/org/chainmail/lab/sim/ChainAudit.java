@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.chainmail.frames.Protos;
@@ -34,6 +36,7 @@ import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.chainmail.protocol.History;
 import org.chainmail.protocol.Kind;
+import org.chainmail.protocol.LateErasure;
 import org.chainmail.protocol.Trust;
 import org.chainmail.protocol.Verdict;
 import org.chainmail.wire.relay.DeviceFrame;
@@ -55,6 +58,7 @@ final class ChainAudit implements FrameHandler {
   private final Map<ConversationId, List<Entry>> chains = new LinkedHashMap<>();
   private final Map<ConversationId, Access> outcomes = new LinkedHashMap<>();
   private final ListMultimap<ConversationId, Charter> charters = ArrayListMultimap.create();
+  private final Map<ConversationId, LateErasure> obeyed = new HashMap<>();
   private @Nullable Connection connection;
   private Head head = Head.NONE;
 
@@ -112,7 +116,9 @@ final class ChainAudit implements FrameHandler {
       }
     }
     if (frame.getDelivery().getEntriesCount() == 0) {
-
+      if (!frame.getDelivery().getLateErasure().isEmpty()) {
+        obeyed.put(id, LateErasure.decode(frame.getDelivery().getLateErasure().toByteArray()));
+      }
       unread.remove();
       head = Head.NONE;
       if (isDone()) {
@@ -125,7 +131,10 @@ final class ChainAudit implements FrameHandler {
   /** As a verifier that has seen nothing before would, from entry 0. */
   private void verify(ConversationId id, List<Entry> entries) {
     Trust trust = new Trust(site.authority().trust().authorityKey(), site.authority().signatures());
-    long erasedBefore = erasedBefore(id);
+    // A restore may have cut the order itself, and the witness have given it to the shard.
+    Optional<LateErasure> cut =
+        Optional.ofNullable(obeyed.get(id)).filter(it -> it.before() > erasedBefore(id));
+    long erasedBefore = cut.map(LateErasure::before).orElseGet(() -> erasedBefore(id));
     List<Hash> hashes = new ArrayList<>();
     History history =
         new History() {
@@ -157,6 +166,15 @@ final class ChainAudit implements FrameHandler {
       if (entry.header().kind() == Kind.MESSAGE && index < erasedBefore) {
         site.world().record(new Observation.Erased(site.world().millis(), Texts.prefix(id), index));
       }
+    }
+    if (cut.isPresent() && cut.get().flaw(state, trust).isPresent()) {
+      site.world()
+          .record(
+              new Observation.Invalid(
+                  site.world().millis(),
+                  Texts.prefix(id),
+                  erasedBefore,
+                  "it obeys a flawed order to erase"));
     }
     outcomes.put(id, state.access());
   }

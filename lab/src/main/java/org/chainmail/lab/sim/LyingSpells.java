@@ -143,9 +143,25 @@ final class LyingSpells {
                 id ->
                     world.record(
                         new Observation.Misled(world.millis(), victim.name(), Texts.prefix(id))));
+        if (frame.hasDelivery() && frame.getRequest() == 0) {
+          Question.conversationIn(frame).ifPresent(id -> recordPush(id, frame.getDelivery()));
+        }
       } catch (InvalidProtocolBufferException _) {
         // What does not parse is about no conversation, and is no ground for an alarm.
       }
+    }
+
+    private void recordPush(ConversationId id, Delivery push) {
+      // A link can also break just past the last entry, if that is not what the receipt covers.
+      long through = push.getIndex() + push.getEntriesCount();
+      world.record(
+          new Observation.PushedFalsely(
+              world.millis(),
+              victim.name(),
+              Texts.prefix(id),
+              victim.lastHeardFrom(),
+              push.getIndex(),
+              through));
     }
 
     private void expectAnAlarm(RelayFrame frame) {

@@ -16,6 +16,7 @@ import org.chainmail.lab.checker.FinalChain;
 import org.chainmail.lab.checker.Observation;
 import org.chainmail.lab.sim.devices.SentWraps;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedNode;
 import org.chainmail.lab.sim.servers.SimulatedServers;
 import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.World;
@@ -122,6 +123,13 @@ final class Secrecy {
       world.record(
           new Observation.Deposed(
               world.millis(), it.heldUntilMillis(), it.conversation, it.change.index(), users));
+    }
+    for (SimulatedDevice device : staff.devices()) {
+      for (SimulatedNode node : site.relay().nodes()) {
+        node.heardOfRevocationAt(device.certificate().id())
+            .ifPresent(
+                at -> world.record(new Observation.NodeHeard(at, node.name(), device.name())));
+      }
     }
     EventIndex ledger = new EventIndex(world.events());
     audit.chains().forEach((id, entries) -> findLeaks(id, entries, audit.charters(id), ledger));

@@ -203,6 +203,42 @@ class PromiseTest {
   }
 
   @Test
+  void aLateMessageMayStandOnlyIfANodeThatHadNotHeardDoesSoWithinEightSeconds() {
+    events.add(new Observation.Revoked(25, "bob-1"));
+    events.add(new Observation.Outlawed(30, "why"));
+    events.add(new Observation.Marked(65, "ann-1", "why", false));
+    events.add(new Observation.NodeHeard(29, "n1", "bob-1"));
+    events.add(new Observation.NodeHeard(8026, "n2", "bob-1"));
+    events.add(new Observation.NodeHeard(31, "n3", "cy-1"));
+    assertBroken(Promise.CUT_OFF);
+    events.add(new Observation.NodeHeard(8025, "n3", "bob-1"));
+    assertBroken();
+  }
+
+  @Test
+  void aFalsePushExcusesALaterAlarmOnlyIfThatNamesItsNodeAndIndex() {
+    events.add(new Alarm(45, "bob-1", WARD, "BrokenLink[index=2, node=n1:9400]"));
+    events.add(new Observation.PushedFalsely(41, "bob-1", WARD, "n2", 2, 3));
+    events.add(new Observation.PushedFalsely(41, "bob-1", WARD, "n1", 3, 4));
+    assertBroken(Promise.NO_FALSE_ALARM);
+    events.add(new Observation.PushedFalsely(41, "bob-1", WARD, "n1", 2, 3));
+    assertBroken();
+  }
+
+  @Test
+  void aForkHidesFromAReadOnlyWhatWasSavedSinceAndOnlyUntilItHeals() {
+    events.add(new Receipted(36, "bob-1", WARD, 4, "h4", "n1"));
+    events.add(new Observation.CaughtUp(40, 39, "ann-1", WARD, 2));
+    events.add(new Observation.Forked(37, List.of("ann-1")));
+    events.add(new Observation.Forked(35, List.of("cy-1")));
+    assertBroken(Promise.CATCHES_UP);
+    events.add(new Observation.Forked(35, List.of("ann-1")));
+    assertBroken();
+    events.add(new Observation.Healed(38, 5, 100));
+    assertBroken(Promise.CATCHES_UP);
+  }
+
+  @Test
   void twoDevicesShowDifferentTitlesAtOneHead() {
     events.add(new Observation.Described(65, "ann-1", WARD, 4, "Ward 7"));
     events.add(new Observation.Described(65, "bob-1", WARD, 4, "Ward 8"));

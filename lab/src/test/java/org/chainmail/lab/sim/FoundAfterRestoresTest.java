@@ -1,6 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.client.content.Content;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +20,7 @@ import org.chainmail.client.Refusal;
 import org.chainmail.client.SendId;
 import org.chainmail.client.SendOptions;
 import org.chainmail.client.Status;
+import org.chainmail.client.content.Content;
 import org.chainmail.device.DeviceCore;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.identity.ServerRole;
@@ -300,10 +300,11 @@ class FoundAfterRestoresTest extends SimulatedWard {
     List<Long> backup = relay.backUp();
     SendId id = new SendId(1, 1);
     Payload urgent = Content.of("bed 4").asUrgent().toPayload();
-    doctor.run(it -> {
-      it.conversation(ward).send(urgent, SendOptions.DEFAULT.withId(id), SendWatcher.NONE);
-      doctor.onceDurable(() -> world.after(Duration.ZERO, doctor.machine()::kill));
-    });
+    doctor.run(
+        it -> {
+          it.conversation(ward).send(urgent, SendOptions.DEFAULT.withId(id), SendWatcher.NONE);
+          doctor.onceDurable(() -> world.after(Duration.ZERO, doctor.machine()::kill));
+        });
     assertThat(messagesOn(sister)).isEmpty();
     restore(backup);
     announce();

@@ -1,7 +1,5 @@
 package org.chainmail.lab.sim;
 
-import org.chainmail.lab.sim.servers.SimulatedNode;
-import org.chainmail.lab.sim.servers.SimulatedRelay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -28,6 +26,8 @@ import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.lab.liar.Lie;
 import org.chainmail.lab.sim.devices.SentWraps;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
+import org.chainmail.lab.sim.servers.SimulatedNode;
+import org.chainmail.lab.sim.servers.SimulatedRelay;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Control;
@@ -61,32 +61,45 @@ class FoundBySimulationTest extends SimulatedWard {
   @Test
   void anHonestNodeIsNotBlamedForWhatAnotherPushedAhead() {
     List<String> pushers = new ArrayList<>();
-    nurse.setLie(ServerRole.RELAY, frame -> {
-      if (Lie.parse(frame).getDelivery().getIndex() == 2) {
-        pushers.add(nurse.lastHeardFrom());
-      }
-      return Lie.ALTER_ENTRY.inPlaceOf(frame, List.of(), world.dice());
-    });
+    nurse.setLie(
+        ServerRole.RELAY,
+        frame -> {
+          if (Lie.parse(frame).getDelivery().getIndex() == 2) {
+            pushers.add(nurse.lastHeardFrom());
+          }
+          return Lie.ALTER_ENTRY.inPlaceOf(frame, List.of(), world.dice());
+        });
     send(doctor, "give dose");
     send(doctor, "stop dose");
     String liar = pushers.getLast();
     nurse.setLie(ServerRole.RELAY, List::of);
-    site.relay().nodes().stream().filter(it -> liar.equals(it.name())).forEach(it -> it.machine().kill());
+    site.relay().nodes().stream()
+        .filter(it -> liar.equals(it.name()))
+        .forEach(it -> it.machine().kill());
     settle();
 
     assertThat(messagesOn(nurse)).hasSize(2);
-    assertThat(alarmsOn(nurse)).filteredOn(it -> it.index() == 2).singleElement().matches(it -> it.node().startsWith(liar + ":"));
+    assertThat(alarmsOn(nurse))
+        .filteredOn(it -> it.index() == 2)
+        .singleElement()
+        .matches(it -> it.node().startsWith(liar + ":"));
   }
 
   private List<Alarm.BrokenLink> alarmsOn(SimulatedDevice device) {
-    return device.view(ward).orElseThrow().standing().alarms().stream().map(Alarm.BrokenLink.class::cast).toList();
+    return device.view(ward).orElseThrow().standing().alarms().stream()
+        .map(Alarm.BrokenLink.class::cast)
+        .toList();
   }
 
   @Test
   void aCopyThatMeetsAForkDoesNotCallASavedSendRefused() {
     SendId id = new SendId(1, 1);
     doctor.run(DeviceCore::suspend);
-    doctor.run(it -> it.conversation(ward).send(Payload.ofText("give dose"), SendOptions.DEFAULT.withId(id), SendWatcher.NONE));
+    doctor.run(
+        it ->
+            it.conversation(ward)
+                .send(
+                    Payload.ofText("give dose"), SendOptions.DEFAULT.withId(id), SendWatcher.NONE));
     settle();
     doctor.backUp();
     List<Runnable> returns = site.witnesses().stream().map(it -> it.machine().unplug()).toList();

@@ -254,10 +254,15 @@ public final class SimulatedAuthority {
     private final Machine server;
     private final DirectoryState roster = new DirectoryState();
     private Consumer<Certificate> onCertified = _ -> {};
+    private final Map<Hash, Long> heardAtMillis = new HashMap<>();
     private int applied;
 
     private Mirror(Machine server) {
       this.server = server;
+    }
+
+    Optional<Long> heardOfRevocationAt(Hash certificate) {
+      return Optional.ofNullable(heardAtMillis.get(certificate));
     }
 
     void follow(SimulatedProcess process, Runnable onRevocation) {
@@ -269,11 +274,13 @@ public final class SimulatedAuthority {
       if (applied < changes.size() && machine.reaches(server)) {
         List<Change> news = changes.subList(applied, changes.size());
         applied = changes.size();
-        long revocations = news.stream().mapToLong(it -> roster.apply(it.change).size()).sum();
-        if (revocations > 0 || roster.head().isEmpty()) {
+        List<Revocation> revocations =
+            news.stream().flatMap(it -> roster.apply(it.change).stream()).toList();
+        revocations.forEach(it -> heardAtMillis.putIfAbsent(it.certificate(), world.millis()));
+        if (!revocations.isEmpty() || roster.head().isEmpty()) {
           roster.signHead(key, headMillis());
         }
-        if (revocations > 0) {
+        if (!revocations.isEmpty()) {
           onRevocation.run();
         }
         news.stream()

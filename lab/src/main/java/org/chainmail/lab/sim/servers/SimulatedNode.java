@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.chainmail.consensus.Cluster;
 import org.chainmail.lab.sim.world.Machine;
 import org.chainmail.lab.sim.world.Network;
@@ -11,6 +12,7 @@ import org.chainmail.lab.sim.world.Program;
 import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.SimulatedThread;
 import org.chainmail.lab.sim.world.SimulatedThreads;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.relay.Switchboard;
 import org.chainmail.relay.contention.Contention;
@@ -163,5 +165,9 @@ public final class SimulatedNode implements Program {
 
   @Nullable ClusterMember running() {
     return cluster != null && cluster.isRunning() ? cluster : null;
+  }
+
+  public Optional<Long> heardOfRevocationAt(Hash certificate) {
+    return mirror.heardOfRevocationAt(certificate);
   }
 }

@@ -21,6 +21,7 @@ import threading
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
+from itertools import dropwhile
 from pathlib import Path
 from stat import S_IWUSR
 from typing import NamedTuple, TypedDict
@@ -199,6 +200,10 @@ class Posts:
         self.pipe = pipe
         self.taken = Journal(Path(f"{position_file}.posted"))
         self.outcomes = Journal(Path(f"{position_file}.outcomes"))
+        self.listings = Journal(Path(f"{position_file}.listed"))
+        self.last_listed = {
+            sample: [Result(*line) for line in lines] for sample, lines in map(json.loads, self.listings.earlier)
+        }
         self.history: defaultdict[str, list[Result]] = defaultdict(list)
         self.waiting: defaultdict[str, deque[Post]] = defaultdict(deque)
         self.unsettled: dict[str, Post] = {}
@@ -224,17 +229,26 @@ class Posts:
         return Post(f"result {result.accession} {len(history) - 1}", result)
 
     def post_what_is_new(self, results: list[Result]) -> None:
-        old = {sample: self.count_told(sample, lines) for sample, lines in by_sample(results).items()}
+        listed = by_sample(results)
+        old = {sample: self.count_told(sample, lines) for sample, lines in listed.items()}
         new = []
         for result in results:
             old[result.accession] -= 1
             if old[result.accession] < 0:
                 new.append(result)
         self.post(new)
+        if changed := [(sample, lines) for sample, lines in listed.items() if lines != self.last_listed.get(sample)]:
+            self.listings.add(changed)
+            self.last_listed.update(changed)
 
     def count_told(self, accession: str, lines: list[Result]) -> int:
-        """The last line is posted again if that ends a doubt."""
-        told = overlap(self.known(accession), lines)
+        """A line is posted again, with those after it, if it has taken another's place or ends a doubt."""
+        known, before = self.known(accession), self.last_listed.get(accession, lines)
+        told = overlap(known, lines)
+        if any(line not in lines for line in before):
+            rest = list(dropwhile(before.__contains__, lines))
+            if rest != known[-len(rest) :]:
+                told = min(told, len(lines) - len(rest))
         return min(told, len(lines) - 1) if self.is_in_doubt(accession) else told
 
     def is_in_doubt(self, accession: str) -> bool:

@@ -85,6 +85,26 @@ class ExampleBotsTest {
   }
 
   @Test
+  void aResultThatComesBackBeforeAnotherOfItsSampleIsPosted() throws IOException {
+    String sodium = "A1|Bed 9|Na 140|\n";
+    Files.writeString(folder.resolve("results"), HIGH + sodium);
+    startLabBot();
+    assertThat(List.of(saveNext(), saveNext())).startsWith("A1 Bed 9: K 6.4");
+    replaceWithWhatWasWrittenLongAgo(NORMAL + sodium);
+    assertThat(saveNext()).isEqualTo("A1 Bed 9: K 4.1");
+    JsonNode unsettled = next("send");
+
+    bot.kill();
+    replaceWithWhatWasWrittenLongAgo(HIGH + sodium + "B1|Bed 2|Na 135|\n");
+    startLabBot();
+    assertThat(next("send").get("id")).isEqualTo(unsettled.get("id"));
+    assertThat(saveNext()).isEqualTo("B1 Bed 2: Na 135");
+    answer(unsettled, SAVED);
+
+    assertThat(saveNext()).isEqualTo("A1 Bed 9: K 6.4");
+  }
+
+  @Test
   void anAnswerOfUnknownFateIsGivenAgainUnderANewId() throws IOException {
     Files.writeString(folder.resolve("results"), "");
     startLabBot();

@@ -11,3 +11,20 @@
 **Still open.** Someone who no longer has the old key cannot get the text. The PC is locked while the key changes, so nothing can seal it again. A copy that the authority could open would break the promise that no server reads a message.
 
 **Test.** `SharedPcTest.whatHadNoReceiptComesBackIfTheOldPhraseIsGivenBeforeTheNew`. None shows the case of a restore at a shared PC.
+
+**Other keys that were weighed.** The text must be sealed before the new spare key exists, so only a secret that reaches that key later would do. A conversation's key does, but every member has it,
+and a colleague at the same PC could read the drafts. The user's devices share no other secret. `SharedPcTest.whatHadNoReceiptComesBackThoughTheSpareKeyHasChanged` stays expected to fail.
+
+## A fast clock, and a false reason
+
+**Found by** an independent check by a model, which read the first and saw the second.
+
+**How it showed.** A PC whose clock jumped a month ahead deleted the unsent text of every locked stay. A revoked phrase was told that the authority "did not answer", and to try again.
+
+**Cause.** Text expired by the PC's clock alone. The authority's refusal closes the connection, and every close counted as silence.
+
+**Fix.** Text is deleted only during a sign-in whose certificate also shows that it is old. A revocation is reported as one.
+
+**Tests.** In `SharedPcTest`, `unsentTextOutlastsAFastClockAndGoesOnceASignInShowsThatItIsOld` and `whatHadNoReceiptComesBackIfTheOldPhraseIsGivenBeforeTheNew`. Both failed first.
+
+**Cost.** Sealed text stays past its 30 days on a PC at which nobody signs in. With a fast clock it can go up to 14 hours early.

@@ -8,6 +8,8 @@ import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.options.FilePayload;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.chainmail.client.Conversation;
@@ -109,12 +111,39 @@ class SharedPcTest extends BrowserTest {
     assertThat(pc.saved("Echo loop")).containsText("9 bytes");
   }
 
-  private void leaveAMessageAndChangeThePhrase() throws IOException {
+  @Test
+  void unsentTextOutlastsAFastClockAndGoesOnceASignInShowsThatItIsOld() throws IOException {
+    leaveAMessage();
+    network.mend();
+    pc.page()
+        .evaluate(
+            """
+            localStorage.setItem("sealed old",
+              JSON.stringify({ name: "old", expiresAt: 1, keptUntil: 2, unsent: 0, sealed: "" }))
+            """);
+
+    pc.page().clock().setSystemTime(Instant.now().plus(Duration.ofDays(40)).toEpochMilli());
+    pc.page().reload();
+    assertThat(pc.find("h1")).hasText("Sign in to Chainmail");
+    pc.page().clock().setSystemTime(System.currentTimeMillis());
+    pc.page().reload();
+    assertThat(pc.find(".entrance")).containsText("may not have been sent");
+    enter("Unlock");
+
+    assertThat(pc.message("Never left")).containsText("Not sent");
+    assertThat(pc.page().evaluate("localStorage.getItem('sealed old')")).isNull();
+  }
+
+  private void leaveAMessage() throws IOException {
     network.cut();
     pc.send("Never left");
     assertThat(pc.message("Never left")).containsText("Waiting for a connection");
     pc.press("Lock");
     assertThat(pc.find(".entrance")).containsText("may not have been sent");
+  }
+
+  private void leaveAMessageAndChangeThePhrase() throws IOException {
+    leaveAMessage();
     Tab again = phone.another(site.address());
     again.find(".me").click();
     again.press("Add a spare key");
@@ -138,6 +167,7 @@ class SharedPcTest extends BrowserTest {
     pc.page().getByLabel("Recovery phrase").fill(old);
     pc.press("Unlock");
     assertThat(pc.find(".entrance")).containsText("If you have a newer spare key");
+    assertThat(pc.find(".entrance")).not().containsText("did not answer");
 
     pc.page().getByLabel("Recovery phrase").fill(phrase);
     pc.press("Unlock");

@@ -108,6 +108,11 @@ final class GuestCall implements Channel.Listener {
 
   @Override
   public void onClosed(Disconnect why) {
-    tryNext(why.detail());
+    if (why.reason() == Disconnect.Reason.REVOKED) {
+      hangUp();
+      answer.fail("this sign-in, or its spare key, has been revoked");
+    } else {
+      tryNext(why.detail());
+    }
   }
 }

@@ -2,15 +2,20 @@ package org.chainmail.lab.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.microsoft.playwright.Locator;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.chainmail.client.content.Citation;
 import org.chainmail.client.content.Content;
+import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.wire.transport.Route;
 import org.junit.jupiter.api.Test;
 
 /** Corrections and urgent messages, as the page draws them. */
@@ -196,6 +201,37 @@ class OrdersTest extends WardTest {
     Tab slow = browse(oscar);
     assertThat(slow.find(".banner.caution")).containsText("clock is 12 hours slow");
     slow.screenshot("wrong-clock");
+  }
+
+  @Test
+  void aMessageOnScreenIsMarkedOnceTheClocksThatAgreedOnItsDateTurnOutFast() throws IOException {
+    AtomicBoolean hearsAuthority = new AtomicBoolean();
+    Route route =
+        new Route() {
+          @Override
+          public void onAdmitted(Channel channel, ServerRole server) {
+            if (server == ServerRole.AUTHORITY && !hearsAuthority.get()) {
+              var _ = channel.close();
+            }
+          }
+        };
+    oscar.restart(it -> it.route(route).clock(() -> Instant.now().plus(Duration.ofMinutes(30))));
+    oscar.say(ward, "Heparin given");
+    Tab fast = browse(oscar).open("Triage");
+    assertThat(fast.saved("Heparin given")).not().containsText("Its time is wrong");
+
+    hearsAuthority.set(true);
+    await()
+        .atMost(Chromium.PATIENCE)
+        .pollInterval(Duration.ofSeconds(1))
+        .until(
+            () -> {
+              oscar.goOffline();
+              oscar.comeBack();
+              return oscar.device().time().join().errorMillis() > 0;
+            });
+
+    assertThat(fast.message("Heparin given")).containsText("Its time is wrong");
   }
 
   private static void assertWithdrawn(Locator place, String dose) {

@@ -11,3 +11,7 @@
 **Test.** `RolledBackOutboxTest.aSendThatWasCalledCancelledDoesNotGo`.
 
 **Cost.** Cancelling such a send can found the successor. A founding that is cancelled before it leaves is still refused at once, so a rollback can revive it.
+
+**Why the founding is not fixed.** The rolled-back disk is, bit for bit, one that lost power before the cancellation, and that device must send. So a founding could only stop being refusable at all.
+Someone who is offline, and has named the wrong people or title, could then no longer take it back, and creating a conversation would never time out. That harm comes in plain use, and this one only after a rollback.
+`RolledBackFoundingTest` is expected to fail.

@@ -52,14 +52,17 @@ record Reminders(DeviceAction action, Device device, Conversation conversation) 
     for (Overruled message : overruled) {
       Outcome remark =
           device.outcome(Citation.remarkOn(message).remarkId()).join().orElse(Outcome.PENDING);
+      boolean isHere = message.part().equals(conversation.id());
       action.tell(
-          "#%d WAS SENT: it had already left when %s. %s To withdraw it, send with --correct %d."
+          "#%d%s WAS SENT: it had already left when %s. %s To withdraw it, send%s with --correct %d."
               .formatted(
                   message.index(),
+                  isHere ? "" : " of part " + message.part(),
                   message.stop() == Refusal.CANCELLED ? "you cancelled it" : "it expired",
                   remark instanceof Outcome.Saved
                       ? "Readers are told so."
                       : "Readers have not been told so yet.",
+                  isHere ? "" : " to that part",
                   message.index()));
       if (!remark.equals(Outcome.PENDING)) {
         conversation.dismiss(message.id());

@@ -25,6 +25,7 @@ import org.chainmail.client.Alarm;
 import org.chainmail.client.Conversation;
 import org.chainmail.client.Device;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.Outcome;
 import org.chainmail.client.Send;
@@ -170,7 +171,7 @@ final class BusyStaff implements AutoCloseable {
       Summary summary = get(part.catchUp());
       assertThat(summary.status().alarms()).as("%s in %s", device, id).isEmpty();
       assertThat(summary.status().missing()).as("%s in %s", device, id).isEmpty();
-      for (Message message : get(part.last(Integer.MAX_VALUE))) {
+      for (Message message : Item.messagesIn(get(part.before(Long.MAX_VALUE, Integer.MAX_VALUE)))) {
         String text = message.content().map(Content::text).orElse(message.legibility().name());
         lines.add(new Line(part.id(), message.index(), message.hash(), text));
         assertThat(

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A handle on one conversation. It holds no state, so it costs nothing to keep or to drop. No call
  * blocks. Sends and changes land in the order in which they were made.
+ *
+ * <p>It outlasts a restore, but indexes then start again, and one that it is given counts in its
+ * own part. So use a message's index on {@code part(message.conversation())}.
  */
 public final class Conversation
     implements Carrier<Send, CompletableFuture<Attachment>, CompletableFuture<byte[]>> {
@@ -221,9 +224,9 @@ public final class Conversation
     return call(core -> core.history().metAtMillis());
   }
 
-  /** The newest {@code count} messages, oldest first. */
+  /** The newest {@code count} messages, oldest first, with those that came after any restore. */
   public CompletableFuture<List<Message>> last(int count) {
-    return before(Long.MAX_VALUE, count).thenApply(Item::messagesIn);
+    return ask((core, result) -> core.history().last(count, result));
   }
 
   /**

@@ -63,6 +63,7 @@ public record SendOptions(
     return new SendOptions(strict, expiry, seen, skipped, missedBeforeRestore, id, chunks);
   }
 
+  /** The index counts in the part that is sent to, which for a message is its conversation. */
   public SendOptions withSeen(long index) {
     return new SendOptions(
         strict, expiry, OptionalLong.of(index), skipped, missedBeforeRestore, id, chunks);

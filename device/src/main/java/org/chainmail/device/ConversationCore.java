@@ -258,11 +258,15 @@ public final class ConversationCore {
     return open;
   }
 
+  /** Those of every part. */
   public List<Overruled> overruled() {
     List<Overruled> overruled = new ArrayList<>();
-    for (Outgoing send : parts.store.setbacks(id)) {
-      if (send.stopReason() != null && send.outcome() instanceof Outcome.Saved saved) {
-        overruled.add(new Overruled(send.id(), send.stopReason(), saved.index(), saved.hash()));
+    for (ConversationId part : history().parts()) {
+      for (Outgoing send : parts.store.setbacks(part)) {
+        if (send.stopReason() != null && send.outcome() instanceof Outcome.Saved saved) {
+          overruled.add(
+              new Overruled(send.id(), send.stopReason(), part, saved.index(), saved.hash()));
+        }
       }
     }
     return overruled;
@@ -301,11 +305,9 @@ public final class ConversationCore {
    * those.
    */
   public List<Overruled> explainOverruled() {
-    for (ConversationId earlier : parts.successors.before(id)) {
-      ConversationCore part = new ConversationCore(earlier, parts);
-      part.overruled().forEach(part::explain);
-    }
-    return overruled().stream().filter(this::explain).toList();
+    return overruled().stream()
+        .filter(it -> new ConversationCore(it.part(), parts).explain(it))
+        .toList();
   }
 
   /** False for a remark, which nobody can act on wrongly. */

@@ -49,6 +49,34 @@ public final class ConversationHistory implements MessageSource {
     active().timeline().before(Math.max(0, index), count, result);
   }
 
+  /** The newest messages, oldest first, of this part and those that continue it. */
+  public void last(int count, Callback<List<Message>> result) {
+    lastOf(parts.successors.line(id), count, result);
+  }
+
+  private void lastOf(List<ConversationId> line, int count, Callback<List<Message>> result) {
+    ConversationHistory newest = of(line.getLast());
+    newest.before(
+        Long.MAX_VALUE,
+        count,
+        result.after(
+            items -> {
+              List<Message> found = Item.messagesIn(items);
+              // Nothing is given from beyond entries that the relay has yet to supply.
+              if (found.size() >= count
+                  || line.size() == 1
+                  || newest.active().state.view().origin().oldest() > 0) {
+                result.accept(found);
+              } else {
+                lastOf(
+                    line.subList(0, line.size() - 1),
+                    count - found.size(),
+                    result.from(
+                        earlier -> Stream.concat(earlier.stream(), found.stream()).toList()));
+              }
+            }));
+  }
+
   public void from(long index, int count, Callback<List<Item>> result) {
     active().timeline().from(bounded(index), count, result);
   }
@@ -83,7 +111,7 @@ public final class ConversationHistory implements MessageSource {
   }
 
   public List<Long> crossedBy(Message message, int reach) {
-    return new Crossings(active().state).missedBy(message, reach);
+    return new Crossings(of(message.conversation()).active().state).missedBy(message, reach);
   }
 
   public List<EpochKey> keys() {

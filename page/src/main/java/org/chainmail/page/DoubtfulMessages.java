@@ -73,7 +73,12 @@ record DoubtfulMessages(Session session, Unfinished unfinished) implements Devic
                               tellReaders(
                                   message,
                                   Citation.remarkOn(
-                                      new Overruled(message.id(), stop, index, it.hash()))))));
+                                      new Overruled(
+                                          message.id(),
+                                          stop,
+                                          conversationOf(message).id(),
+                                          index,
+                                          it.hash()))))));
     }
   }
 

@@ -35,21 +35,23 @@ record Outboxes(DeviceCore device, Unfinished unfinished) {
         all.add(unsent(unsent, content));
       }
     }
-    parts.forEach(part -> all.addAll(overruled(device.conversation(part))));
+    all.addAll(overruled(conversation));
     unfinished.messagesOf(conversation).forEach(message -> all.add(waiting(message)));
     return all;
   }
 
-  private static List<Shown.Outgoing> overruled(ConversationCore part) {
+  private static List<Shown.Outgoing> overruled(ConversationCore conversation) {
     List<Shown.Outgoing> all = new ArrayList<>();
-    for (Overruled overruled : part.explainOverruled()) {
+    for (Overruled overruled : conversation.explainOverruled()) {
       Content content =
-          part.history()
+          conversation
+              .history()
+              .of(overruled.part())
               .tryBetween(overruled.index(), overruled.index())
               .flatMap(items -> Item.messagesIn(items).stream().findFirst())
               .flatMap(Message::content)
               .orElse(Content.of(""));
-      Place place = new Place(part.id(), overruled.index());
+      Place place = new Place(overruled.part(), overruled.index());
       all.add(shown(overruled.id(), "went", whyItWent(overruled.stop()), content, place));
     }
     return all;

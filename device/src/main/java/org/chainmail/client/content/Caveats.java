@@ -83,7 +83,7 @@ public final class Caveats {
   public static String stopped(Citation.Kind stop) {
     return stop == Citation.Kind.CANCELLED
         ? "went although its sender had cancelled it"
-        : "went although its sender's device had given up on it";
+        : "may have gone late: its sender had no receipt in time";
   }
 
   private static String crossed(Letter letter) {

@@ -19,7 +19,9 @@ public record Citation(Kind kind, long index, Hash hash) {
     ACKNOWLEDGEMENT,
     /** Its author's word that the original landed although they had cancelled it. */
     CANCELLED,
-    /** Its author's word that the original turned out to have landed only after it had expired. */
+    /**
+     * Its author's word that the original had no receipt when it expired. It may have landed late.
+     */
     EXPIRED,
     /** Nobody on call has acknowledged the original in time, so it goes on to the backup. */
     ESCALATED;

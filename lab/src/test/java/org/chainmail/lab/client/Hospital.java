@@ -29,6 +29,7 @@ import org.chainmail.client.Device;
 import org.chainmail.client.DeviceBuilder;
 import org.chainmail.client.DeviceHost;
 import org.chainmail.client.DeviceListener;
+import org.chainmail.client.Item;
 import org.chainmail.client.Message;
 import org.chainmail.client.NewConversation;
 import org.chainmail.client.Outcome;
@@ -273,7 +274,7 @@ final class Hospital implements BeforeEachCallback, AfterEachCallback {
   static List<Message> messages(Device device, Conversation conversation) {
     Conversation own = device.conversation(conversation.id());
     get(own.catchUp());
-    return get(own.last(Integer.MAX_VALUE));
+    return Item.messagesIn(get(own.before(Long.MAX_VALUE, Integer.MAX_VALUE)));
   }
 
   /** What the device shows once it has caught up. */

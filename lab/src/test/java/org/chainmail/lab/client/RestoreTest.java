@@ -181,6 +181,7 @@ class RestoreTest {
           .containsExactly(admin.user());
       eventually(() -> followed.size() == 1 + nurses.size());
       assertThat(followed).startsWith("[urgent] stop dose");
+      theOldIdReadsOn(late.conversation(ward.id()), messages(late, next));
 
       Message urgent = messages(late, ward).getFirst();
       saved(late.acknowledge(urgent));
@@ -202,6 +203,18 @@ class RestoreTest {
       assertThat(saved(again).hash()).isEqualTo(saved(sends.getFirst()).hash());
 
       aNewDeviceReadsAllOfALongSuccessor(urgent, successor(admin, ward));
+    }
+
+    private void theOldIdReadsOn(Conversation old, List<Message> since) {
+      assertAll(
+          () -> assertThat(get(old.last(1))).containsExactly(since.getLast()),
+          () ->
+              assertThat(get(old.last(100)))
+                  .hasSize(1 + since.size())
+                  .endsWith(since.getLast())
+                  .map(Message::hash)
+                  .startsWith(lost.hash()),
+          () -> assertThat(get(old.crossedBy(since.getLast()))).hasSize(since.size() - 1));
     }
 
     private void aNewDeviceReadsAllOfALongSuccessor(Message urgent, Conversation next) {

@@ -1,0 +1,12 @@
+# A message is marked as crossing an acknowledgement that has been erased
+
+**Found by.** The project's own review.
+
+**How it showed.** An acknowledgement crosses nothing. Once it is erased, a message that was written without it is marked as crossed.
+
+**Cause.** Only its body says that an entry is a remark, so a reader cannot tell an erased one from an erased order.
+
+**Why it is not fixed.** The message's author had not seen the entry, and cannot say what it was. A mark in the header would tell the relay who acknowledges what, and so what is urgent.
+Passing over all that is erased would take the mark from a dose that really crossed a "stop". What the mark says, that its author had read only so far, is true in both cases.
+
+**Test.** `ErasedRemarkTest`, which is expected to fail.

@@ -9,7 +9,7 @@
 **Fix.** A device gives the witness the order's grounds with it: the appointments that led to its author and to each keeper, and the newest lifting of a hold. The shard checks them as it does those of a member who holds the chain.
 A proof named only the newest keeper, so a hold that an earlier one had lifted in a successor still bound the old part. It now names them all.
 
-**Tests.** `ErasureAfterRestoreTest`. Four of its six cases were seen to fail. The other two had passed because the simulated restore left closed shards alone, and so had `anOrderForAnEarlierPartOutlastsASecondRestore`. They now roll back every part.
+**Tests.** `ErasureAfterRestoreTest`. All six cases fail without the grounds. Two had passed at first because the simulated restore left closed shards alone, and so had `anOrderForAnEarlierPartOutlastsASecondRestore`. They now roll back every part.
 
 **Cost.** One optional field in a report to the witness, of 64 KiB at most, with each order to erase.
 

@@ -1,6 +1,5 @@
 package org.chainmail.protocol;
 
-import com.google.common.collect.Maps;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -122,8 +121,7 @@ public record LateErasure(
     if (!receipt.isAuthentic(trust) || !comesAfter(old, order) || !order.isUnder(receipt, trust)) {
       return Optional.of("no receipt covers it");
     }
-    Set<UserId> admins =
-        new HashSet<>(Maps.filterValues(old.access().members(), Access.Member::admin).keySet());
+    ProvenAdmins admins = new ProvenAdmins(old.access());
     Set<UserId> keepers =
         new HashSet<>(old.access().charter().keeper().map(Charter.Keeper::user).stream().toList());
     for (Placed step : appointments) {
@@ -134,12 +132,12 @@ public record LateErasure(
             && policy.serial() > old.access().charter().policy()) {
           policy.keeper().ifPresent(keepers::add);
         } else {
-          follow(step, change, admins, old.access());
+          admins.follow(change, step.isFrom(admins.users(), old.access()));
         }
       }
     }
     // Any member can found a successor with herself as its admin.
-    if (!order.isFrom(admins, old.access())) {
+    if (!order.isFrom(admins.users(), old.access())) {
       return Optional.of(
           "it must come from an admin of that part, from one whom they appointed, or from their heir");
     }
@@ -148,27 +146,6 @@ public record LateErasure(
           "a legal hold stood at the restore, and the keeper must lift it in the newest part");
     }
     return Optional.empty();
-  }
-
-  /**
-   * An heir counts only once every admin is shown to have gone, by their word or the authority's.
-   */
-  private static void follow(Placed step, Control.Members change, Set<UserId> admins, Access old) {
-    Warrant warrant = change.warrant().orElse(null);
-    if (warrant instanceof Warrant.Departures gone) {
-      gone.departures().stream()
-          .filter(old::awaitsDeparture)
-          .forEach(departure -> admins.remove(departure.subject()));
-    } else if (warrant instanceof Warrant.Vacancy) {
-      if (admins.isEmpty()) {
-        change.added().stream().map(Control.Seat::user).filter(old::isMember).forEach(admins::add);
-      }
-    } else if (warrant == null && step.isFrom(admins, old)) {
-      change.removed().forEach(admins::remove);
-      for (Control.Seat seat : change.added()) {
-        var _ = seat.admin() ? admins.add(seat.user()) : admins.remove(seat.user());
-      }
-    }
   }
 
   private boolean leadsToReceipt(Trust trust) {

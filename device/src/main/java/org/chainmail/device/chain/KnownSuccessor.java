@@ -47,6 +47,11 @@ public record KnownSuccessor(
         .orElse(UNKNOWN);
   }
 
+  /** Anyone can claim to continue a conversation. */
+  public static boolean isChosen(View successor, View old, DeviceStore store) {
+    return of(old.id(), store).successor().equals(Optional.of(successor.id()));
+  }
+
   /** For every founding that the device verifies. */
   public static void onFounded(ConversationId id, Control.Found found, DeviceStore store) {
     found

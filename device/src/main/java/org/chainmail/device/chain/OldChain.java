@@ -102,9 +102,22 @@ public record OldChain(View old, View successor, long lastAgreed, DeviceStore st
   /** The same for additions and changes of rights, as they last stood. */
   public List<Control.Seat> seats() {
     Set<UserId> changed = SuccessorSeats.changedAfter(lastAgreed, old);
+    witnessed()
+        .removalsAfter(lastHeld())
+        .forEach(later -> later.removed().forEach(changed::remove));
     return changed.isEmpty()
         ? List.of()
         : SuccessorSeats.of(old).stream().filter(seat -> changed.contains(seat.user())).toList();
+  }
+
+  /** The part that has the ward's newest rename, if its successor was founded without that. */
+  public Optional<View> renamedUnseen() {
+    if (successor.rename().isPresent() || !KnownSuccessor.isChosen(successor, old, store)) {
+      return Optional.empty();
+    }
+    return old.roster().lastRename().isEmpty()
+        ? of(old, store).flatMap(OldChain::renamedUnseen)
+        : old.roster().lastRename().filter(step -> step.index() > lastAgreed).map(_ -> old);
   }
 
   /** This device's doubts of the old chain's seats, less those that the successor has answered. */

@@ -2,7 +2,6 @@ package org.chainmail.device.keys;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.chainmail.client.crypto.EpochKey;
 import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Keyring;
@@ -54,13 +53,8 @@ public final class EarlierKeys {
 
   private static boolean leadsOn(View old, List<View> later, DeviceStore store) {
     return later.isEmpty()
-        || (isChosen(later.getLast(), old, store)
+        || (KnownSuccessor.isChosen(later.getLast(), old, store)
             && leadsOn(later.getLast(), later.subList(0, later.size() - 1), store));
-  }
-
-  /** Anyone can claim to continue a conversation. */
-  static boolean isChosen(View successor, View old, DeviceStore store) {
-    return KnownSuccessor.of(old.id(), store).successor().equals(Optional.of(successor.id()));
   }
 
   /** Those that the old part lacks, and its successor has brought. */

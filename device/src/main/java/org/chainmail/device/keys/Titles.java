@@ -6,6 +6,7 @@ import org.chainmail.client.store.DeviceStore;
 import org.chainmail.client.store.Keyring;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
+import org.chainmail.device.chain.KnownSuccessor;
 import org.chainmail.device.chain.OldChain;
 import org.chainmail.protocol.Control;
 
@@ -73,7 +74,7 @@ public final class Titles {
     View view = successor.view();
     if (view.awaitsEarlierTitle()
         && !old.title().isEmpty()
-        && EarlierKeys.isChosen(view, old, successor.store())) {
+        && KnownSuccessor.isChosen(view, old, successor.store())) {
       successor.put(view.with(view.keyring().withTitle(old.title())));
     }
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.chainmail.client.crypto.Sealing;
 import org.chainmail.client.store.View;
 import org.chainmail.device.chain.ConversationState;
 import org.chainmail.device.chain.LostHolds;
@@ -12,6 +13,7 @@ import org.chainmail.device.chain.OldChain;
 import org.chainmail.device.chain.Seats;
 import org.chainmail.device.directory.AuthorityClock;
 import org.chainmail.device.directory.Revocations;
+import org.chainmail.device.keys.Epochs;
 import org.chainmail.device.roster.Cutoffs;
 import org.chainmail.device.roster.RosterStep;
 import org.chainmail.protocol.Access;
@@ -57,11 +59,47 @@ record Losses(Revocations revocations, AuthorityClock clock) {
                     admin
                         && (!access.isMember(seat.user())
                             || access.isAdmin(seat.user()) != seat.admin()))
+            .filter(seat -> !isDecidedAnew(seat.user(), state))
             .filter(
-                seat -> state.roster().steps().stream().noneMatch(step -> step.names(seat.user())))
-            .filter(seat -> isFromPresentAdmin(seat, old, state))
+                seat ->
+                    old.lastNaming(seat.user())
+                        .filter(step -> step.needsAdmin() && isFromPresentAdmin(step, state))
+                        .isPresent())
             .toList();
     return seats.isEmpty() ? Optional.empty() : Optional.of(() -> change(Set.of(), seats, access));
+  }
+
+  /** A repeated removal is no new decision: the old chain may have gone on to undo it. */
+  private static boolean isDecidedAnew(UserId user, ConversationState state) {
+    return state.roster().steps().stream()
+        .filter(step -> step.names(user))
+        .anyMatch(step -> !(step.warrant().orElse(null) instanceof Warrant.LostRemoval));
+  }
+
+  /** For an admin, unless the ward has been renamed since. No send waits for the keys to it. */
+  Optional<Supplier<Optional<Control>>> titleToRepeat(ConversationState state) {
+    View view = state.view();
+    View renamed =
+        OldChain.of(view, state.store())
+            .filter(_ -> view.access().isAdmin(state.user()))
+            .flatMap(OldChain::renamedUnseen)
+            .orElse(null);
+    if (renamed == null
+        || renamed.title().isEmpty()
+        || renamed.title().equals(view.title())
+        || !isPresentAdmin(state.user(), state)
+        || !isFromPresentAdmin(renamed.roster().lastRename().orElseThrow(), state)) {
+      return Optional.empty();
+    }
+    long closings = view.access().closings();
+    return Optional.ofNullable(
+            Epochs.forSealing(view, state.roster().cutoffs(), state.presumedSeats()))
+        .map(
+            key ->
+                () ->
+                    Optional.of(
+                        Sealing.sealTitle(
+                            key, closings, renamed.title(), state.steps().secrets())));
   }
 
   private static Optional<Supplier<Optional<Control>>> holdToRepeat(ConversationState state) {
@@ -71,17 +109,18 @@ record Losses(Revocations revocations, AuthorityClock clock) {
   }
 
   /** A relay can lengthen the old chain for ever, with the help of any admin that it once had. */
-  private boolean isFromPresentAdmin(Control.Seat seat, OldChain old, ConversationState state) {
-    View view = state.view();
-    Cutoffs cutoffs = state.roster().cutoffs();
+  private boolean isFromPresentAdmin(RosterStep old, ConversationState state) {
     return revocations.isCurrent(clock.nowMillis())
-        && old.lastNaming(seat.user())
-            .filter(step -> step.needsAdmin() && !revocations.isRevoked(step.device()))
-            .map(RosterStep::sender)
-            .filter(view.access()::isAdmin)
-            .filter(admin -> !cutoffs.isUnconfirmed(admin) && !cutoffs.isUnconfirmedAdmin(admin))
-            .filter(admin -> !LostRights.in(view, state.store()).intruders().contains(admin))
-            .isPresent();
+        && !revocations.isRevoked(old.device())
+        && isPresentAdmin(old.sender(), state);
+  }
+
+  private static boolean isPresentAdmin(UserId user, ConversationState state) {
+    Cutoffs cutoffs = state.roster().cutoffs();
+    return state.view().access().isAdmin(user)
+        && !cutoffs.isUnconfirmed(user)
+        && !cutoffs.isUnconfirmedAdmin(user)
+        && !LostRights.in(state.view(), state.store()).intruders().contains(user);
   }
 
   /** The seats and rights that no warrant takes away again. */

@@ -146,6 +146,11 @@ final class Run {
       return chain.access().openEpochs().isEmpty()
           && chain.access().closings() == sealedOn.access().closings();
     }
+    if (sends.isEmpty()
+        && entries.stream().anyMatch(entry -> entry.header().kind() == Kind.RENAME)
+        && !chain.access().rosterHash().equals(sealedOn.access().rosterHash())) {
+      return false; // A title that is only being repeated must not land on top of a newer one.
+    }
     if (chain.access() != checkedAgainst) {
       ChainState tried = chain;
       for (Entry entry : entries) {

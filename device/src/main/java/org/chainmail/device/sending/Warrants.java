@@ -78,7 +78,8 @@ public record Warrants(
         .or(() -> vacancy(state, devices))
         .or(() -> lost)
         .or(() -> losses().toUndo(state))
-        .or(() -> keeper(state).or(() -> rota(state)).map(Warrants::atOnce));
+        .or(() -> keeper(state).or(() -> rota(state)).map(Warrants::atOnce))
+        .or(() -> losses().titleToRepeat(state).filter(_ -> !awaitDecree(state)));
   }
 
   /**

@@ -11,15 +11,18 @@ import org.chainmail.client.Outcome;
 import org.chainmail.client.Refusal;
 import org.chainmail.client.Summary;
 import org.chainmail.device.host.SendWatcher;
+import org.chainmail.lab.known.KnownIssue;
 import org.chainmail.lab.sim.devices.SimulatedDevice;
 import org.chainmail.lab.sim.servers.SimulatedWitness;
 import org.chainmail.protocol.Control;
+import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Head;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The doctor is the only admin, and stays the one who decides, or her heir does. */
 class RulingAfterRestoreTest extends DisasterWard {
@@ -36,10 +39,7 @@ class RulingAfterRestoreTest extends DisasterWard {
     long index = held(doctor, "past its time").index();
     restore(relay.backUp());
     send(sister, "we go on");
-    doctor.machine().kill();
-    doctor.revoke();
-    site.authority().recordDeparture(doctor.user());
-    world.runFor(Duration.ofMinutes(2));
+    leave(doctor);
     Summary next = summaryOn(sister, newestOn(sister));
     SimulatedDevice heir = next.isAdmin(sister.user()) ? sister : nurse;
     assertThat(next.isAdmin(heir.user())).isTrue();
@@ -52,6 +52,84 @@ class RulingAfterRestoreTest extends DisasterWard {
         .map(Message::legibility)
         .as("what a new device is served")
         .containsExactly(Message.Legibility.ERASED);
+  }
+
+  @ParameterizedTest(name = "after an admin who was added since too: {0}")
+  @ValueSource(booleans = {false, true})
+  void soDoesAnHeirWhoWasAddedAfterTheRestore(boolean afterAnother) {
+    send(doctor, "past its time");
+    long index = held(doctor, "past its time").index();
+    restore(relay.backUp());
+    SimulatedDevice agency = enrol("agency");
+    SimulatedDevice locum = enrol("locum");
+    outcomeOf(
+        doctor,
+        new Control.Members(
+            List.of(sister.user(), nurse.user()),
+            List.of(
+                new Control.Seat(agency.user(), false),
+                new Control.Seat(locum.user(), afterAnother))));
+    leave(doctor);
+    leave(locum);
+
+    assertThat(outcomeOf(agency, new Control.Erase(index + 1))).isInstanceOf(Outcome.Saved.class);
+
+    assertThat(messagesOn(enrolledAndSettled("agency")))
+        .map(Message::legibility)
+        .containsExactly(Message.Legibility.ERASED);
+  }
+
+  @Test
+  @KnownIssue(failsAt = "who inherits")
+  void theHeirIsStillWhoeverHasServedLongest() {
+    outcomeOf(doctor, seating(enrol("agency")));
+    restoreAndGoOn();
+
+    leave(doctor);
+
+    assertThat(summaryOn(nurse, newestOn(nurse)).isAdmin(nurse.user())).as("who inherits").isTrue();
+  }
+
+  @ParameterizedTest(name = "and removed once more, in an entry that stays lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void someoneWhoWasRemovedAndAddedAgainComesBackWithThatEntry(boolean removedAgain) {
+    Control removal = new Control.Members(List.of(nurse.user()), List.of());
+    SimulatedDevice tablet = enrolledAndSettled("doctor");
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    change(doctor, removal);
+    change(doctor, seating(nurse));
+    switchOff(doctor);
+    if (removedAgain) {
+      change(tablet, removal);
+    }
+    switchOff(tablet);
+    restore(backup);
+    wake(sister);
+    send(sister, "we go on");
+    world.runFor(Duration.ofMinutes(1));
+    ConversationId next = newestOn(sister);
+    assertThat(summaryOn(sister, next).members()).doesNotContainKey(nurse.user());
+
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(sister.view(next).orElseThrow().roster().steps())
+        .filteredOn(step -> step.admitted().contains(nurse.user()))
+        .hasSize(removedAgain ? 0 : 1);
+    assertThat(summaryOn(sister, next).members().containsKey(nurse.user()))
+        .isNotEqualTo(removedAgain);
+  }
+
+  private static Control seating(SimulatedDevice device) {
+    return new Control.Members(List.of(), List.of(new Control.Seat(device.user(), false)));
+  }
+
+  private void leave(SimulatedDevice leaver) {
+    leaver.machine().kill();
+    leaver.revoke();
+    site.authority().recordDeparture(leaver.user());
+    world.runFor(Duration.ofMinutes(2));
   }
 
   @Test

@@ -61,6 +61,56 @@ class TitleAfterRestoreTest extends DisasterWard {
     assertThat(summaryOn(doctor, newestOn(doctor)).title()).isEqualTo("Ward 9");
   }
 
+  @ParameterizedTest(name = "restored again before it is back: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRenameThatTheFounderHadNotSeenIsMadeAgain(boolean twice) {
+    goOnWithoutTheRename();
+    if (twice) {
+      restore(relay.backUp());
+      send(sister, "and on");
+    }
+
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(sister, newestOn(sister)).title()).isEqualTo("Ward 8");
+  }
+
+  @Test
+  void itDoesNotUndoALaterOne() {
+    goOnWithoutTheRename();
+    rename(sister, "Ward 9");
+
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(doctor, newestOn(doctor)).title()).isEqualTo("Ward 9");
+  }
+
+  @Test
+  void norIsItMadeAgainForAnAdminWhoHasBeenPutOut() {
+    goOnWithoutTheRename();
+    change(sister, new Control.Members(List.of(doctor.user()), List.of()));
+
+    doctor.start();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(summaryOn(sister, ward).title()).isEqualTo("Ward 8");
+    assertThat(summaryOn(sister, newestOn(sister)).title()).isEqualTo("Ward 7");
+  }
+
+  private void goOnWithoutTheRename() {
+    List<Long> backup = relay.backUp();
+    suspend(sister, nurse);
+    rename(doctor, "Ward 8");
+    switchOff(doctor);
+    restore(backup);
+    wake(sister);
+    send(sister, "we go on");
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Saved.class);
+  }
+
   private void goOnWithoutTheKeyToTheNewTitle() {
     List<Long> backup = relay.backUp();
     suspend(sister, nurse);

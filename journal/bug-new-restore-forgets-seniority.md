@@ -1,0 +1,11 @@
+# After a restore the heir goes by the alphabet
+
+**Found by.** An independent check by a model, on real processes.
+
+**How it showed.** A ward's only admin left after a restore. The newest member became its admin, ahead of one who had served longer.
+
+**Cause.** A successor seats everyone at entry 0, and the chain's rules break that tie by login.
+
+**Not fixed.** The rules allow only the first three by that order, so a device could choose rightly only in the smallest wards. Another order is a change to the rules, and devices of earlier releases would call its heir a broken link. The heir is still a member, and can pass the rights on.
+
+**Test.** `RulingAfterRestoreTest.theHeirIsStillWhoeverHasServedLongest`, which is expected to fail.

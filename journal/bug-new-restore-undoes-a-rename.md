@@ -1,0 +1,15 @@
+# A restore undid a rename that had been handed back
+
+**Found by.** An independent check by a model, on real processes.
+
+**How it showed.** "Bed 4 Smith" became "Bed 4 Jones" after the backup. A colleague who had not seen that wrote first after the restore. The rename came back and was shown as the last, but the ward kept the old title for good.
+
+**Cause.** Devices repeated only changes of members in the successor.
+
+**Fix.** An admin's device repeats the newest rename of any earlier part that the founder had not seen, unless the ward has been renamed since. As with an addition, its author must still be an admin, on a device that is not revoked.
+
+**Tests.** `TitleAfterRestoreTest.aRenameThatTheFounderHadNotSeenIsMadeAgain`, seen to fail, and the two after it. A race between the repeat and a new rename has a guard and no test.
+
+**Rejected.** Having each device take the title from the old part. A former admin and the relay could then rename the ward.
+
+**Left.** The old title stands until an admin's device is online, and for good if the rename's author has gone by then.

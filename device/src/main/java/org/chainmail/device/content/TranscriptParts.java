@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -204,14 +205,18 @@ public final class TranscriptParts implements Parts {
     }
     List<String> deeds = new ArrayList<>();
     addDeed(deeds, "removed %s", change.removed(), nameOf);
-    addDeed(deeds, "added %s", seated(change, false), nameOf);
-    addDeed(deeds, "made %s admin", seated(change, true), nameOf);
+    List<UserId> newcomers = change.newcomers();
+    addDeed(deeds, "added %s", seated(change, newcomers, false), nameOf);
+    addDeed(deeds, "added %s as admin", seated(change, newcomers, true), nameOf);
+    addDeed(deeds, "made %s admin", seated(change, change.staying(), true), nameOf);
+    addDeed(deeds, "made %s a plain member", seated(change, change.staying(), false), nameOf);
     return deeds.isEmpty() ? "changed nothing" : String.join(" and ", deeds);
   }
 
-  private static List<UserId> seated(MembershipChange change, boolean admin) {
+  private static List<UserId> seated(MembershipChange change, List<UserId> among, boolean admin) {
+    Set<UserId> wanted = Set.copyOf(among);
     return change.added().stream()
-        .filter(seat -> seat.admin() == admin)
+        .filter(seat -> seat.admin() == admin && wanted.contains(seat.user()))
         .map(Control.Seat::user)
         .toList();
   }

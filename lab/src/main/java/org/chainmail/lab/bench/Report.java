@@ -42,6 +42,7 @@ final class Report {
           Figures.JOIN,
           Figures.CATCH_UP,
           Figures.MEMBERSHIP,
+          Figures.MEMBERSHIP_REFUSED,
           Figures.MARK_STORED,
           Figures.MARKS_FETCHED,
           Figures.ACKNOWLEDGED,

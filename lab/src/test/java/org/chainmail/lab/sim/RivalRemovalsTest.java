@@ -93,6 +93,29 @@ class RivalRemovalsTest {
   }
 
   @Test
+  void removalsThatHaveHadToQueueDoNotFallFurtherBehind() {
+    SimulatedDevice[] admins =
+        IntStream.range(0, 16)
+            .mapToObj(i -> start("admin" + i, 90))
+            .toArray(SimulatedDevice[]::new);
+    found(2 * admins.length, admins);
+
+    for (int tick = 0; tick < 2000; tick++) {
+      send(feed, new ArrayList<>());
+      // Six come at once, and then four a second.
+      for (int due = tick == 0 ? 6 : tick % 25 == 0 ? 1 : 0; due > 0; due--) {
+        int admin = replacements % admins.length;
+        int out = 2 * admin + replacements++ / admins.length % 2;
+        change(admins[admin], List.of(porters.get(out)), List.of(porters.get(out ^ 1)), rivals);
+      }
+      world.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(replacements - rivals.size()).as("removals that still wait").isLessThan(10);
+    assertThat(rivals).allMatch(Outcome.Saved.class::isInstance);
+  }
+
+  @Test
   void aRemovalThatAlsoAddsSomeoneWhomARivalHasJustRemovedIsSaved() {
     SimulatedDevice sister = start("sister", 200);
     found(3, sister);

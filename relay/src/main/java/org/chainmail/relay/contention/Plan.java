@@ -174,8 +174,9 @@ public final class Plan implements Contention {
       return;
     }
     // A device drops its epoch when it sees a rival's. And no message can be planned behind a
-    // removal, so that gets one try which holds nobody up.
-    if (run.repeatsEpochOf(plannedState(tail)) || run.replacesEpochs()) {
+    // removal, so that gets one try which holds nobody up, unless other removals wait for it.
+    if (run.repeatsEpochOf(plannedState(tail))
+        || (run.replacesEpochs() && !seniority.isAwaited(run))) {
       punctuality.of(run).doubt();
     }
     boolean firm = punctuality.isReliable(run, graceNanos(tail), clockNanos);

@@ -18,6 +18,7 @@ public final class Figures {
   public static final String JOIN = "join";
   public static final String CATCH_UP = "catch_up";
   public static final String MEMBERSHIP = "membership";
+  public static final String MEMBERSHIP_REFUSED = "membership_refused";
   public static final String LATENESS = "generator_lateness";
 
   /** In bytes, not microseconds. */

@@ -80,9 +80,9 @@ final class Replacements {
       }
       if (!isExcused(change, result) && stage.run.workload().isMeasured(change.atMicros())) {
         figures
-            .get(Figures.MEMBERSHIP)
+            .get(wasRefused(change) ? Figures.MEMBERSHIP_REFUSED : Figures.MEMBERSHIP)
             .record(
-                result != null && result.outcome instanceof Outcome.Saved
+                result != null && (wasRefused(change) || result.outcome instanceof Outcome.Saved)
                     ? Latencies.between(change.atMicros(), result.atMicros)
                     : Latencies.INFINITE);
       }

@@ -237,9 +237,13 @@ class ViolationsTest {
         .skip(1)
         .forEach(it -> replacements.settle(it, new Outcome.Refused(Refusal.EXPIRED)));
 
-    replacements.writeTo(Fates.newBuilder(), new Figures());
+    Figures figures = new Figures();
+    replacements.writeTo(Fates.newBuilder(), figures);
 
     assertThat(violations()).isEqualTo(Map.of("unfinished_changes", 1L));
+    assertThat(figures.get(Figures.MEMBERSHIP).infinite()).isLessThanOrEqualTo(1);
+    assertThat(figures.get(Figures.MEMBERSHIP_REFUSED).count()).isPositive();
+    assertThat(figures.get(Figures.MEMBERSHIP_REFUSED).infinite()).isZero();
   }
 
   @Test

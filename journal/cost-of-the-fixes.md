@@ -41,5 +41,23 @@ Five runs of each commit, in turn, on the same kind of machine.
 | `c3f85444` | 521, 520, 491, 494, 472 | 604, 633, 547, 570, 551 | 522, 456, 476, 562, 621 | 3.25, 3.14, 2.88, 3.09, 2.88 |
 | `658d9e30` | 868, 772, **12,288**, 916, **3,748** | not kept, 497, not kept, 525, **2,769** | 152, 148, **3,495**, 169, 593 | 3.20, 3.09, 4.25, 2.99, 3.84 |
 
-Neither had a violation, and every change ended. In each run of `658d9e30`, one to three ended as refused, with `NO_LONGER_A_MEMBER`, which the report's table shows as "never".
-A change takes longer than it did, and **two of the five runs fell seconds behind**. The cause was not found. In the second of them the host also took processor time away.
+Neither had a violation, and every change ended. In each run of `658d9e30`, one to three ended as refused, with `NO_LONGER_A_MEMBER`, which the report's table then showed as "never".
+A change takes longer than it did, and **two of the five runs fell seconds behind**. In the second of them the host also took processor time away.
+
+[The cause](bug-new-queued-removals-fall-behind.md) was a queue of removals. Six runs in turn, before and after its fix, with no violation and none called spoiled:
+
+| | A change of members, p50, ms | Delivery p99 | Slowest delivery |
+|---|---|---|---|
+| `ad38fa36` | 782, 645, **1,208**, **3,682**, 776, 683 | 563, 468, 634, **2,953**, 492, 484 | 1,176, 1,262, 3,041, **11,403**, 1,265, 1,070 |
+| With the fix | 601, 759, 713, 618, 617, 609 | 526, 621, 674, 529, 531, 629 | 2,014, 3,080, 2,292, 1,579, 2,269, 2,591 |
+
+With the fix the slowest change took 2.7 to 3.5 s. The slowest delivery is about a second later than in the good runs before it.
+
+## The shift change
+
+`bench workloads/shift-change.json --scale 0.1`, with n1 killed, three runs of each commit. None had a violation. The second of each was called spoiled, and whether n1 led was not recorded.
+
+| Commit | Delivery p50, ms | p99 | Witness cores |
+|---|---|---|---|
+| `c3f85444` | 28.4, 32.5, 28.2 | 216, 904, 118 | 0.35 to 0.42 |
+| `0171b334` | 29.1, 31.6, 29.3 | 93, 399, 268 | 0.52 to 0.59 |

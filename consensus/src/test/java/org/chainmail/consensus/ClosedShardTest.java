@@ -142,12 +142,16 @@ class ClosedShardTest {
       late.start();
       cluster.awaitAgreement(0, cluster.nodes, List.of(afterResume ? "handed back" : "stop dose"));
       if (afterResume) {
-        List<String> givenBack = new ArrayList<>();
-        new SetAsideReplica(late.data.resolve("shard-0.damaged"))
-            .replay(1, (_, command) -> givenBack.add(UTF_8.decode(command).toString()));
-        assertThat(givenBack).contains("stop dose");
+        assertThat(givenBackBy(late)).contains("stop dose");
       }
     }
+  }
+
+  private static List<String> givenBackBy(TestNode node) throws IOException {
+    List<String> givenBack = new ArrayList<>();
+    new SetAsideReplica(node.data.resolve("shard-0.damaged"))
+        .replay(1, (_, command) -> givenBack.add(UTF_8.decode(command).toString()));
+    return givenBack;
   }
 
   private TestCluster withWitness() throws IOException {
@@ -238,6 +242,37 @@ class ClosedShardTest {
           0, cluster.nodes, List.of("admit", afterResume ? "handed back" : "stop dose"));
       cluster.awaitSettled();
       assertThat(Files.exists(late.data.resolve("shard-0.damaged"))).isEqualTo(afterResume);
+    }
+  }
+
+  @Test
+  void oneThatWasDrainedMeanwhileKeepsWhatOnlyItHolds() throws IOException {
+    try (TestCluster cluster = withWitness()) {
+      TestNode late = cluster.nodes.getLast();
+      cluster.without(late).forEach(this::backUp);
+      syncAndThenCommit(cluster, late);
+      cluster.nodes.forEach(TestNode::crash);
+      for (TestNode node : cluster.without(late)) {
+        restore(node);
+        node.start();
+      }
+      commitWithoutN3(cluster, "handed back");
+      TestNode spare = cluster.newNode();
+      spare.start();
+      for (var command :
+          List.of(
+              ClusterCommand.newBuilder().setAddNode(spare.spec),
+              ClusterCommand.newBuilder().setDrainNode(late.name()))) {
+        await().untilAsserted(() -> cluster.run(command));
+      }
+      await().until(() -> cluster.anyUp().status().getNodesCount() == 3);
+
+      late.start();
+      await().until(() -> !Files.exists(late.data.resolve("shard-0")));
+      late.crash();
+
+      assertThat(late.data.resolve("shard-0.damaged")).exists();
+      assertThat(givenBackBy(late)).contains("stop dose");
     }
   }
 

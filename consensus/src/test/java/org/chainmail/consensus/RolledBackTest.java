@@ -117,6 +117,24 @@ class RolledBackTest {
   }
 
   @Test
+  void oldCopiesFromJustBeforeAMoveAreExposedByTheLeaderThatMadeIt() throws IOException {
+    closedAfterStart();
+    cluster.commit(0, "confirmed");
+    long before = furthest().getIndex();
+    TestNode leaving = cluster.without(cluster.leader(0)).getFirst();
+    List<String> hosts = cluster.nodes.stream().map(TestNode::name).toList();
+    TestNode spare = cluster.newNode();
+    spare.start();
+    cluster.run(ClusterCommand.newBuilder().setAddNode(spare.spec));
+    cluster.run(ClusterCommand.newBuilder().setDrainNode(leaving.name()));
+    await().until(() -> !cluster.hostsOf(0, cluster.awaitSettled()).contains(leaving));
+
+    // Whatever the newcomer says as leader will not count with copies that never heard of it.
+    assertThat(hosts.stream().map(witness.lodgedFor(0)::get).filter(Objects::nonNull))
+        .anyMatch(word -> word.getIndex() > before);
+  }
+
+  @Test
   void theRecordHasACommandBeforeItsLeaderActsOnIt() {
     Queue<Position> known = new ConcurrentLinkedQueue<>();
     closedAfterStart();
@@ -200,6 +218,16 @@ class RolledBackTest {
   void aNodeThatHoldsNoReplicaCanCloseOnlyAShardThatIsMadeAgain() {
     witness.lodge(0, "gateway", FAR);
     witness.lodge(1, "gateway", FAR);
+    assertThat(closedAfterStart()).containsExactly(false);
+
+    cluster.run(ClusterCommand.newBuilder().setGrowToShards(3));
+    await().until(() -> cluster.anyUp().status().getShardsCount() == 3);
+    assertThat(closed()).containsExactly(false, true, false);
+  }
+
+  @Test
+  void aShardOfAnEarlierClusterClosesOnlyAsItIsMadeAgain() {
+    witness.earlierShards = 2;
     assertThat(closedAfterStart()).containsExactly(false);
 
     cluster.run(ClusterCommand.newBuilder().setGrowToShards(3));

@@ -14,6 +14,7 @@ import org.chainmail.consensus.storage.Positions;
 final class TestWitness {
   private final Table<Integer, String, Position> lodged = HashBasedTable.create();
   volatile boolean answers = true;
+  volatile int earlierShards;
   volatile String unheard = "";
 
   synchronized void lodge(int shard, String node, Position position) {
@@ -35,6 +36,11 @@ final class TestWitness {
       @Override
       public Optional<Map<String, Position>> lodged(ByteString founding, int shard) {
         return Optional.of(lodgedFor(shard)).filter(_ -> answers && !node.equals(unheard));
+      }
+
+      @Override
+      public boolean existedBefore(ByteString founding, int shard) {
+        return shard < earlierShards;
       }
 
       @Override

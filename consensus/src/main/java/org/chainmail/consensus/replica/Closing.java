@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.chainmail.consensus.machine.ShardMachine;
@@ -38,6 +39,7 @@ final class Closing {
   private final ReplicaStore store;
   private final ShardMachine machine;
   private Position offer = Positions.START;
+  private boolean offersBackup;
   private final Set<Position> witnessedByOthers = new HashSet<>();
 
   /** Before the log is in use. */
@@ -94,7 +96,8 @@ final class Closing {
         Probe.newBuilder()
             .setMayHaveLostData(context.isClosed())
             .addAllWitnessed(context.isClosed() ? witnessed() : Set.of())
-            .setOffer(offer);
+            .setOffer(offer)
+            .setFromBackup(offersBackup);
     return (hasGoneOn() ? probe.setGoneOnFrom(store.state().getClosedAt()) : probe).build();
   }
 
@@ -110,6 +113,12 @@ final class Closing {
         && !isSettled()
         && !Positions.reaches(store.state().getClosedAt(), probe.getOffer())) {
       throw setAside("another replica has come with more than the shard closed with");
+    }
+    if (probe.getFromBackup()
+        && !store.state().getRefilling()
+        && !(hasGoneOn() && isSettled())
+        && !Positions.holds(store.last(), probe.getOffer())) {
+      throw setAside("a backup holds entries that the shard lacks");
     }
     if (probe.getMayHaveLostData() && !context.isClosed()) {
       if (probe.hasGoneOnFrom() && !Positions.reaches(probe.getGoneOnFrom(), store.last())) {
@@ -130,7 +139,11 @@ final class Closing {
    * them, it is this one that gives way.
    */
   boolean mayJoin(Collection<ProbeReply> replies) throws IOException {
-    offer = Positions.START;
+    offersBackup = isBackupThatTheShardLacks(replies);
+    offer = offersBackup ? store.last() : Positions.START;
+    if (offersBackup) {
+      return false;
+    }
     if (context.isClosed()) {
       return mayJoinThoughClosed(replies);
     }
@@ -143,6 +156,19 @@ final class Closing {
     }
     offer = store.last();
     return false;
+  }
+
+  /**
+   * A backup holds only what was committed. If those that think their disks whole all lack it, they
+   * began again from nothing. They must give way, or their terms could overwrite it.
+   */
+  private boolean isBackupThatTheShardLacks(Collection<ProbeReply> replies) {
+    List<ProbeReply> whole = replies.stream().filter(reply -> !reply.hasOwed()).toList();
+    return store.state().getFromBackup()
+        && context.placement().getVotersList().contains(context.self())
+        && !whole.isEmpty()
+        && whole.stream().noneMatch(reply -> reply.hasGoneOnFrom() && reply.getSettled())
+        && whole.stream().noneMatch(reply -> Positions.holds(reply.getLast(), store.last()));
   }
 
   /**
@@ -222,11 +248,15 @@ final class Closing {
         && lastBeyondDoubt() < store.last().getIndex();
   }
 
-  /** Notes first how much of the log may be given back. What a closed shard logs always may. */
   private HistoryChanged setAside(String reason) throws IOException {
+    noteWhatMayBeGivenBack();
+    return HistoryChanged.diverged(reason);
+  }
+
+  /** Before the replica is set aside. What a closed shard logs may always be given back. */
+  void noteWhatMayBeGivenBack() throws IOException {
     long trusted = context.isClosed() ? store.last().getIndex() : lastBeyondDoubt();
     store.update(state -> state.setTrustedThrough(trusted));
-    return HistoryChanged.diverged(reason);
   }
 
   private Set<Position> witnessed() {

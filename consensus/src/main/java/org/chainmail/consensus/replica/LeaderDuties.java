@@ -1,5 +1,8 @@
 package org.chainmail.consensus.replica;
 
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.Task;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -111,13 +114,29 @@ final class LeaderDuties {
         && mayAdmit(wanted, voters)) {
       log.info("{} is changing its voters from {} to {}", context, voters.getNodesList(), wanted);
       changingVoters = true;
-      node.changePeers(
-          PeerIds.configuration(wanted),
-          outcome -> {
-            log.info("{} ended its change of voters: {}", context, outcome);
-            changingVoters = false;
-          });
+      long term = context.term();
+      // The witnesses hear of this entry from a host that copies of the disks from before know.
+      node.apply(
+          new Task(
+              ByteBuffer.allocate(0),
+              lodged -> context.inLane(() -> changeVoters(lodged, placement, term)),
+              term));
     }
+  }
+
+  private void changeVoters(Status lodged, Placement placement, long term) {
+    if (!lodged.isOk()
+        || term != context.term()
+        || placement.getVersion() != context.placement().getVersion()) {
+      changingVoters = false;
+      return;
+    }
+    node.changePeers(
+        PeerIds.configuration(Groups.wanted(placement)),
+        outcome -> {
+          log.info("{} ended its change of voters: {}", context, outcome);
+          changingVoters = false;
+        });
   }
 
   private static boolean isCalledOff(Placement placement) {

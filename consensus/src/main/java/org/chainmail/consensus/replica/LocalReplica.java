@@ -45,6 +45,7 @@ final class LocalReplica implements Replica {
   private record Running(RaftNode node, InboundRaft inbound, LeaderDuties duties) {}
 
   private final ReplicaContext context;
+  private final Closing closing;
   private final Readmission readmission;
   private final LogAdapter logAdapter;
   private final SnapshotServer snapshotServer;
@@ -63,10 +64,14 @@ final class LocalReplica implements Replica {
     this.snapshotServer = new SnapshotServer(context);
     this.compaction = new Compaction(context);
     this.scrubber = new Scrubber(context);
+    if (context.group() != Groups.META && context.store().isBackup()) {
+      context.store().update(state -> state.setFromBackup(true));
+    }
     this.machine = openMachine(machines);
     context.onMachineOpened(machine);
     this.driver = new MachineDriver(context, machine);
-    this.readmission = new Readmission(context, new Closing(context, machine), this::lastPosition);
+    this.closing = new Closing(context, machine);
+    this.readmission = new Readmission(context, closing, this::lastPosition);
   }
 
   /** The snapshot and log can rebuild a machine, so its damage need not cost the replica. */
@@ -321,6 +326,24 @@ final class LocalReplica implements Replica {
     return readmission.serving()
         && (!context.isClosed() || context.group() == Groups.META)
         && !context.stopped();
+  }
+
+  /** Whether it has followed the present leader, who so holds all that it has seen committed. */
+  boolean followsThePresentLeader() {
+    return readmission.serving()
+        && context.services().reports().leader(context.group()).stream()
+            .filter(leader -> !leader.getStatus().getNode().equals(context.self()))
+            .anyMatch(
+                leader ->
+                    leader.getMayHaveLostData() == context.isClosed()
+                        && leader.getStatus().getTerm() == context.store().last().getTerm());
+  }
+
+  /** Blocks. */
+  void prepareToBeSetAside() {
+    CompletableFuture.runAsync(
+            () -> context.attempt(closing::noteWhatMayBeGivenBack), context.lane())
+        .join();
   }
 
   /** Blocks until it has applied what its group has committed, and while it is copied. */

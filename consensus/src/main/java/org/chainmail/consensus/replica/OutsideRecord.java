@@ -34,6 +34,14 @@ public interface OutsideRecord {
   /** How far each node says that the shard has come. Empty until all have answered. */
   Optional<Map<String, Position>> lodged(ByteString cluster, int shard);
 
+  /**
+   * Whether a cluster that was created with other settings had this shard, open or closed. Ask once
+   * {@link #lodged} has answered.
+   */
+  default boolean existedBefore(ByteString cluster, int shard) {
+    return false;
+  }
+
   /** Who has yet to answer, while {@link #lodged} is empty. */
   default String awaited() {
     return "the witnesses";

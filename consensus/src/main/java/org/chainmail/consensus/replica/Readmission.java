@@ -315,13 +315,17 @@ final class Readmission {
   }
 
   private boolean isExposed(Position best, Round round) {
+    if (best.equals(Positions.START) && context.existedInAnEarlierCluster()) {
+      log.error("{} is empty, and the witnesses knew it in a cluster that came before", context);
+      return true;
+    }
     Map<String, Position> committed = round.committed.orElse(Map.of());
     boolean behind = isBehind(best, committed, round.placement);
     if (behind) {
       log.error(
           "{} is behind what had been committed, by the word of {}",
           context,
-          Maps.filterValues(committed, word -> !holds(best, word)).keySet());
+          Maps.filterValues(committed, word -> !Positions.holds(best, word)).keySet());
     }
     return behind;
   }
@@ -334,14 +338,9 @@ final class Readmission {
     return lodged.entrySet().stream()
         .anyMatch(
             word ->
-                !holds(best, word.getValue())
+                !Positions.holds(best, word.getValue())
                     && (best.equals(Positions.START)
                         || Groups.hosts(placement).contains(word.getKey())));
-  }
-
-  /** An election does not make up for entries that are missing. */
-  private static boolean holds(Position last, Position committed) {
-    return last.getTerm() >= committed.getTerm() && last.getIndex() >= committed.getIndex();
   }
 
   private Map<String, ProbeReply> withAbandoned(
@@ -355,7 +354,9 @@ final class Readmission {
 
   private void adopt(Floor found) throws IOException {
     if (!confirmed()) {
-      context.store().update(state -> state.setTerm(found.term()).setVotedFor(VOTE_SPENT));
+      context
+          .store()
+          .update(state -> state.setTerm(found.term()).setVotedFor(VOTE_SPENT).clearFromBackup());
     }
     floor = Positions.min(floor, found.position());
     checkCaughtUp();

@@ -95,6 +95,10 @@ final class ReplicaContext {
             });
   }
 
+  boolean existedInAnEarlierCluster() {
+    return services.outside().existedBefore(services.map().get().getFounding(), group);
+  }
+
   Optional<Map<String, Position>> lodgedWhileOpen() {
     return lodgedUnder(group);
   }

@@ -331,6 +331,10 @@ public final class Replicas {
           quarantine,
           cause.getMessage());
       services.meters().counter("chainmail.replicas.damaged").increment();
+      moveToQuarantine();
+    }
+
+    private void moveToQuarantine() throws IOException {
       if (Files.exists(quarantine)) {
         // The earlier files may hold more than these, which were never whole.
         int count = Disk.list(quarantine).size();
@@ -345,10 +349,30 @@ public final class Replicas {
       // A node that lost its map may first be given an old one, from before this replica came.
       if (Files.exists(path)
           && placement.getVersion() > ReplicaStore.readState(path).getPlacementVersion()) {
-        closeReplica();
-        Disk.delete(path);
-        log.info("{} has moved to other nodes", Groups.name(group));
+        LocalReplica leaving = replica;
+        if (group == Groups.META || (leaving != null && leaving.followsThePresentLeader())) {
+          closeReplica();
+          Disk.delete(path);
+          log.info("{} has moved to other nodes", Groups.name(group));
+        } else {
+          keepUntilWholeElsewhere(leaving);
+        }
       }
+    }
+
+    /** The shard may have been restored while this node was away. */
+    private void keepUntilWholeElsewhere(@Nullable LocalReplica leaving) throws IOException {
+      if (leaving != null) {
+        leaving.prepareToBeSetAside();
+      }
+      closeReplica();
+      moveToQuarantine();
+      log.warn(
+          "{} has moved to other nodes. Its files stay in {} until it is seen to be whole there. If"
+              + " it has been restored, copy that folder to one of its nodes, which gives it what"
+              + " it lacks",
+          Groups.name(group),
+          quarantine);
     }
 
     void closeReplica() throws IOException {

@@ -21,6 +21,11 @@ public final class Positions {
         : position.getTerm() > goal.getTerm();
   }
 
+  /** Whether a log that ends there can hold that commit. An election makes up for no entry. */
+  public static boolean holds(Position last, Position committed) {
+    return last.getTerm() >= committed.getTerm() && last.getIndex() >= committed.getIndex();
+  }
+
   public static Position max(Position a, Position b) {
     return reaches(a, b) ? a : b;
   }

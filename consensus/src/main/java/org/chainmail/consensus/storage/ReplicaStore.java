@@ -42,6 +42,11 @@ public final class ReplicaStore implements AutoCloseable {
     this.log = SegmentLog.open(folder.resolve(LOG), snapshotIndex(), segmentBytes);
   }
 
+  /** Only until a machine has been opened here. */
+  public boolean isBackup() {
+    return state.getRefilling() && last().getIndex() > 0 && !Files.exists(machineFolder());
+  }
+
   public static ReplicaState readState(Path folder) throws IOException {
     return Disk.read(folder.resolve(STATE), ReplicaState.parser());
   }

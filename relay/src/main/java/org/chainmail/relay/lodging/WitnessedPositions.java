@@ -51,6 +51,9 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
   /** A link that has owed an answer for this long may be dead without its socket knowing. */
   private static final int MOST_UNANSWERED_TICKS = 100;
 
+  /** Marks a shard of an earlier cluster. The bits below it hold any shard's number. */
+  private static final int EARLIER = 1 << 14;
+
   private record Source(ByteString cluster, String node) {}
 
   private final Identity identity;
@@ -81,7 +84,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
 
   @Override
   public synchronized void lodge(ByteString founding, int shard, Position committed) {
-    cluster = founding;
+    belongTo(founding);
     revision += raise(self(), shard, committed) ? 1 : 0;
     long wanted = revision;
     long startNanos = System.nanoTime();
@@ -119,6 +122,29 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
             furthest.column(shard).entrySet().stream()
                 .filter(word -> word.getKey().cluster.equals(founding))
                 .collect(Collectors.toMap(word -> word.getKey().node, Map.Entry::getValue)));
+  }
+
+  @Override
+  public synchronized boolean existedBefore(ByteString founding, int shard) {
+    belongTo(founding);
+    return furthest.column(EARLIER | shard).keySet().stream()
+        .anyMatch(source -> source.cluster.equals(founding));
+  }
+
+  private void belongTo(ByteString founding) {
+    if (!cluster.equals(founding)) {
+      cluster = founding;
+      noteEarlierShards();
+    }
+  }
+
+  /** This node's next word replaces the one that told of them, so it must tell of them too. */
+  private void noteEarlierShards() {
+    furthest.rowKeySet().stream()
+        .filter(source -> !cluster.isEmpty() && !source.cluster.equals(cluster))
+        .flatMap(source -> furthest.row(source).keySet().stream())
+        .toList()
+        .forEach(key -> raise(self(), EARLIER | (key & (EARLIER - 1)), Positions.START));
   }
 
   @Override
@@ -207,6 +233,7 @@ public final class WitnessedPositions implements OutsideRecord, AutoCloseable {
       each.positions().forEach((shard, position) -> raise(source, shard, position));
     }
     if (!link.heard) {
+      noteEarlierShards();
       link.acknowledges = acknowledges;
     } else if (acknowledges && !link.unanswered.isEmpty()) {
       link.kept = link.unanswered.remove();

@@ -111,6 +111,19 @@ class WitnessedPositionsTest {
   }
 
   @Test
+  void theShardsOfAnEarlierClusterAreKnownAndToldToTheWitnessesAgain() throws Exception {
+    BlockingQueue<byte[]> heard = startWitness(0, word(self, ByteString.copyFromUtf8("old"), FAR));
+    startWitness(1);
+    WitnessedPositions node = startNode();
+    await().atMost(PATIENCE).until(() -> node.lodged(CLUSTER, 0), Optional::isPresent);
+    assertThat(node.existedBefore(CLUSTER, 0)).isTrue();
+
+    node.lodge(CLUSTER, 1, NEAR);
+    assertThat(node.existedBefore(CLUSTER, 1)).isFalse();
+    assertThat(positionsIn(heard.take())).isEqualTo(Map.of(1, NEAR, 1 << 14, Positions.START));
+  }
+
+  @Test
   void nothingIsKnownUntilEveryWitnessHasAnswered() throws IOException {
     startWitness(0);
     WitnessedPositions node = startNode();

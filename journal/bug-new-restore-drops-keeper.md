@@ -6,7 +6,7 @@
 
 **Cause.** `Coverage` looked only at the successor, which starts with two members and no policy.
 
-**Fix.** It looks at every part. A device that has yet to fetch an earlier part takes no keeper out.
+**Fix.** It looks at every part (`ConversationPast`). A device that has yet to fetch an earlier part takes no keeper out.
 
 **Test.** `KeeperAfterRestoreTest`. Its two cases of this failed first.
 

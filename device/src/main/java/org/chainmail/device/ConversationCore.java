@@ -43,6 +43,7 @@ import org.chainmail.device.sending.Changes;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.wards.Extraction;
 import org.chainmail.protocol.Charter;
+import org.chainmail.protocol.Access;
 import org.chainmail.protocol.Control;
 import org.chainmail.protocol.ConversationId;
 import org.chainmail.protocol.MalformedException;
@@ -170,11 +171,13 @@ public final class ConversationCore {
    */
   public void changeMembers(
       List<UserId> removed, List<Control.Seat> added, SendId send, SendWatcher watcher) {
+    Access access = parts.conversations.get(line().getLast()).state.view().access();
     change(
         Seats.asMeant(
             new Control.Members(removed, added),
-            parts.conversations.get(line().getLast()).state.view().access(),
-            parts.store.pending(id, Integer.MAX_VALUE)),
+            access,
+            parts.store.pending(id, Integer.MAX_VALUE),
+            parts.revocations.departuresIn(access)),
         send,
         watcher);
   }

@@ -27,13 +27,13 @@ final class Coverage {
       return Optional.of(policy.change(view.access()));
     }
     return Optional.of(new Warrant.Exemption(policy).change(view.access()))
-        .filter(_ -> hasKeeper && new PastCoverage(view, state.store()).isKnown());
+        .filter(_ -> hasKeeper && new ConversationPast(view, state.store()).isKnown());
   }
 
   static boolean covers(RecordsPolicy policy, ConversationState state) {
     return policy.coversChats()
         || !isChat(state)
-        || new PastCoverage(state.view(), state.store()).goesOn();
+        || new ConversationPast(state.view(), state.store()).staysCovered();
   }
 
   /** A revoked device cannot open a chat to the keeper by adding a third member. */

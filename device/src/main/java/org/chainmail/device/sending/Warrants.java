@@ -70,11 +70,10 @@ public record Warrants(
     if (state.roster().cutoffs().isUnconfirmed(state.user())) {
       return Optional.empty();
     }
-    View view = state.view();
     Optional<Supplier<Optional<Control>>> lost = losses().toRepeat(state);
     // The admin for whom a lost removal waits may be a leaver, whose heir must then make it.
     return lost.filter(repeat -> repeat.get().isPresent())
-        .or(() -> departures(view).map(Warrants::atOnce))
+        .or(() -> departures(state).map(Warrants::atOnce))
         .or(() -> vacancy(state, devices))
         .or(() -> lost)
         .or(() -> losses().toUndo(state))
@@ -131,9 +130,10 @@ public record Warrants(
   }
 
   /** A chat keeps a partner who has left, so that it keeps its name and its sender is told. */
-  private Optional<Control> departures(View view) {
+  private Optional<Control> departures(ConversationState state) {
+    View view = state.view();
     List<Revocation> departures = revocations.departuresIn(view.access());
-    return departures.isEmpty() || view.isChat()
+    return departures.isEmpty() || (view.isChat() && !new ConversationPast(view, state.store()).wasAWard())
         ? Optional.empty()
         : Optional.of(new Warrant.Departures(departures).change());
   }

@@ -1,7 +1,6 @@
 package org.chainmail.device.sending;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -16,15 +15,18 @@ import org.chainmail.protocol.RecordsPolicy;
 import org.chainmail.protocol.UserId;
 import org.chainmail.protocol.Warrant;
 
-/** Whether what now looks like a chat stays covered for what it was, here or before a restore. */
-record PastCoverage(View newest, DeviceStore store) {
+/** What a conversation that now looks like a chat has been, in this part or before a restore. */
+record ConversationPast(View newest, DeviceStore store) {
   /** A ward that has had a keeper gets the next, whatever it has shrunk to. So does a held chat. */
-  boolean goesOn() {
-    List<View> parts = Stream.concat(Stream.of(newest), earlier().map(OldChain::old)).toList();
-    return parts.stream().anyMatch(PastCoverage::hadAKeeper)
+  boolean staysCovered() {
+    return parts().anyMatch(ConversationPast::hadAKeeper)
         && (LostHolds.binds(newest, store)
             || newest.chosenMembers().isEmpty()
-            || parts.stream().anyMatch(PastCoverage::wasWard));
+            || wasAWard());
+  }
+
+  boolean wasAWard() {
+    return parts().anyMatch(ConversationPast::wasWard);
   }
 
   /** False while an earlier part has yet to be fetched. */
@@ -32,6 +34,10 @@ record PastCoverage(View newest, DeviceStore store) {
     return earlier()
         .allMatch(
             it -> it.old().head().index() >= it.lastAgreed() && it.old().roster().isVerified());
+  }
+
+  private Stream<View> parts() {
+    return Stream.concat(Stream.of(newest), earlier().map(OldChain::old));
   }
 
   private Stream<OldChain> earlier() {

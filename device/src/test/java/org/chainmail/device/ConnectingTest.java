@@ -141,7 +141,7 @@ class ConnectingTest {
             nurse.core.revoke(
                 Hash.ZERO, "", Callback.of(_ -> {}, why -> failures.add(why.getMessage()))));
     TestHost.Dialled authority = nurse.host.dialled.getLast();
-    nurse.step(authority.events::onOpen);
+    nurse.step(() -> authority.events.onOpen(Hash.ZERO));
     int number = AuthorityRequest.parseFrom(authority.written.remove()).getRequest();
     nurse.step(
         () ->

@@ -19,6 +19,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.authority.AuthorityReply;
@@ -147,7 +148,7 @@ final class TestWard {
     if (dial == null || !authorityAnswers) {
       return false;
     }
-    device.step(dial.events::onOpen);
+    device.step(() -> dial.events.onOpen(Hash.ZERO));
     try {
       int request = AuthorityRequest.parseFrom(dial.written.remove()).getRequest();
       AuthorityReply reply =

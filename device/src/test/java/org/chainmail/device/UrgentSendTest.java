@@ -14,6 +14,7 @@ import org.chainmail.client.content.Content;
 import org.chainmail.device.host.SendWatcher;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.wire.authority.AuthorityReply;
 import org.chainmail.wire.authority.AuthorityRequest;
 import org.chainmail.wire.authority.Wake;
@@ -168,7 +169,7 @@ class UrgentSendTest {
 
   private Wake answerAuthority() throws IOException {
     TestHost.Dialled dial = authorityDial().orElseThrow();
-    doctor.step(dial.events::onOpen);
+    doctor.step(() -> dial.events.onOpen(Hash.ZERO));
     AuthorityRequest request = AuthorityRequest.parseFrom(dial.written.remove());
     AuthorityReply done =
         AuthorityReply.newBuilder().setRequest(request.getRequest()).setDone(true).build();

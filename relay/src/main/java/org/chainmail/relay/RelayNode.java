@@ -34,6 +34,7 @@ import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.monitor.Monitor;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
+import org.chainmail.wire.transport.UnlessRevoked;
 import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.transport.WebSocketServer;
 import org.slf4j.Logger;
@@ -149,7 +150,12 @@ public final class RelayNode implements AutoCloseable {
     LastHeadsTeller teller =
         new LastHeadsTeller(
             telling,
-            (address, open) -> client.connect(address, identity.signer(), Route.DIRECT, open),
+            (address, open) ->
+                client.connect(
+                    address,
+                    identity.signer(),
+                    Route.DIRECT,
+                    UnlessRevoked.opening(mirror.directory()::isRevoked, open)),
             mirror.directory(),
             shards::headsFor,
             new DiskFolder(Files.createDirectories(datings)));

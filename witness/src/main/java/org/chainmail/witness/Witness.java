@@ -23,6 +23,7 @@ import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.identity.Identity;
 import org.chainmail.wire.transport.Route;
 import org.chainmail.wire.transport.Transport;
+import org.chainmail.wire.transport.UnlessRevoked;
 import org.chainmail.wire.transport.WebSocketClient;
 import org.chainmail.wire.transport.WebSocketServer;
 
@@ -97,7 +98,12 @@ public final class Witness implements AutoCloseable {
     }
     WebSocketClient client = new WebSocketClient(sockets, identity.anchor(), ServerRole.WITNESS);
     WitnessService.Dialler dialler =
-        (address, open) -> client.connect(address, identity.signer(), Route.DIRECT, open);
+        (address, open) ->
+            client.connect(
+                address,
+                identity.signer(),
+                Route.DIRECT,
+                UnlessRevoked.opening(directory::isRevoked, open));
     sockets.submit(() -> service.start(owners(config), dialler)).syncUninterruptibly();
   }
 

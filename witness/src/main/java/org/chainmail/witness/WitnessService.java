@@ -23,6 +23,7 @@ import org.chainmail.wire.directory.DirectoryState;
 import org.chainmail.wire.transport.Connection;
 import org.chainmail.wire.transport.FrameHandler;
 import org.chainmail.wire.transport.Gate;
+import org.chainmail.wire.transport.UnlessRevoked;
 
 /** What a witness does, on the threads, connections and disk that it is given. */
 public final class WitnessService implements Gate, AutoCloseable {
@@ -122,9 +123,13 @@ public final class WitnessService implements Gate, AutoCloseable {
     }
     return switch (peer.role()) {
       case DEVICE -> rounds.admit(connection, peer);
-      case WITNESS -> partition.serve(connection);
+      case WITNESS ->
+          new UnlessRevoked(peer.id(), directory::isRevoked, partition.serve(connection));
       case RELAY ->
-          partition.serveNode(connection, peer.subject(), lodgements.apply(connection, peer));
+          new UnlessRevoked(
+              peer.id(),
+              directory::isRevoked,
+              partition.serveNode(connection, peer.subject(), lodgements.apply(connection, peer)));
       case OPERATOR ->
           throw new Disconnect(Disconnect.Reason.WRONG_ROLE, "a witness serves no operators");
     };

@@ -16,6 +16,7 @@ import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Signer;
 import org.chainmail.wire.relay.RelayFrame;
 import org.chainmail.wire.transport.Connection;
@@ -92,12 +93,13 @@ final class NettySocket<F> implements Socket, FrameHandler {
   }
 
   private FrameHandler open(Connection admitted) {
+    Hash server = admitted.server().certificate();
     connection = admitted;
     dialling = null;
     if (closed) {
       admitted.close();
     }
-    host.submit(events::onOpen);
+    host.submit(() -> events.onOpen(server));
     return this;
   }
 

@@ -23,6 +23,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.heads.PostLimits;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.ConversationId;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.chainmail.protocol.Receipt;
 import org.chainmail.protocol.Revocation;
@@ -239,6 +240,12 @@ public final class WitnessRounds
   @Override
   public List<HostAndPort> addresses() {
     return Addresses.rankedFor(self.certificate().subject(), witnesses.all());
+  }
+
+  /** A witness's word bears no signature, so it is only as good as the connection's key. */
+  @Override
+  public boolean shuns(Hash server) {
+    return chains.isRevoked(server);
   }
 
   @Override

@@ -1,14 +1,15 @@
 package org.chainmail.device.host;
 
 import java.io.IOException;
+import org.chainmail.protocol.Hash;
 
 /** What a host tells the core of a socket, in order and inside a step. */
 public interface SocketEvents<F> {
   /** A hint that the server is alive, though its handshake is not done. */
   void onFirstBytes();
 
-  /** The server has admitted the device. */
-  void onOpen();
+  /** The server, which has proved the certificate with this id, has admitted the device. */
+  void onOpen(Hash server);
 
   void onFrame(byte[] frame);
 

@@ -13,6 +13,7 @@ import org.chainmail.device.step.Backoff;
 import org.chainmail.device.step.Steps;
 import org.chainmail.device.step.Task;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.Hash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,11 @@ public final class Connector<F> {
     /** Over how long a lost server's devices should spread their return. */
     default long spreadMillis() {
       return SPREAD_MILLIS;
+    }
+
+    /** Whether the server with this certificate is not to be heard. */
+    default boolean shuns(Hash server) {
+      return false;
     }
 
     /** A relay node speaks first. The connection is used only if this does not throw. */

@@ -8,6 +8,7 @@ import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.device.step.Steps;
 import org.chainmail.frames.identity.ServerRole;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class ServerLink<F> implements SocketEvents<F> {
   private final Connector.Owner<F> owner;
   private final Steps steps;
   private @Nullable Socket socket;
+  private Hash certificate = Hash.ZERO;
 
   ServerLink(HostAndPort address, Connector<F> connector, Connector.Owner<F> owner, Steps steps) {
     this.address = address;
@@ -54,9 +56,17 @@ final class ServerLink<F> implements SocketEvents<F> {
   }
 
   @Override
-  public void onOpen() {
+  public void onOpen(Hash server) {
+    certificate = server;
+    closeIfShunned();
     if (socket != null) {
       connector.onOpen(this);
+    }
+  }
+
+  private void closeIfShunned() {
+    if (owner.shuns(certificate)) {
+      onClosed("the key of " + address + " is revoked", false);
     }
   }
 
@@ -76,6 +86,7 @@ final class ServerLink<F> implements SocketEvents<F> {
 
   @Override
   public void onParsed(F frame) {
+    closeIfShunned();
     try {
       if (socket != null) {
         connector.onFrame(this, frame);

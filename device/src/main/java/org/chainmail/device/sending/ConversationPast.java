@@ -20,9 +20,7 @@ record ConversationPast(View newest, DeviceStore store) {
   /** A ward that has had a keeper gets the next, whatever it has shrunk to. So does a held chat. */
   boolean staysCovered() {
     return parts().anyMatch(ConversationPast::hadAKeeper)
-        && (LostHolds.binds(newest, store)
-            || newest.chosenMembers().isEmpty()
-            || wasAWard());
+        && (LostHolds.binds(newest, store) || newest.chosenMembers().isEmpty() || wasAWard());
   }
 
   boolean wasAWard() {

@@ -133,7 +133,8 @@ public record Warrants(
   private Optional<Control> departures(ConversationState state) {
     View view = state.view();
     List<Revocation> departures = revocations.departuresIn(view.access());
-    return departures.isEmpty() || (view.isChat() && !new ConversationPast(view, state.store()).wasAWard())
+    return departures.isEmpty()
+            || (view.isChat() && !new ConversationPast(view, state.store()).wasAWard())
         ? Optional.empty()
         : Optional.of(new Warrant.Departures(departures).change());
   }

@@ -18,8 +18,10 @@ import org.chainmail.device.host.Host;
 import org.chainmail.device.host.Socket;
 import org.chainmail.device.host.SocketEvents;
 import org.chainmail.frames.channel.Disconnect;
+import org.chainmail.frames.identity.ServerName;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.page.PageHost;
+import org.chainmail.protocol.Hash;
 import org.chainmail.web.js.Browser;
 import org.chainmail.web.js.Promises;
 import org.teavm.jso.browser.Performance;
@@ -124,6 +126,13 @@ final class BrowserHost implements Host, PageHost {
   public <F> Socket dial(ServerRole server, HostAndPort address, SocketEvents<F> heard) {
     Channel.Listener inSteps =
         new Channel.Listener() {
+          private Hash certificate = Hash.ZERO;
+
+          @Override
+          public void onIdentified(ServerName proved) {
+            certificate = proved.certificate();
+          }
+
           @Override
           public void onFirstBytes() {
             tell(heard::onFirstBytes);
@@ -131,7 +140,7 @@ final class BrowserHost implements Host, PageHost {
 
           @Override
           public void onOpen() {
-            tell(heard::onOpen);
+            tell(() -> heard.onOpen(certificate));
           }
 
           @Override

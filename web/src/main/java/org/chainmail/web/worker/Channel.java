@@ -9,6 +9,7 @@ import org.chainmail.device.host.Socket;
 import org.chainmail.frames.channel.Dialler;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.channel.Disconnect.Reason;
+import org.chainmail.frames.identity.ServerName;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.protocol.Signer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import org.teavm.jso.websocket.WebSocket;
 final class Channel implements Socket {
   interface Listener {
     void onFirstBytes();
+
+    /** Just before {@link #onOpen}. */
+    default void onIdentified(ServerName server) {}
 
     void onOpen();
 
@@ -96,8 +100,9 @@ final class Channel implements Socket {
           write(proof);
           listener.onFirstBytes();
         }
-        case Dialler.Admitted _ -> {
+        case Dialler.Admitted(ServerName server) -> {
           Window.clearTimeout(deadline);
+          listener.onIdentified(server);
           listener.onOpen();
         }
         case Dialler.Frame(byte[] frame) -> listener.onFrame(frame);

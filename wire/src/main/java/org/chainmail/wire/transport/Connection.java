@@ -31,6 +31,7 @@ import org.chainmail.frames.Protos;
 import org.chainmail.frames.channel.Admission;
 import org.chainmail.frames.channel.Disconnect;
 import org.chainmail.frames.channel.SealedFrames;
+import org.chainmail.frames.identity.ServerName;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,11 @@ public final class Connection {
 
   public Channel channel() {
     return channel;
+  }
+
+  /** Whom a client has reached. */
+  public ServerName server() {
+    return Tls.peer(channel);
   }
 
   public boolean isOpen() {

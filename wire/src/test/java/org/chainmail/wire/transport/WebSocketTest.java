@@ -23,8 +23,10 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.chainmail.frames.channel.Disconnect;
@@ -32,6 +34,7 @@ import org.chainmail.frames.channel.Disconnect.Reason;
 import org.chainmail.frames.identity.ServerRole;
 import org.chainmail.frames.identity.TrustAnchor;
 import org.chainmail.protocol.Certificate;
+import org.chainmail.protocol.Hash;
 import org.chainmail.protocol.Limits;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
@@ -103,6 +106,26 @@ class WebSocketTest {
     connect(operator).send(largest);
     assertThat(inbox.frames.poll(30, SECONDS)).isEqualTo(operator.certificate().encode());
     assertThat(Arrays.equals(inbox.frames.poll(30, SECONDS), largest)).isTrue();
+  }
+
+  @Test
+  void aServerIsHeardNoMoreOnceItIsRevoked() throws Exception {
+    Set<Hash> revoked = ConcurrentHashMap.newKeySet();
+    Connection client =
+        new WebSocketClient(group, relay.anchor(), ServerRole.RELAY)
+            .connect(
+                HostAndPort.fromParts("127.0.0.1", server.port()),
+                operator,
+                Route.DIRECT,
+                UnlessRevoked.opening(revoked::contains, _ -> inbox))
+            .get(30, SECONDS);
+    assertThat(inbox.frames.poll(30, SECONDS)).isNotNull();
+
+    revoked.add(relay.certificate().id());
+    client.send(numbered(1));
+
+    assertThat(inbox.closed.get(30, SECONDS).reason()).isEqualTo(Reason.REVOKED);
+    assertThat(inbox.frames).isEmpty();
   }
 
   @Test

@@ -62,7 +62,7 @@ final class DeviceSocket<F> implements Socket, FrameHandler {
       opened.close();
     } else {
       trace("is admitted by");
-      host.step(events::onOpen);
+      host.step(() -> events.onOpen(device.witnessCertificateOn(name)));
     }
     return this;
   }

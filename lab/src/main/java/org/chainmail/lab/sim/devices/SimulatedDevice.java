@@ -345,6 +345,15 @@ public final class SimulatedDevice implements Program {
     return machine;
   }
 
+  /** Zero for another kind of server, whose certificate a device does not look at. */
+  Hash witnessCertificateOn(String host) {
+    return site.witnesses().stream()
+        .filter(witness -> witness.name().equals(host))
+        .map(witness -> witness.certificate().id())
+        .findAny()
+        .orElse(Hash.ZERO);
+  }
+
   Network network() {
     return site.network();
   }

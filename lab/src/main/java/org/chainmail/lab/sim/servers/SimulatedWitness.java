@@ -18,6 +18,7 @@ import org.chainmail.lab.sim.world.Network;
 import org.chainmail.lab.sim.world.Program;
 import org.chainmail.lab.sim.world.SimulatedProcess;
 import org.chainmail.lab.sim.world.SimulatedThread;
+import org.chainmail.protocol.Certificate;
 import org.chainmail.protocol.Role;
 import org.chainmail.protocol.Signer;
 import org.chainmail.storage.Database;
@@ -113,6 +114,10 @@ public final class SimulatedWitness implements Program {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public Certificate certificate() {
+    return signer.certificate();
   }
 
   @Override
